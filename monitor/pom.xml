@@ -1,0 +1,12 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>io.causeline</groupId><artifactId>causeline-parent</artifactId><version>0.1.0</version></parent>
+  <artifactId>causeline-monitor</artifactId>
+  <description>One monitor process: intake, relay and the engine's driver.</description>
+  <dependencies>
+    <dependency><groupId>io.causeline</groupId><artifactId>causeline-engine</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.causeline</groupId><artifactId>causeline-ledger</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.causeline</groupId><artifactId>causeline-api</artifactId><version>${project.version}</version></dependency>
+  </dependencies>
+</project>

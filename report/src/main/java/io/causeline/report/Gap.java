@@ -1,0 +1,59 @@
+package io.causeline.report;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Triggers that were left unchecked: those of {@code rules} whose time is in {@code from..to}, and
+ * which also fit each of {@code nodes}, {@code keys} and {@code keyRanges} that is present.
+ *
+ * @param to null while the gap is open
+ * @param nodes names of the nodes on which the triggers happened
+ * @param keys a trigger fits if its variables have all the values of any one entry
+ * @param keyRanges the partitions that the triggers' keys hash to
+ * @param suspects unchecked triggers that look like violations
+ */
+public record Gap(
+    String id,
+    List<String> rules,
+    Instant from,
+    @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Instant to,
+    String reason,
+    @Nullable List<String> nodes,
+    @Nullable List<Map<String, Object>> keys,
+    @Nullable List<Integer> keyRanges,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Report> suspects) {
+
+  public Gap {
+    suspects = suspects == null ? List.of() : suspects;
+  }
+
+  /** Merges two statements of one gap. It only widens, except that an open gap may close. */
+  public Gap mergedWith(Gap later) {
+    Map<String, Report> allSuspects = new LinkedHashMap<>();
+    suspects.forEach(suspect -> allSuspects.put(suspect.id(), suspect));
+    later.suspects.forEach(suspect -> allSuspects.putIfAbsent(suspect.id(), suspect));
+    return new Gap(
+        id,
+        Report.union(rules, later.rules),
+        from.isBefore(later.from) ? from : later.from,
+        to == null || (later.to != null && later.to.isAfter(to)) ? later.to : to,
+        reason,
+        widen(nodes, later.nodes),
+        widen(keys, later.keys),
+        widen(keyRanges, later.keyRanges),
+        List.copyOf(allSuspects.values()));
+  }
+
+  public Gap withSuspects(List<Report> remaining) {
+    return new Gap(id, rules, from, to, reason, nodes, keys, keyRanges, remaining);
+  }
+
+  private static <T> @Nullable List<T> widen(@Nullable List<T> first, @Nullable List<T> second) {
+    return first == null || second == null ? null : Report.union(first, second);
+  }
+}

@@ -1,0 +1,22 @@
+package io.causeline.report;
+
+/**
+ * One run of one application JVM, as the ledger knows it. Times are microseconds of cluster time.
+ *
+ * @param id given by the ledger, from 1, and never reused
+ * @param joinedAt no record of the node is earlier
+ * @param since if silent, the watermark at which it fell silent; if gone, a time by which it had
+ *     certainly stopped; if exited, its last watermark
+ */
+public record NodeState(int id, String name, long joinedAt, Status status, long since) {
+
+  /** Whether more records are to be expected. */
+  public enum Status {
+    LIVE,
+    SILENT,
+    /** It said goodbye, and nothing of it is missing. */
+    EXITED,
+    /** Removed from its cluster, or declared dead by the operator. */
+    GONE
+  }
+}

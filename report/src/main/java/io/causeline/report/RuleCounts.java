@@ -1,0 +1,29 @@
+package io.causeline.report;
+
+import java.util.List;
+
+/**
+ * How a rule has fared. Each trigger counts once for each clause.
+ *
+ * @param matched the text of each of the rule's patterns that has matched an event
+ * @param errors problems that only the running system shows, such as a field that a class lacks
+ */
+public record RuleCounts(
+    long triggers,
+    long held,
+    long violated,
+    long unchecked,
+    List<String> matched,
+    List<String> errors) {
+  public static final RuleCounts NONE = new RuleCounts(0, 0, 0, 0, List.of(), List.of());
+
+  public RuleCounts plus(RuleCounts more) {
+    return new RuleCounts(
+        triggers + more.triggers,
+        held + more.held,
+        violated + more.violated,
+        unchecked + more.unchecked,
+        Report.union(matched, more.matched),
+        Report.union(errors, more.errors));
+  }
+}
