@@ -1,0 +1,62 @@
+package io.causeline.ledger;
+
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The acknowledged reports and gaps. Each call blocks until this monitor has everything that any
+ * monitor has shown, and throws {@link UnavailableException} rather than give an older answer.
+ */
+public interface Archive {
+  Optional<Report> report(String id);
+
+  Optional<Gap> gap(String id);
+
+  /**
+   * Reports whose latest change comes after {@code sequence}, oldest change first. Start from 0. A
+   * report that grows moves to the end. Reports and gaps share one sequence, which is the same on
+   * every monitor.
+   */
+  List<Change<Report>> reportsAfter(long sequence, int limit);
+
+  /** The same for gaps, which change when they widen, close, or gain or lose a suspect. */
+  List<Change<Gap>> gapsAfter(long sequence, int limit);
+
+  /**
+   * Both, merged by sequence with none skipped. Each value is a {@link Report} or a {@link Gap}.
+   */
+  List<Change<Record>> changesAfter(long sequence, int limit);
+
+  /** Reports that fit, latest {@code settledAt} first. {@code page} is an earlier result's next. */
+  Page search(Search search, @Nullable String page, int limit);
+
+  /** Every group that has a report, largest first. */
+  List<Group> groups();
+
+  /** A report or gap as it now stands, and the number of its latest change. */
+  record Change<T>(long sequence, T value) {}
+
+  /** {@code next} is null on the last page. */
+  record Page(List<Report> reports, @Nullable String next) {}
+
+  /**
+   * Reports that look like one bug.
+   *
+   * @param shape the last hops of the trigger's causes, such as "Dock receives RequestRelease"
+   * @param first the earliest {@code settledAt}
+   * @param example the id of the latest report
+   */
+  record Group(
+      String id,
+      String rule,
+      int clause,
+      List<String> shape,
+      long count,
+      Instant first,
+      Instant last,
+      String example) {}
+}

@@ -1,0 +1,23 @@
+package io.causeline.ledger;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks the reports that fit every part that is present.
+ *
+ * @param key the value of any of the report's bindings, as text
+ * @param actor an actor in the chain, as "Kind/id"
+ * @param group the id of an {@link Archive.Group}
+ * @param from the earliest {@code settledAt}, inclusive
+ * @param to the latest {@code settledAt}, inclusive
+ */
+public record Search(
+    @Nullable String rule,
+    @Nullable String key,
+    @Nullable String actor,
+    @Nullable String group,
+    @Nullable Instant from,
+    @Nullable Instant to) {
+  public static final Search ALL = new Search(null, null, null, null, null, null);
+}

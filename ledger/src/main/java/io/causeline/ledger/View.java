@@ -1,0 +1,65 @@
+package io.causeline.ledger;
+
+import io.causeline.report.NodeState;
+import io.causeline.report.RuleCounts;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ledger's small state at one moment. Times are microseconds of cluster time. A part that has
+ * not changed is the same object as in the view before.
+ *
+ * @param clusterId random; 0 until this monitor has first caught up
+ * @param rosterTime the time of the latest entry; any node not in the roster joins later
+ * @param roster by node id
+ * @param checkedThrough by partition; starts at the cluster's birth
+ * @param counts by rule name, since the rule was installed
+ * @param sequence the latest change to a report or gap
+ * @param cursors by consumer
+ * @param members the admitted monitors, by name
+ */
+public record View(
+    long clusterId,
+    long rosterTime,
+    RuleSet rules,
+    List<NodeState> roster,
+    List<Long> checkedThrough,
+    Map<String, RuleCounts> counts,
+    boolean fleetOff,
+    Set<String> nodesOff,
+    long sequence,
+    long reports,
+    long gaps,
+    long openGaps,
+    Map<String, Long> cursors,
+    List<Member> members,
+    Health health) {
+
+  /** The time up to which all partitions are checked. */
+  public long overallCheckedThrough() {
+    return Collections.min(checkedThrough);
+  }
+
+  /**
+   * How this monitor stands with the others.
+   *
+   * @param leader the leading monitor's name
+   * @param voters the names of the monitors that vote
+   * @param problem why this monitor cannot acknowledge or answer, for an operator; null when it is
+   *     caught up and in touch with a majority
+   * @param warning for an operator, if reports survive less than the crash of any two monitors
+   */
+  public record Health(
+      @Nullable String leader,
+      List<String> voters,
+      @Nullable String problem,
+      @Nullable String warning) {
+
+    public boolean ready() {
+      return problem == null;
+    }
+  }
+}
