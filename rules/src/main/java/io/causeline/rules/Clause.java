@@ -1,0 +1,40 @@
+package io.causeline.rules;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@code must} of a rule.
+ *
+ * @param number its place in the rule, from 1
+ * @param text the clause on one line, for people
+ * @param tokens the clause without comments or spacing, for report ids
+ * @param count how many events, or values of the distinct variable, make the relation true
+ * @param distinctVariable the variable whose values are counted, or {@link #NONE}
+ * @param withinMicros the inclusive time window, or {@link #NONE}
+ * @param withinSteps the step window, or {@link #NONE}
+ * @param through the actors that the ordering path may pass through; empty for no limit
+ * @param indexKey the history's key if the rule has one; else the variables that every alternative
+ *     of every {@code when} selector, of {@code target} and of {@code unless} binds
+ */
+public record Clause(
+    int number,
+    String text,
+    String tokens,
+    Relation relation,
+    boolean negated,
+    Selector target,
+    int count,
+    int distinctVariable,
+    long withinMicros,
+    int withinSteps,
+    @Nullable Selector unless,
+    List<ActorPattern> through,
+    List<Integer> indexKey) {
+  public static final int NONE = -1;
+
+  public Clause {
+    through = List.copyOf(through);
+    indexKey = List.copyOf(indexKey);
+  }
+}

@@ -1,0 +1,40 @@
+package io.causeline.rules;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes events.
+ *
+ * @param actor {@link ActorPattern#ANY} for a dead letter
+ * @param type the message's class name as written; null for a start, stop or failure
+ * @param where may use this pattern's variables and those bound before it: by earlier selectors of
+ *     {@code when}; in a clause, by all of {@code when}; in {@code unless}, by the target too
+ */
+public record Pattern(
+    EventKind kind,
+    ActorPattern actor,
+    @Nullable String type,
+    List<FieldPattern> fields,
+    @Nullable Condition where,
+    String text) {
+  public Pattern {
+    fields = List.copyOf(fields);
+  }
+
+  /** The variables that a matching event gives a value to, in the order written. */
+  public Set<Integer> bound() {
+    Set<Integer> bound = new LinkedHashSet<>();
+    if (actor.id() instanceof Term.Variable variable) {
+      bound.add(variable.index());
+    }
+    for (FieldPattern field : fields) {
+      if (field.term() instanceof Term.Variable variable) {
+        bound.add(variable.index());
+      }
+    }
+    return bound;
+  }
+}

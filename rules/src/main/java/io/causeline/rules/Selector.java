@@ -1,0 +1,19 @@
+package io.causeline.rules;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Patterns joined by {@code or}: an event is selected if it matches any of them. */
+public record Selector(List<Pattern> alternatives, String text) {
+  public Selector {
+    alternatives = List.copyOf(alternatives);
+  }
+
+  /** The variables that have a value whichever alternative matches, in ascending order. */
+  public Set<Integer> alwaysBound() {
+    Set<Integer> common = new TreeSet<>(alternatives.get(0).bound());
+    alternatives.forEach(pattern -> common.retainAll(pattern.bound()));
+    return common;
+  }
+}
