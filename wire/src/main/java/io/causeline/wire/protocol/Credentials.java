@@ -1,0 +1,118 @@
+package io.causeline.wire.protocol;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.Locale;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * One party's credentials for mutual TLS, from a folder of PEM files. A certificate's {@code OU} is
+ * its holder's role. Peers are known by role and not by host name, so every client must check that
+ * its server is a {@link Access#MONITOR}.
+ */
+public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSLContext context) {
+  /** The cluster's certificate authority. */
+  public static final String AUTHORITY_FILE = "ca.crt";
+
+  public static final String CERTIFICATE_FILE = "tls.crt";
+
+  /** An unencrypted PKCS #8 key. */
+  public static final String KEY_FILE = "tls.key";
+
+  /** The secret for keyed hashes. Only agents' folders have it. */
+  public static final String HASH_KEY_FILE = "hash.key";
+
+  /** The role that a certificate grants. */
+  public enum Access {
+    AGENT,
+    MONITOR,
+    READER,
+    ADMIN;
+
+    /** The role as a certificate's {@code OU} spells it. */
+    public String unit() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public static Credentials load(Path folder) throws IOException {
+    try {
+      Certificate own = certificate(folder.resolve(CERTIFICATE_FILE));
+      PrivateKey key = privateKey(folder.resolve(KEY_FILE), own.getPublicKey().getAlgorithm());
+      char[] noPassword = new char[0];
+      KeyStore identity = emptyStore();
+      identity.setKeyEntry("own", key, noPassword, new Certificate[] {own});
+      KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
+      keys.init(identity, noPassword);
+
+      KeyStore authorities = emptyStore();
+      authorities.setCertificateEntry("authority", certificate(folder.resolve(AUTHORITY_FILE)));
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(authorities);
+
+      SSLContext context = SSLContext.getInstance("TLSv1.3");
+      context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+      return new Credentials(keys, trust, context);
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      throw new IOException("cannot load the credentials in " + folder + ": " + e, e);
+    }
+  }
+
+  /** The role of the other end of a session whose handshake is done. */
+  public static Access accessOf(SSLSession session) throws SSLPeerUnverifiedException {
+    return accessOf((X509Certificate) session.getPeerCertificates()[0]);
+  }
+
+  public static Access accessOf(X509Certificate certificate) throws SSLPeerUnverifiedException {
+    String subject = certificate.getSubjectX500Principal().getName();
+    try {
+      for (Rdn part : new LdapName(subject).getRdns()) {
+        for (Access access : Access.values()) {
+          if (part.getType().equals("OU") && part.getValue().equals(access.unit())) {
+            return access;
+          }
+        }
+      }
+    } catch (InvalidNameException e) {
+      throw new SSLPeerUnverifiedException("the certificate's subject is malformed: " + subject);
+    }
+    throw new SSLPeerUnverifiedException("the certificate names no role: " + subject);
+  }
+
+  private static KeyStore emptyStore() throws IOException, GeneralSecurityException {
+    // In memory only. PKCS12 would spend a tenth of a second at start-up on encrypting the key.
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    return store;
+  }
+
+  private static Certificate certificate(Path file) throws IOException, GeneralSecurityException {
+    try (InputStream in = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509").generateCertificate(in);
+    }
+  }
+
+  private static PrivateKey privateKey(Path file, String algorithm)
+      throws IOException, GeneralSecurityException {
+    byte[] der = Base64.getMimeDecoder().decode(Files.readString(file).replaceAll("-----.*", ""));
+    return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(der));
+  }
+}

@@ -1,0 +1,77 @@
+package io.causeline.wire.protocol;
+
+import java.util.List;
+
+/**
+ * A message between an agent and the monitor that is its intake. {@link Frames} has the encoding.
+ *
+ * <p>The agent opens with {@link Hello}. The monitor answers {@link Refused} and closes, or {@link
+ * Welcome} followed by {@link Plan}. From then on the agent sends batches in order, and pings. It
+ * moves to another monitor when it hears nothing, or no new {@link Ack}, for about 1.5 s. Times are
+ * microseconds of cluster time.
+ */
+public sealed interface Frame {
+
+  /**
+   * Registers a node, or resumes one.
+   *
+   * @param token random, and fixed for the node's life. Registering a token again gives the same
+   *     node, and a node can be resumed only with its token
+   * @param cluster from an earlier {@link Welcome}, else 0
+   * @param node from an earlier {@link Welcome}, else 0
+   */
+  record Hello(String name, long token, long cluster, int node) implements Frame {}
+
+  /**
+   * Accepts a node.
+   *
+   * @param cluster random and not 0; tells this cluster of monitors from any other
+   * @param nextBatch the first batch that this monitor lacks. An agent that no longer has it starts
+   *     at a later epoch
+   * @param monitors every monitor's {@code host:port} for agents, in the same order on each
+   */
+  record Welcome(long cluster, int node, long joinedAt, long nextBatch, List<String> monitors)
+      implements Frame {}
+
+  /** Turns an agent away, at any time. The monitor then closes the connection. */
+  record Refused(Reason reason, String detail) implements Frame {}
+
+  /** Why an agent is turned away, which tells it what to do next. */
+  enum Reason {
+    /** Not now, or not here: the agent tries another monitor. */
+    UNAVAILABLE,
+    /** Another cluster's node, or one that has ended: the agent registers as a new node. */
+    UNKNOWN_NODE,
+    /** A wrong version, credential or frame: the agent logs the detail and keeps trying. */
+    REJECTED
+  }
+
+  /**
+   * What to record. Follows {@link Welcome}, and comes again with each change.
+   *
+   * @param plan an encoded capture plan
+   * @param off whether the operator has switched this node off
+   */
+  record Plan(byte[] plan, boolean off) implements Frame {}
+
+  /** One encoded batch. */
+  record Batch(byte[] bytes) implements Frame {}
+
+  /** Three monitors hold all that they will get of the batches up to and including this one. */
+  record Ack(long batch) implements Frame {}
+
+  /** Asks for the time. {@code nonce} means nothing to the monitor. */
+  record Ping(long nonce) implements Frame {}
+
+  /** Answers a ping at once, with a time read after it came and that time's error bound. */
+  record Pong(long nonce, long time, long error) implements Frame {}
+
+  /**
+   * Ends a node, after its last batch. The monitor stores the fact and closes the connection.
+   *
+   * @param clean true if the node exited and nothing is missing after {@code lastBatch}; false if
+   *     it was killed and this is all that its disk held
+   * @param time if clean, the last watermark; else a time by which the node had stopped
+   */
+  record Goodbye(long lastBatch, boolean clean, long time) implements Frame {}
+}

@@ -1,0 +1,177 @@
+package io.causeline.wire.protocol;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Encodes {@link Frame}s: a big-endian length of four bytes, then a body of that length, which is a
+ * type byte and the fields. A hello's fields begin with a magic number and the protocol's version.
+ */
+public final class Frames {
+  public static final int VERSION = 1;
+  public static final int LENGTH_BYTES = 4;
+  public static final int MAX_BODY_BYTES = 4 << 20;
+
+  private static final int MAGIC = 0x43534c4e;
+  private static final int HELLO = 1;
+  private static final int WELCOME = 2;
+  private static final int REFUSED = 3;
+  private static final int PLAN = 4;
+  private static final int BATCH = 5;
+  private static final int ACK = 6;
+  private static final int PING = 7;
+  private static final int PONG = 8;
+  private static final int GOODBYE = 9;
+
+  private Frames() {}
+
+  /** Returns the whole frame, length included. */
+  public static byte[] encode(Frame frame) {
+    int expected = frame instanceof Frame.Batch batch ? batch.bytes().length + 8 : 64;
+    var bytes = new ByteArrayOutputStream(expected);
+    try (var out = new DataOutputStream(bytes)) {
+      out.writeInt(0);
+      writeBody(frame, out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return ByteBuffer.wrap(bytes.toByteArray()).putInt(0, bytes.size() - LENGTH_BYTES).array();
+  }
+
+  /** Reads one frame, blocking until it is complete. */
+  public static Frame read(DataInputStream in) throws IOException {
+    int length = in.readInt();
+    if (length < 1 || length > MAX_BODY_BYTES) {
+      throw new ProtocolException(
+          "a frame of " + length + " bytes is outside the limits of 1 to " + MAX_BODY_BYTES);
+    }
+    byte[] body = in.readNBytes(length);
+    if (body.length < length) {
+      throw new EOFException("the stream ended inside a frame");
+    }
+    return decode(body);
+  }
+
+  /** Decodes a frame's body: what follows its length. */
+  public static Frame decode(byte[] body) throws ProtocolException {
+    var in = new DataInputStream(new ByteArrayInputStream(body));
+    try {
+      Frame frame = readBody(in);
+      if (in.available() > 0) {
+        throw new ProtocolException("a frame has bytes after its last field");
+      }
+      return frame;
+    } catch (ProtocolException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new ProtocolException("a frame is cut short or malformed: " + e);
+    }
+  }
+
+  private static void writeBody(Frame frame, DataOutputStream out) throws IOException {
+    if (frame instanceof Frame.Batch batch) {
+      out.writeByte(BATCH);
+      out.write(batch.bytes());
+    } else if (frame instanceof Frame.Ack ack) {
+      out.writeByte(ACK);
+      out.writeLong(ack.batch());
+    } else if (frame instanceof Frame.Ping ping) {
+      out.writeByte(PING);
+      out.writeLong(ping.nonce());
+    } else if (frame instanceof Frame.Pong pong) {
+      out.writeByte(PONG);
+      out.writeLong(pong.nonce());
+      out.writeLong(pong.time());
+      out.writeLong(pong.error());
+    } else if (frame instanceof Frame.Hello hello) {
+      out.writeByte(HELLO);
+      out.writeInt(MAGIC);
+      out.writeShort(VERSION);
+      out.writeUTF(hello.name());
+      out.writeLong(hello.token());
+      out.writeLong(hello.cluster());
+      out.writeInt(hello.node());
+    } else if (frame instanceof Frame.Welcome welcome) {
+      out.writeByte(WELCOME);
+      out.writeLong(welcome.cluster());
+      out.writeInt(welcome.node());
+      out.writeLong(welcome.joinedAt());
+      out.writeLong(welcome.nextBatch());
+      out.writeShort(welcome.monitors().size());
+      for (String monitor : welcome.monitors()) {
+        out.writeUTF(monitor);
+      }
+    } else if (frame instanceof Frame.Refused refused) {
+      out.writeByte(REFUSED);
+      out.writeByte(refused.reason().ordinal());
+      out.writeUTF(refused.detail());
+    } else if (frame instanceof Frame.Plan plan) {
+      out.writeByte(PLAN);
+      out.writeBoolean(plan.off());
+      out.write(plan.plan());
+    } else if (frame instanceof Frame.Goodbye goodbye) {
+      out.writeByte(GOODBYE);
+      out.writeLong(goodbye.lastBatch());
+      out.writeBoolean(goodbye.clean());
+      out.writeLong(goodbye.time());
+    }
+  }
+
+  private static Frame readBody(DataInputStream in) throws IOException {
+    int type = in.readUnsignedByte();
+    return switch (type) {
+      case BATCH -> new Frame.Batch(in.readAllBytes());
+      case ACK -> new Frame.Ack(in.readLong());
+      case PING -> new Frame.Ping(in.readLong());
+      case PONG -> new Frame.Pong(in.readLong(), in.readLong(), in.readLong());
+      case HELLO -> readHello(in);
+      case WELCOME ->
+          new Frame.Welcome(
+              in.readLong(), in.readInt(), in.readLong(), in.readLong(), readTexts(in));
+      case REFUSED -> new Frame.Refused(readReason(in), in.readUTF());
+      case PLAN -> {
+        boolean off = in.readBoolean();
+        yield new Frame.Plan(in.readAllBytes(), off);
+      }
+      case GOODBYE -> new Frame.Goodbye(in.readLong(), in.readBoolean(), in.readLong());
+      default -> throw new ProtocolException("unknown frame type " + type);
+    };
+  }
+
+  private static Frame.Hello readHello(DataInputStream in) throws IOException {
+    if (in.readInt() != MAGIC) {
+      throw new ProtocolException("the peer is not a Causeline agent");
+    }
+    int version = in.readUnsignedShort();
+    if (version != VERSION) {
+      throw new ProtocolException(
+          "the agent speaks protocol " + version + " and this monitor speaks " + VERSION);
+    }
+    return new Frame.Hello(in.readUTF(), in.readLong(), in.readLong(), in.readInt());
+  }
+
+  private static Frame.Reason readReason(DataInputStream in) throws IOException {
+    int code = in.readUnsignedByte();
+    if (code >= Frame.Reason.values().length) {
+      throw new ProtocolException("unknown reason " + code);
+    }
+    return Frame.Reason.values()[code];
+  }
+
+  private static List<String> readTexts(DataInputStream in) throws IOException {
+    List<String> texts = new ArrayList<>();
+    for (int left = in.readUnsignedShort(); left > 0; left--) {
+      texts.add(in.readUTF());
+    }
+    return List.copyOf(texts);
+  }
+}
