@@ -1,0 +1,23 @@
+package io.causeline.truth;
+
+import java.util.List;
+
+/**
+ * A class of message, declared in a {@link Schema}.
+ *
+ * @param className as {@link Class#getName} gives it, or a built-in name in parentheses
+ * @param supertypes the names of the classes and interfaces by which a rule may also name it
+ * @param fields named as a rule names them, with dots for nesting
+ */
+public record MessageType(
+    int index, String className, List<String> supertypes, List<Field> fields) {
+
+  public String simpleName() {
+    return className.substring(
+        Math.max(className.lastIndexOf('.'), className.lastIndexOf('$')) + 1);
+  }
+
+  public boolean builtIn() {
+    return className.startsWith("(");
+  }
+}
