@@ -30,12 +30,12 @@ import javax.net.ssl.TrustManagerFactory;
  */
 public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSLContext context) {
   /** The cluster's certificate authority. */
-  public static final String AUTHORITY_FILE = "ca.crt";
+  public static final String AUTHORITY_FILE = "ca.pem";
 
-  public static final String CERTIFICATE_FILE = "tls.crt";
+  public static final String CERTIFICATE_FILE = "cert.pem";
 
   /** An unencrypted PKCS #8 key. */
-  public static final String KEY_FILE = "tls.key";
+  public static final String KEY_FILE = "key.pem";
 
   /** The secret for keyed hashes. Only agents' folders have it. */
   public static final String HASH_KEY_FILE = "hash.key";

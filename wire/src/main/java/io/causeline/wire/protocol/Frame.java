@@ -19,8 +19,10 @@ public sealed interface Frame {
    *     node, and a node can be resumed only with its token
    * @param cluster from an earlier {@link Welcome}, else 0
    * @param node from an earlier {@link Welcome}, else 0
+   * @param oldestBatch the first batch that the agent can still send
    */
-  record Hello(String name, long token, long cluster, int node) implements Frame {}
+  record Hello(String name, long token, long cluster, int node, long oldestBatch)
+      implements Frame {}
 
   /**
    * Accepts a node.
@@ -59,6 +61,12 @@ public sealed interface Frame {
 
   /** Three monitors hold all that they will get of the batches up to and including this one. */
   record Ack(long batch) implements Frame {}
+
+  /**
+   * Asks the agent to go back. It sends again from this batch, or from its oldest if that is later:
+   * batches that an agent skips are lost for good. Batches already on their way still arrive first.
+   */
+  record Resend(long fromBatch) implements Frame {}
 
   /** Asks for the time. {@code nonce} means nothing to the monitor. */
   record Ping(long nonce) implements Frame {}

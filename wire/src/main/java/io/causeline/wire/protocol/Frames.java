@@ -31,6 +31,7 @@ public final class Frames {
   private static final int PING = 7;
   private static final int PONG = 8;
   private static final int GOODBYE = 9;
+  private static final int RESEND = 10;
 
   private Frames() {}
 
@@ -84,6 +85,9 @@ public final class Frames {
     } else if (frame instanceof Frame.Ack ack) {
       out.writeByte(ACK);
       out.writeLong(ack.batch());
+    } else if (frame instanceof Frame.Resend resend) {
+      out.writeByte(RESEND);
+      out.writeLong(resend.fromBatch());
     } else if (frame instanceof Frame.Ping ping) {
       out.writeByte(PING);
       out.writeLong(ping.nonce());
@@ -100,6 +104,7 @@ public final class Frames {
       out.writeLong(hello.token());
       out.writeLong(hello.cluster());
       out.writeInt(hello.node());
+      out.writeLong(hello.oldestBatch());
     } else if (frame instanceof Frame.Welcome welcome) {
       out.writeByte(WELCOME);
       out.writeLong(welcome.cluster());
@@ -131,6 +136,7 @@ public final class Frames {
     return switch (type) {
       case BATCH -> new Frame.Batch(in.readAllBytes());
       case ACK -> new Frame.Ack(in.readLong());
+      case RESEND -> new Frame.Resend(in.readLong());
       case PING -> new Frame.Ping(in.readLong());
       case PONG -> new Frame.Pong(in.readLong(), in.readLong(), in.readLong());
       case HELLO -> readHello(in);
@@ -156,7 +162,7 @@ public final class Frames {
       throw new ProtocolException(
           "the agent speaks protocol " + version + " and this monitor speaks " + VERSION);
     }
-    return new Frame.Hello(in.readUTF(), in.readLong(), in.readLong(), in.readInt());
+    return new Frame.Hello(in.readUTF(), in.readLong(), in.readLong(), in.readInt(), in.readLong());
   }
 
   private static Frame.Reason readReason(DataInputStream in) throws IOException {
