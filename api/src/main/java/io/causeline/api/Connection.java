@@ -1,0 +1,176 @@
+package io.causeline.api;
+
+import io.causeline.report.Json;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each request to whichever monitor answers, and stays with that one while it does. */
+final class Connection {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final long RETRY_MILLIS = 150;
+
+  private final List<URI> monitors;
+  private final HttpClient http;
+  private volatile @Nullable URI chosen;
+
+  Connection(List<String> addresses, @Nullable SSLContext tls) {
+    String scheme = tls == null ? "http://" : "https://";
+    monitors = addresses.stream().map(address -> URI.create(scheme + address)).toList();
+    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    http = (tls == null ? builder : builder.sslContext(tls)).build();
+  }
+
+  List<URI> monitors() {
+    return monitors;
+  }
+
+  /**
+   * The body of a successful answer. Every request of the API is safe to repeat.
+   *
+   * @param body null for a GET
+   * @param timeout for one monitor, after which it counts as paused
+   * @param patience for the whole cluster
+   */
+  byte[] call(String path, @Nullable Object body, Duration timeout, Duration patience) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        // A slow answer gets longer each time, or a large one might never arrive.
+        return join(send(liveMonitor(), path, body, timeout.multipliedBy(attempt)));
+      } catch (Refusal refusal) {
+        if (!refusal.isUnavailable()) {
+          throw refusal;
+        }
+        chosen = null;
+        if (System.nanoTime() > deadline || Thread.currentThread().isInterrupted()) {
+          throw refusal;
+        }
+        join(new CompletableFuture<>().completeOnTimeout("", RETRY_MILLIS, TimeUnit.MILLISECONDS));
+      }
+    }
+  }
+
+  /** A monitor that is up and current. */
+  URI liveMonitor() {
+    URI monitor = chosen;
+    if (monitor == null) {
+      monitor = firstToAnswer("/api/v1/ready");
+      chosen = monitor;
+    }
+    return monitor;
+  }
+
+  /** Asks all at once, so that a paused monitor costs no time. */
+  URI firstToAnswer(String path) {
+    CompletableFuture<URI> first = new CompletableFuture<>();
+    Map<URI, Refusal> refusals = new TreeMap<>();
+    for (URI monitor : monitors) {
+      var unused =
+          send(monitor, path, null, PROBE_TIMEOUT)
+              .whenComplete(
+                  (answer, failure) -> {
+                    if (failure == null) {
+                      first.complete(monitor);
+                      return;
+                    }
+                    synchronized (refusals) {
+                      refusals.put(monitor, asRefusal(failure));
+                      if (refusals.size() == monitors.size()) {
+                        first.completeExceptionally(noneAnswers(refusals));
+                      }
+                    }
+                  });
+    }
+    return join(first);
+  }
+
+  byte[] get(URI monitor, String path) {
+    return join(send(monitor, path, null, PROBE_TIMEOUT));
+  }
+
+  private CompletableFuture<byte[]> send(
+      URI monitor, String path, @Nullable Object body, Duration timeout) {
+    HttpRequest.Builder request = HttpRequest.newBuilder(monitor.resolve(path));
+    if (body != null) {
+      request.header("Content-Type", "application/json");
+      request.POST(HttpRequest.BodyPublishers.ofString(Json.MAPPER.valueToTree(body).toString()));
+    }
+    CompletableFuture<HttpResponse<byte[]>> exchange =
+        http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    // The request's own timeout would end at the headers, and miss a pause in mid-body.
+    return exchange
+        .thenApply(Connection::successfulBody)
+        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .whenComplete((answer, failure) -> exchange.cancel(true));
+  }
+
+  private static byte[] successfulBody(HttpResponse<byte[]> response) {
+    int status = response.statusCode();
+    if (status < 300) {
+      return response.body();
+    }
+    try {
+      String cause = Json.MAPPER.readValue(response.body(), Requests.Failure.class).error();
+      throw status >= 500 ? Refusal.unavailable(cause) : new Refusal(status, cause);
+    } catch (IOException e) {
+      throw Refusal.unavailable("answered HTTP " + status + ", and not as a monitor does");
+    }
+  }
+
+  private static Refusal noneAnswers(Map<URI, Refusal> refusals) {
+    String causes =
+        refusals.entrySet().stream()
+            .map(entry -> "\n  " + entry.getKey().getAuthority() + ": " + entry.getValue().getMessage())
+            .collect(Collectors.joining());
+    return refusals.values().stream().allMatch(Refusal::isUnavailable)
+        ? Refusal.unavailable("no monitor can answer" + causes)
+        : Refusal.forbidden("the monitors refuse this client" + causes);
+  }
+
+  private static <T> T join(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw asRefusal(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw Refusal.unavailable("interrupted");
+    }
+  }
+
+  private static Refusal asRefusal(Throwable failure) {
+    Throwable root = failure;
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof Refusal refusal) {
+        return refusal;
+      } else if (cause instanceof TimeoutException) {
+        return Refusal.unavailable("no answer in time");
+      } else if (cause instanceof ConnectException) {
+        return Refusal.unavailable("cannot connect");
+      } else if (cause instanceof SSLException) {
+        return Refusal.unavailable("TLS failed; check --credentials (" + cause.getMessage() + ")");
+      }
+      root = cause;
+    }
+    return Refusal.unavailable(
+        "the connection broke; a monitor with TLS does this if --credentials is missing or wrong ("
+            + root.getMessage()
+            + ")");
+  }
+}

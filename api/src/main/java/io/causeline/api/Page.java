@@ -1,0 +1,11 @@
+package io.causeline.api;
+
+import java.util.List;
+
+/**
+ * A stretch of the change feed.
+ *
+ * @param next the position to ask after for the next page, on any monitor
+ * @param more false if the page reaches the feed's present end
+ */
+public record Page(List<Change> changes, long next, boolean more) {}

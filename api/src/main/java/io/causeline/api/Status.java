@@ -1,0 +1,61 @@
+package io.causeline.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.causeline.report.RuleCounts;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One monitor's view of the cluster.
+ *
+ * @param monitor the name of the monitor that answers
+ * @param now cluster time
+ * @param checkedThrough null until anything has been checked
+ * @param problem why this monitor can have nothing acknowledged; null when it can
+ * @param off what is switched off
+ */
+public record Status(
+    String monitor,
+    Instant now,
+    @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Instant checkedThrough,
+    @Nullable String problem,
+    long reports,
+    long gaps,
+    long openGaps,
+    long rulesVersion,
+    List<Rule> rules,
+    List<Monitor> monitors,
+    List<Node> nodes,
+    List<Switch> off) {
+
+  /**
+   * How a rule has fared.
+   *
+   * @param neverMatched the text of each of its patterns that no event has matched
+   */
+  public record Rule(String name, RuleCounts counts, List<String> neverMatched) {}
+
+  /**
+   * A member of the cluster.
+   *
+   * @param address host and port of its HTTP API
+   * @param up whether the answering monitor hears from it
+   */
+  public record Monitor(String name, String address, boolean up, boolean leader) {}
+
+  /**
+   * One run of an application JVM.
+   *
+   * @param state live, silent, exited or gone
+   * @param since when it joined, if live; otherwise when it was last heard
+   * @param problem what its agent cannot do, such as a hook that does not fire
+   */
+  public record Node(int id, String name, String state, Instant since, @Nullable String problem) {}
+
+  /** Whether the answering monitor leads the cluster. */
+  public boolean leads() {
+    return problem == null
+        && monitors.stream().anyMatch(member -> member.leader() && member.name().equals(monitor));
+  }
+}

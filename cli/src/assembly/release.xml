@@ -1,0 +1,25 @@
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>release</id>
+  <includeBaseDirectory>false</includeBaseDirectory>
+  <dependencySets>
+    <dependencySet><outputDirectory>lib</outputDirectory><scope>runtime</scope></dependencySet>
+  </dependencySets>
+  <fileSets>
+    <fileSet><directory>src/dist</directory><outputDirectory>.</outputDirectory><fileMode>0755</fileMode></fileSet>
+    <fileSet>
+      <directory>../agent/target</directory><outputDirectory>.</outputDirectory>
+      <includes><include>causeline-agent.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>../lab/dispatch/target</directory><outputDirectory>demo</outputDirectory>
+      <includes><include>causeline-dispatch.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>..</directory><outputDirectory>.</outputDirectory>
+      <includes>
+        <include>LICENSE</include><include>README.md</include><include>CHANGELOG.md</include>
+        <include>docs/**</include><include>examples/**</include><include>deploy/**</include>
+      </includes>
+    </fileSet>
+  </fileSets>
+</assembly>

@@ -1,0 +1,76 @@
+package io.causeline.cli;
+
+import io.causeline.api.Refusal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code causeline} command. Each subcommand is a class that returns an {@link Exit} code. */
+@Command(
+    name = "causeline",
+    description = "Checks rules across the actors of a live Pekko or Akka system.",
+    version = "causeline 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      RulesCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .registerConverter(Address.class, Address::parse)
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((mistake, args) -> explainUsage(mistake))
+        .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command));
+  }
+
+  private static int explainUsage(ParameterException mistake) {
+    CommandLine command = mistake.getCommandLine();
+    command.getErr().println(Text.safeLines(String.valueOf(mistake.getMessage())));
+    if (command.getSubcommands().isEmpty()) {
+      command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+    } else {
+      command.usage(command.getErr());
+    }
+    return Exit.BAD_INPUT;
+  }
+
+  private static int explain(Exception thrown, CommandLine command) throws Exception {
+    Exception failure = thrown instanceof UncheckedIOException io ? io.getCause() : thrown;
+    if (!(failure instanceof Refusal || failure instanceof IOException)) {
+      throw thrown;
+    }
+    command.getErr().println(Text.safeLines(cause(failure)));
+    return failure instanceof Refusal refusal && refusal.isUnavailable()
+        ? Exit.FAILED
+        : Exit.BAD_INPUT;
+  }
+
+  private static String cause(Exception failure) {
+    if (failure instanceof NoSuchFileException) {
+      return failure.getMessage() + ": no such file";
+    } else if (failure instanceof AccessDeniedException) {
+      return failure.getMessage() + ": permission denied";
+    } else if (failure instanceof FileAlreadyExistsException) {
+      return failure.getMessage() + ": a file of this name is in the way";
+    } else if (failure instanceof CharacterCodingException) {
+      return "the file is not UTF-8 text";
+    }
+    return String.valueOf(failure.getMessage());
+  }
+}

@@ -1,0 +1,12 @@
+package io.causeline.cli;
+
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "rules",
+    description = "Check, test and install rules.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      RulesShowCommand.class,
+    })
+final class RulesCommand {}

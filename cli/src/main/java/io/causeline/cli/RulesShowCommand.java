@@ -1,0 +1,17 @@
+package io.causeline.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "show", description = "Print the rule file that the cluster runs.")
+final class RulesShowCommand implements Callable<Integer> {
+  @Mixin ClusterOptions cluster;
+
+  @Override
+  public Integer call() throws IOException {
+    System.out.println(Text.safeLines(cluster.client().rules().text()));
+    return Exit.OK;
+  }
+}

@@ -1,0 +1,26 @@
+package io.causeline.cli;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Keeps users' text from acting on a terminal. */
+final class Text {
+  /** Control characters, line separators, and the invisible ones that reorder a line. */
+  private static final Pattern UNSAFE =
+      Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\u202A-\\u202E\\u2066-\\u2069]");
+
+  private Text() {}
+
+  /** One line, with each unsafe character written as its escape. */
+  static String safe(String text) {
+    return UNSAFE
+        .matcher(text)
+        .replaceAll(
+            found -> Matcher.quoteReplacement("\\u%04x".formatted((int) found.group().charAt(0))));
+  }
+
+  static String safeLines(String text) {
+    return text.replace('\t', ' ').lines().map(Text::safe).collect(Collectors.joining("\n"));
+  }
+}
