@@ -136,7 +136,9 @@ final class Connection {
   private static Refusal noneAnswers(Map<URI, Refusal> refusals) {
     String causes =
         refusals.entrySet().stream()
-            .map(entry -> "\n  " + entry.getKey().getAuthority() + ": " + entry.getValue().getMessage())
+            .map(
+                entry ->
+                    "\n  " + entry.getKey().getAuthority() + ": " + entry.getValue().getMessage())
             .collect(Collectors.joining());
     return refusals.values().stream().allMatch(Refusal::isUnavailable)
         ? Refusal.unavailable("no monitor can answer" + causes)
