@@ -6,7 +6,7 @@
   <description>The HTTP API, its client, and the integrations.</description>
   <dependencies>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-report</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>io.causeline</groupId><artifactId>causeline-wire</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.causeline</groupId><artifactId>causeline-ledger</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.javalin</groupId><artifactId>javalin</artifactId><version>6.7.0</version></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
   </dependencies>

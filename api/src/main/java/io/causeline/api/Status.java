@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.report.RuleCounts;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param now cluster time
  * @param checkedThrough null until anything has been checked
  * @param problem why this monitor can have nothing acknowledged; null when it can
+ * @param warning something that the operator should mend, though checking goes on
  * @param off what is switched off
  */
 public record Status(
@@ -20,6 +22,7 @@ public record Status(
     Instant now,
     @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Instant checkedThrough,
     @Nullable String problem,
+    @Nullable String warning,
     long reports,
     long gaps,
     long openGaps,
@@ -39,23 +42,34 @@ public record Status(
   /**
    * A member of the cluster.
    *
-   * @param address host and port of its HTTP API
    * @param up whether the answering monitor hears from it
+   * @param state a word or two, such as "checking" or "catching up"
+   * @param figures by camel-case name, such as lagMs or cpuSecondsTotal. Each is also a metric, and
+   *     a name that ends in Total is a counter
    */
-  public record Monitor(String name, String address, boolean up, boolean leader) {}
+  public record Monitor(
+      String name,
+      boolean up,
+      boolean leader,
+      boolean voter,
+      String state,
+      Map<String, Number> figures) {}
 
   /**
    * One run of an application JVM.
    *
    * @param state live, silent, exited or gone
    * @param since when it joined, if live; otherwise when it was last heard
+   * @param intake the monitor that it sends to
+   * @param watermark the time through which its records have come
    * @param problem what its agent cannot do, such as a hook that does not fire
    */
-  public record Node(int id, String name, String state, Instant since, @Nullable String problem) {}
-
-  /** Whether the answering monitor leads the cluster. */
-  public boolean leads() {
-    return problem == null
-        && monitors.stream().anyMatch(member -> member.leader() && member.name().equals(monitor));
-  }
+  public record Node(
+      int id,
+      String name,
+      String state,
+      Instant since,
+      @Nullable String intake,
+      @Nullable Instant watermark,
+      @Nullable String problem) {}
 }

@@ -2,6 +2,7 @@ package io.causeline.cli;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
+import io.causeline.monitor.MonitorAddress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,7 +20,7 @@ final class ClusterOptions {
       split = ",",
       defaultValue = "${env:CAUSELINE_CLUSTER}",
       description = "The monitors of any cluster. Default: $CAUSELINE_CLUSTER.")
-  @Nullable List<Address> addresses;
+  @Nullable List<MonitorAddress> addresses;
 
   @Option(
       names = "--credentials",
@@ -28,7 +29,7 @@ final class ClusterOptions {
       description = "A folder made by 'causeline credentials'. Default: $CAUSELINE_CREDENTIALS.")
   @Nullable Path credentials;
 
-  List<Address> monitors() throws IOException {
+  List<MonitorAddress> monitors() throws IOException {
     if (dir != null) {
       return LocalCluster.open(dir).monitors();
     }
@@ -40,7 +41,7 @@ final class ClusterOptions {
 
   /** Where agents and simulated nodes connect, as host:port. */
   List<String> agentAddresses() throws IOException {
-    return monitors().stream().map(Address::forAgents).toList();
+    return monitors().stream().map(MonitorAddress::toString).toList();
   }
 
   /** The folder to connect to the agents' port with; null if the cluster has no credentials. */
@@ -49,6 +50,7 @@ final class ClusterOptions {
   }
 
   ApiClient client() throws IOException {
-    return new ApiClient(monitors().stream().map(Address::toString).toList(), null);
+    return new ApiClient(
+        monitors().stream().map(at -> at.host() + ":" + at.httpPort()).toList(), null);
   }
 }

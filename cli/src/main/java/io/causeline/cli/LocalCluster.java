@@ -1,6 +1,7 @@
 package io.causeline.cli;
 
 import io.causeline.api.Refusal;
+import io.causeline.monitor.MonitorAddress;
 import io.causeline.report.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,9 +27,9 @@ final class LocalCluster {
     return new LocalCluster(Json.MAPPER.readValue(file.toFile(), Layout.class));
   }
 
-  List<Address> monitors() {
+  List<MonitorAddress> monitors() {
     return IntStream.range(0, layout.monitors())
-        .mapToObj(index -> new Address("127.0.0.1", layout.port() + 10 * index))
+        .mapToObj(index -> MonitorAddress.local(layout.port(), index))
         .toList();
   }
 }

@@ -1,6 +1,7 @@
 package io.causeline.cli;
 
 import io.causeline.api.Refusal;
+import io.causeline.monitor.MonitorAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
@@ -11,6 +12,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 
 /** The {@code causeline} command. Each subcommand is a class that returns an {@link Exit} code. */
 @Command(
@@ -32,11 +34,19 @@ public final class Main {
 
   static CommandLine commandLine() {
     return new CommandLine(new Main())
-        .registerConverter(Address.class, Address::parse)
+        .registerConverter(MonitorAddress.class, Main::address)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((mistake, args) -> explainUsage(mistake))
         .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command));
+  }
+
+  private static MonitorAddress address(String text) {
+    try {
+      return MonitorAddress.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
   }
 
   private static int explainUsage(ParameterException mistake) {
