@@ -1,0 +1,12 @@
+package io.causeline.wire;
+
+/**
+ * One incarnation of an actor, or a thread, as one {@link BatchWriter} knows it. Only the writer's
+ * thread touches these fields, so a recorder may extend this with state for application threads.
+ */
+public class Actor {
+  long firstSeq = -1;
+  long lastSeq = -1;
+  long lastStep;
+  int lastRole;
+}

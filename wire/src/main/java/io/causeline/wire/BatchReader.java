@@ -1,0 +1,206 @@
+package io.causeline.wire;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor over one node's batches, given in order from the start of an epoch. It allocates nothing
+ * for a record. The caller remembers who each record's actor is, and at which step it was.
+ */
+public final class BatchReader {
+  private final ByteReader in = new ByteReader(new byte[0]);
+  private final List<Role> roles = new ArrayList<>();
+  private final List<Shape> shapes = new ArrayList<>();
+  private long epochFirst;
+  private long end;
+  private long record;
+  private int flags;
+  private long clock;
+  private long sameActorAs;
+  private int roleIndex;
+  private int idOffset;
+  private int idLength;
+  private long firstRecord;
+  private long step;
+  private long previous;
+  private long cause;
+  private int causeIndex;
+  private int shapeIndex;
+  private int valuesOffset;
+
+  public BatchHeader open(byte[] batch) {
+    BatchHeader header = BatchHeader.read(in.reset(batch, 0));
+    record = Stamp.record(header.node(), header.firstSeq()) - 1;
+    end = record + header.records();
+    clock = 0;
+    if (header.startsEpoch()) {
+      epochFirst = record + 1;
+      roles.clear();
+      shapes.clear();
+    }
+    return header;
+  }
+
+  /** Moves to the batch's next record, if it has one. */
+  public boolean next() {
+    if (record == end) {
+      return false;
+    }
+    record++;
+    flags = in.int8();
+    clock += in.signed();
+    readActor();
+    step = (flags & RecordLayout.STEP_FOLLOWS) != 0 ? in.varint() : -1;
+    previous =
+        switch (flags & RecordLayout.PREVIOUS_MASK) {
+          case RecordLayout.PREVIOUS_IS_ACTORS_LAST -> sameActorAs;
+          case RecordLayout.PREVIOUS_NONE -> Stamp.NONE;
+          case RecordLayout.PREVIOUS_UNKNOWN -> Stamp.UNKNOWN;
+          default -> back(in.varint(), 1);
+        };
+    readCause();
+    shapeIndex = define(shapes, Shape::read);
+    valuesOffset = in.position();
+    for (int left = shapeIndex < 0 ? 0 : shapes.get(shapeIndex).fields().size(); left > 0; left--) {
+      Values.skip(in);
+    }
+    return true;
+  }
+
+  private void readActor() {
+    long distance = in.varint();
+    if (distance != 0) {
+      sameActorAs = back(distance, 1);
+      if (sameActorAs < epochFirst) {
+        throw new WireException("a record's actor is not defined in its epoch");
+      }
+      return;
+    }
+    sameActorAs = Stamp.NONE;
+    roleIndex = define(roles, Role::read);
+    if (roleIndex < 0) {
+      throw new WireException("an actor has no role");
+    }
+    idOffset = in.position();
+    Values.skip(in);
+    idLength = in.position() - idOffset;
+    firstRecord = RecordLayout.namesFirstRecord(role()) ? back(in.varint(), 0) : Stamp.NONE;
+  }
+
+  private void readCause() {
+    int mode = in.count();
+    causeIndex = 0;
+    if (mode <= RecordLayout.CAUSE_UNKNOWN) {
+      cause = mode == RecordLayout.CAUSE_NONE ? Stamp.NONE : Stamp.UNKNOWN;
+    } else if (mode == RecordLayout.CAUSE_OWN) {
+      cause = back(in.varint(), 1);
+      causeIndex = Stamp.OWN;
+    } else {
+      int node = mode - RecordLayout.CAUSE_LOCAL;
+      cause = node == 0 ? back(in.varint(), 1) : Stamp.record(node, Stamp.seq(in.varint()));
+      causeIndex = in.count();
+      if (node > Stamp.NODE_MAX || node == Stamp.node(record) || causeIndex > Stamp.INDEX_MAX) {
+        throw new WireException("a record's cause is out of range");
+      }
+    }
+  }
+
+  private long back(long distance, int least) {
+    if (distance < least || distance > Stamp.seq(record)) {
+      throw new WireException("a record names one that cannot precede it");
+    }
+    return record - distance;
+  }
+
+  private <T> int define(List<T> known, Function<ByteReader, T> read) {
+    int number = in.count();
+    if (number == known.size() + 1) {
+      known.add(read.apply(in));
+    } else if (number > known.size()) {
+      throw new WireException("a name is used before it is defined");
+    }
+    return number - 1;
+  }
+
+  public long record() {
+    return record;
+  }
+
+  public RecordKind kind() {
+    return RecordKind.of(flags & RecordLayout.KIND_MASK);
+  }
+
+  public boolean onStrand() {
+    return (flags & RecordLayout.ON_STRAND) != 0;
+  }
+
+  public long clock() {
+    return clock;
+  }
+
+  /** The actor's last record in this epoch, or {@link Stamp#NONE} if this record defines it. */
+  public long sameActorAs() {
+    return sameActorAs;
+  }
+
+  /** Of a record that defines its actor. */
+  public Role role() {
+    return roles.get(roleIndex);
+  }
+
+  /** The role's number in this epoch, from 0. */
+  public int roleIndex() {
+    return roleIndex;
+  }
+
+  /** Where in the batch the id of the actor that this record defines lies, as a value. */
+  public int idOffset() {
+    return idOffset;
+  }
+
+  public int idLength() {
+    return idLength;
+  }
+
+  /** Tells the defined actor from others of its name; {@link Stamp#NONE} for entities and threads. */
+  public long firstRecord() {
+    return firstRecord;
+  }
+
+  /** The actor's step, given the step of {@link #sameActorAs}. */
+  public long step(long stepOfActorsLast) {
+    return step >= 0 ? step : stepOfActorsLast + (kind() == RecordKind.STEP ? 1 : 0);
+  }
+
+  public long previous() {
+    return previous;
+  }
+
+  public long cause() {
+    return cause;
+  }
+
+  public int causeIndex() {
+    return causeIndex;
+  }
+
+  public @Nullable Shape shape() {
+    return shapeIndex < 0 ? null : shapes.get(shapeIndex);
+  }
+
+  /** The shape's number in this epoch, from 0; -1 if there is none. */
+  public int shapeIndex() {
+    return shapeIndex;
+  }
+
+  /** Where in the batch the record's values lie. */
+  public int valuesOffset() {
+    return valuesOffset;
+  }
+
+  public int valuesLength() {
+    return in.position() - valuesOffset;
+  }
+}

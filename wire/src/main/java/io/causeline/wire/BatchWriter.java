@@ -1,0 +1,188 @@
+package io.causeline.wire;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes one node's records, in their sequence, as batches. One thread uses it. Each record is
+ * {@link #begin}, {@link #cause}, {@link #message}, and one {@link #value} for each shape field.
+ */
+public final class BatchWriter {
+  private final int node;
+  private final ByteWriter body = new ByteWriter();
+  private final ByteWriter whole = new ByteWriter();
+  private final Map<Role, Integer> roles = new IdentityHashMap<>();
+  private final Map<Shape, Integer> shapes = new IdentityHashMap<>();
+  private final List<Role> rolesInOrder = new ArrayList<>();
+  private final List<Notice> notices = new ArrayList<>();
+  private long number;
+  private long nextSeq;
+  private long batchFirstSeq;
+  private long epochFirstSeq;
+  private long epochWatermark;
+  private boolean startsEpoch = true;
+  private long lastClock;
+  private long latest;
+  private long latestEarlier;
+
+  public BatchWriter(int node) {
+    this.node = node;
+  }
+
+  /** The id that the next record will have. A node's first record has seq 0. */
+  public long nextRecord() {
+    return Stamp.record(node, nextSeq);
+  }
+
+  public int size() {
+    return body.size();
+  }
+
+  /**
+   * Begins a record and returns its id.
+   *
+   * @param id the entity id, else the actor's or thread's name; it is normalized here
+   * @param step the step that the actor has reached, this record included
+   * @param onStrand true if the record is not in the actor's own order: a continuation's, a root or
+   *     a dead letter
+   * @param previous the record before this one in the actor's or the strand's order, or {@link
+   *     Stamp#NONE} or {@link Stamp#UNKNOWN}
+   */
+  @SuppressWarnings("ReferenceEquality") // Roles are told apart by identity.
+  public long begin(RecordKind kind, long clock, Actor actor, Role role, Object id, long step,
+      boolean onStrand, long previous) {
+    long seq = nextSeq++;
+    boolean known = actor.lastSeq >= epochFirstSeq && rolesInOrder.get(actor.lastRole) == role;
+    boolean stepFollows = !known || step != actor.lastStep + (kind == RecordKind.STEP ? 1 : 0);
+    int previousMode = previousMode(previous, known ? actor.lastSeq : -1);
+    body.int8(kind.ordinal() | (onStrand ? RecordLayout.ON_STRAND : 0)
+        | (stepFollows ? RecordLayout.STEP_FOLLOWS : 0) | previousMode);
+    body.signed(clock - lastClock);
+    lastClock = clock;
+    latest = Math.max(latest, clock);
+    if (known) {
+      body.varint(seq - actor.lastSeq);
+    } else {
+      define(actor, role, id, seq);
+    }
+    if (stepFollows) {
+      body.varint(step);
+    }
+    if (previousMode == RecordLayout.PREVIOUS_FOLLOWS) {
+      body.varint(seq - Stamp.seq(previous));
+    }
+    actor.lastSeq = seq;
+    actor.lastStep = step;
+    return Stamp.record(node, seq);
+  }
+
+  /**
+   * Says what caused the record.
+   *
+   * @param cause a stamp's record, an earlier record of the same actor, {@link Stamp#NONE} or {@link
+   *     Stamp#UNKNOWN}
+   * @param index the stamp's index, or {@link Stamp#OWN}
+   */
+  public BatchWriter cause(long cause, int index) {
+    if (!Stamp.isRecord(cause)) {
+      body.varint(cause == Stamp.NONE ? RecordLayout.CAUSE_NONE : RecordLayout.CAUSE_UNKNOWN);
+    } else if (index == Stamp.OWN) {
+      body.varint(RecordLayout.CAUSE_OWN).varint(nextSeq - 1 - Stamp.seq(cause));
+    } else if (Stamp.node(cause) == node) {
+      body.varint(RecordLayout.CAUSE_LOCAL).varint(nextSeq - 1 - Stamp.seq(cause)).varint(index);
+    } else {
+      body.varint((long) RecordLayout.CAUSE_LOCAL + Stamp.node(cause));
+      body.varint(Stamp.seq(cause)).varint(index);
+    }
+    return this;
+  }
+
+  /** Says which message the record sends or receives; null if it has none. */
+  public BatchWriter message(@Nullable Shape shape) {
+    Integer index = shape == null ? Integer.valueOf(0) : shapes.get(shape);
+    if (index != null) {
+      body.varint(index);
+    } else if (shape != null) {
+      shapes.put(shape, shapes.size() + 1);
+      shape.write(body.varint(shapes.size()));
+    }
+    return this;
+  }
+
+  public BatchWriter value(long value) {
+    Values.write(body, value);
+    return this;
+  }
+
+  /** The value is normalized here. */
+  public BatchWriter value(@Nullable Object value) {
+    Values.write(body, value);
+    return this;
+  }
+
+  public void notice(Notice notice) {
+    notices.add(notice);
+  }
+
+  /** Ends the batch, and the epoch if it is due. {@link BatchHeader} explains the arguments. */
+  public byte[] finish(long watermark, int clockErrorMicros, int planVersion, boolean last) {
+    whole.clear();
+    new BatchHeader(node, number++, startsEpoch, last, batchFirstSeq, (int) (nextSeq - batchFirstSeq),
+            latestEarlier, watermark, clockErrorMicros, planVersion, notices)
+        .write(whole);
+    byte[] batch = whole.raw(body).toArray();
+    body.clear();
+    notices.clear();
+    batchFirstSeq = nextSeq;
+    lastClock = 0;
+    latest = Math.max(latest, watermark);
+    latestEarlier = latest;
+    // Epochs turn at the same times on all nodes, so that a monitor can skip ahead on all at once.
+    startsEpoch = false;
+    if (watermark / BatchHeader.EPOCH_MICROS != epochWatermark / BatchHeader.EPOCH_MICROS) {
+      startEpoch();
+    }
+    epochWatermark = watermark;
+    return batch;
+  }
+
+  /** Makes the next batch start an epoch. Call it only between batches. */
+  public void startEpoch() {
+    startsEpoch = true;
+    epochFirstSeq = nextSeq;
+    roles.clear();
+    rolesInOrder.clear();
+    shapes.clear();
+  }
+
+  private static int previousMode(long previous, long actorsLastSeq) {
+    if (!Stamp.isRecord(previous)) {
+      return previous == Stamp.NONE ? RecordLayout.PREVIOUS_NONE : RecordLayout.PREVIOUS_UNKNOWN;
+    }
+    return Stamp.seq(previous) == actorsLastSeq
+        ? RecordLayout.PREVIOUS_IS_ACTORS_LAST
+        : RecordLayout.PREVIOUS_FOLLOWS;
+  }
+
+  private void define(Actor actor, Role role, Object id, long seq) {
+    body.varint(0);
+    Integer index = roles.get(role);
+    actor.lastRole = index == null ? roles.size() : index;
+    body.varint(actor.lastRole + 1L);
+    if (index == null) {
+      roles.put(role, actor.lastRole);
+      rolesInOrder.add(role);
+      role.write(body);
+    }
+    Values.write(body, id);
+    if (actor.firstSeq < 0) {
+      actor.firstSeq = seq;
+    }
+    if (RecordLayout.namesFirstRecord(role)) {
+      body.varint(seq - actor.firstSeq);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.causeline.wire;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** Reads what {@link ByteWriter} wrote. Any bad input throws {@link WireException}. */
+public final class ByteReader {
+  private byte[] bytes;
+  private int position;
+
+  public ByteReader(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  public ByteReader reset(byte[] other, int at) {
+    bytes = other;
+    position = at;
+    return this;
+  }
+
+  public int position() {
+    return position;
+  }
+
+  public void seek(int at) {
+    position = at;
+  }
+
+  public int remaining() {
+    return bytes.length - position;
+  }
+
+  public void skip(int length) {
+    if (length > remaining()) {
+      throw new WireException("input ends too early");
+    }
+    position += length;
+  }
+
+  public int int8() {
+    if (position >= bytes.length) {
+      throw new WireException("input ends too early");
+    }
+    return bytes[position++] & 0xFF;
+  }
+
+  public long int64() {
+    long value = 0;
+    for (int i = 0; i < Long.BYTES; i++) {
+      value = value << Byte.SIZE | int8();
+    }
+    return value;
+  }
+
+  public long varint() {
+    int first = int8();
+    if (first < 0x80) {
+      return first;
+    }
+    long value = first & 0x7F;
+    for (int shift = 7; shift < Long.SIZE; shift += 7) {
+      int next = int8();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new WireException("a number is too long");
+  }
+
+  public long signed() {
+    long zigzag = varint();
+    return zigzag >>> 1 ^ -(zigzag & 1);
+  }
+
+  /** A varint that is an int and not negative. */
+  public int count() {
+    long value = varint();
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new WireException("a count is out of range");
+    }
+    return (int) value;
+  }
+
+  public <T> T oneOf(T[] choices) {
+    int index = count();
+    if (index >= choices.length) {
+      throw new WireException("unknown choice " + index);
+    }
+    return choices[index];
+  }
+
+  public byte[] blob() {
+    int length = count();
+    skip(length);
+    return Arrays.copyOfRange(bytes, position - length, position);
+  }
+
+  public String text() {
+    int length = count();
+    skip(length);
+    return new String(bytes, position - length, length, StandardCharsets.UTF_8);
+  }
+
+  public List<String> texts() {
+    return list(ByteReader::text);
+  }
+
+  /** A count, then that many items of at least a byte each. */
+  public <T> List<T> list(Function<ByteReader, T> item) {
+    List<T> items = new ArrayList<>();
+    for (int left = count(); left > 0; left--) {
+      items.add(item.apply(this));
+    }
+    return List.copyOf(items);
+  }
+}

@@ -1,0 +1,82 @@
+package io.causeline.wire;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+
+/** A growing array of varints, big-endian numbers and text. */
+public final class ByteWriter {
+  private byte[] bytes = new byte[256];
+  private int size;
+
+  public int size() {
+    return size;
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  public byte[] toArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  public ByteWriter int8(int value) {
+    reserve(1);
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  public ByteWriter int64(long value) {
+    for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+      int8((int) (value >>> shift));
+    }
+    return this;
+  }
+
+  public ByteWriter varint(long value) {
+    reserve(10);
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      bytes[size++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    bytes[size++] = (byte) rest;
+    return this;
+  }
+
+  public ByteWriter signed(long value) {
+    return varint(value << 1 ^ value >> 63);
+  }
+
+  public ByteWriter raw(byte[] source, int from, int length) {
+    reserve(length);
+    System.arraycopy(source, from, bytes, size, length);
+    size += length;
+    return this;
+  }
+
+  public ByteWriter raw(ByteWriter source) {
+    return raw(source.bytes, 0, source.size);
+  }
+
+  public ByteWriter blob(byte[] source) {
+    return varint(source.length).raw(source, 0, source.length);
+  }
+
+  public ByteWriter text(String text) {
+    return blob(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public ByteWriter texts(List<String> texts) {
+    varint(texts.size());
+    texts.forEach(this::text);
+    return this;
+  }
+
+  private void reserve(int more) {
+    if (size + more > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));
+    }
+  }
+}

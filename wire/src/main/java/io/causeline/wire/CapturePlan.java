@@ -1,0 +1,73 @@
+package io.causeline.wire;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that an agent knows of the rules: which events to record in full, and which fields to read.
+ *
+ * @param shown fields to read from every message that has them
+ * @param hashedFields paths of fields that leave only as a keyed hash
+ * @param hashedKinds kinds of actor whose ids leave only as a keyed hash
+ */
+public record CapturePlan(
+    int version,
+    List<String> shown,
+    List<String> hashedFields,
+    List<String> hashedKinds,
+    List<Kind> kinds,
+    List<Capture> captures) {
+
+  public static final CapturePlan EMPTY =
+      new CapturePlan(0, List.of(), List.of(), List.of(), List.of(), List.of());
+
+  /** A declared kind. {@code pattern} is a glob, or a type name where it goes by class. */
+  public record Kind(String name, By by, String pattern) {}
+
+  /** What a kind's pattern is compared with. */
+  public enum By {
+    NAME,
+    PATH,
+    CLASS
+  }
+
+  /**
+   * An event that some rule names.
+   *
+   * @param actorKind null for any actor, and for roots
+   * @param type null for a lifecycle event
+   */
+  public record Capture(
+      EventKind event, @Nullable String actorKind, @Nullable String type, List<String> fields) {}
+
+  public byte[] encode() {
+    ByteWriter out = new ByteWriter();
+    out.varint(version).texts(shown).texts(hashedFields).texts(hashedKinds).varint(kinds.size());
+    for (Kind kind : kinds) {
+      out.text(kind.name()).varint(kind.by().ordinal()).text(kind.pattern());
+    }
+    out.varint(captures.size());
+    for (Capture capture : captures) {
+      out.varint(capture.event().ordinal());
+      out.text(capture.actorKind() == null ? "" : capture.actorKind());
+      out.text(capture.type() == null ? "" : capture.type()).texts(capture.fields());
+    }
+    return out.toArray();
+  }
+
+  public static CapturePlan decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new CapturePlan(
+        in.count(),
+        in.texts(),
+        in.texts(),
+        in.texts(),
+        in.list(at -> new Kind(at.text(), at.oneOf(By.values()), at.text())),
+        in.list(at -> new Capture(at.oneOf(EventKind.values()), orNull(at), orNull(at), at.texts())));
+  }
+
+  private static @Nullable String orNull(ByteReader in) {
+    String text = in.text();
+    return text.isEmpty() ? null : text;
+  }
+}

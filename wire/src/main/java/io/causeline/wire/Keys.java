@@ -1,0 +1,58 @@
+package io.causeline.wire;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The hash of keys that all nodes and monitors share. Gaps name its partitions, so it is fixed. */
+public final class Keys {
+  public static final int PARTITIONS = 60;
+
+  /** The code of {@link Values#UNREADABLE}. */
+  public static final long UNREADABLE = 0x2545F4914F6CDD1DL;
+
+  private Keys() {}
+
+  /** Whole numbers never collide with each other. */
+  public static long code(long whole) {
+    return mix(whole + 0x9E3779B97F4A7C15L);
+  }
+
+  /** A 64-bit code of a value in its normal form. */
+  public static long code(@Nullable Object value) {
+    if (value instanceof Long whole) {
+      return code(whole.longValue());
+    } else if (Values.UNREADABLE.equals(value)) {
+      return UNREADABLE;
+    }
+    String text = String.valueOf(value);
+    long hash = value instanceof String ? 1 : 2;
+    for (int i = 0; i < text.length(); i++) {
+      hash = (Long.rotateLeft(hash, 23) ^ text.charAt(i)) * 0x9E3779B97F4A7C15L + i;
+    }
+    return mix(hash);
+  }
+
+  /** Adds the next value's code to a key's hash, which starts at 0. */
+  public static long combine(long hash, long code) {
+    return mix(hash * 31 + code);
+  }
+
+  public static int partition(long hash) {
+    return (int) ((hash >>> 32) * PARTITIONS >>> 32);
+  }
+
+  /** The partition of a key. An empty key goes by its rule's name. */
+  public static int partition(String rule, List<@Nullable Object> key) {
+    long hash = key.isEmpty() ? code(rule) : 0;
+    for (Object value : key) {
+      hash = combine(hash, code(value));
+    }
+    return partition(hash);
+  }
+
+  private static long mix(long bits) {
+    long mixed = (bits ^ bits >>> 30) * 0xBF58476D1CE4E5B9L;
+    mixed = (mixed ^ mixed >>> 27) * 0x94D049BB133111EBL;
+    return mixed ^ mixed >>> 31;
+  }
+}

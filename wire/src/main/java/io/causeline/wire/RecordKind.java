@@ -1,0 +1,44 @@
+package io.causeline.wire;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a record says. The order is part of the wire format. */
+public enum RecordKind {
+  /** An incarnation begins. Its cause is the spawn; an entity's has none. */
+  START(EventKind.START),
+  /** An actor handles a message. */
+  STEP(EventKind.RECEIVE),
+  /** A send that a rule names. Its cause is the record that began the step, aside or strand. */
+  SEND(EventKind.SEND),
+  /** A send with no past. Its actor is a thread. */
+  ROOT(EventKind.SEND),
+  /** Activity in the actor's own order that is no step. Its cause, if any, is its own record. */
+  ASIDE(null),
+  /** A continuation begins, and receives the message that set it up. */
+  STRAND(EventKind.RECEIVE),
+  /** The same continuation receives a completion or an ask's reply. */
+  JOIN(EventKind.RECEIVE),
+  FAIL(EventKind.FAIL),
+  STOP(EventKind.STOP),
+  DEAD_LETTER(EventKind.DEAD_LETTER);
+
+  private static final RecordKind[] ALL = values();
+
+  private final @Nullable EventKind event;
+
+  RecordKind(@Nullable EventKind event) {
+    this.event = event;
+  }
+
+  /** The event that rules and chains see in such a record. */
+  public @Nullable EventKind event() {
+    return event;
+  }
+
+  public static RecordKind of(int ordinal) {
+    if (ordinal >= ALL.length) {
+      throw new WireException("unknown record kind " + ordinal);
+    }
+    return ALL[ordinal];
+  }
+}

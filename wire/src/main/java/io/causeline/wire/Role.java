@@ -1,0 +1,35 @@
+package io.causeline.wire;
+
+import java.util.List;
+
+/**
+ * What a group of actors are, under one version of the plan. Writers tell roles apart by identity,
+ * so keep one instance of each.
+ *
+ * @param kind the entity type, else the class's simple name
+ * @param kinds every kind that a rule could call it by, {@code kind} included
+ */
+public record Role(
+    String kind, List<String> kinds, String className, Nature nature, int planVersion) {
+
+  /** For roots, dead letters and continuations that no actor set up. The id is the thread's name. */
+  public static final Role THREAD = new Role("", List.of(), "", Nature.THREAD, Integer.MAX_VALUE);
+
+  /** How identity and causes work for a role. The order is part of the wire format. */
+  public enum Nature {
+    PLAIN,
+    /** One actor across incarnations, known by its kind and id. */
+    ENTITY,
+    /** A stream's interpreter: what causes its sends is unknown. */
+    OPAQUE,
+    THREAD
+  }
+
+  public void write(ByteWriter out) {
+    out.text(kind).texts(kinds).text(className).varint(nature.ordinal()).varint(planVersion);
+  }
+
+  public static Role read(ByteReader in) {
+    return new Role(in.text(), in.texts(), in.text(), in.oneOf(Nature.values()), in.count());
+  }
+}

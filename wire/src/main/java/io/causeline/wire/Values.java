@@ -1,0 +1,180 @@
+package io.causeline.wire;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Field values and actor ids in their normal form, in which equal values are {@code equals}: Long,
+ * BigDecimal (never a long), String (never a long's digits), Boolean, null or {@link #UNREADABLE}.
+ */
+public final class Values {
+  /** A field that is absent, threw, or holds something that is no plain value. */
+  public static final Object UNREADABLE = Marker.UNREADABLE;
+
+  /** Longer text keeps its beginning and a hash of the whole, so that it still joins exactly. */
+  public static final int TEXT_MAX = 256;
+
+  private static final int DIGITS_MAX = 400;
+  private static final int NULL = 1;
+  private static final int FALSE = 3;
+  private static final int TRUE = 5;
+  private static final int NOT_READ = 7;
+  private static final int WIDE = 9;
+  private static final int DECIMAL = 11;
+  private static final int TEXT = 13;
+
+  private enum Marker {
+    UNREADABLE
+  }
+
+  private Values() {}
+
+  /** Runs no application code. */
+  public static @Nullable Object normalize(@Nullable Object raw) {
+    if (raw == null || raw instanceof Long || raw instanceof Boolean) {
+      return raw;
+    } else if (raw instanceof String text) {
+      return ofText(text);
+    } else if (raw instanceof Integer || raw instanceof Short || raw instanceof Byte) {
+      return ((Number) raw).longValue();
+    } else if (raw instanceof Enum<?> constant && !(raw instanceof Marker)) {
+      return constant.name();
+    } else if (raw instanceof Double || raw instanceof Float) {
+      boolean finite = Double.isFinite(((Number) raw).doubleValue());
+      return finite ? ofDecimal(new BigDecimal(raw.toString())) : raw.toString();
+    } else if (raw.getClass() == BigDecimal.class) {
+      return ofDecimal((BigDecimal) raw);
+    } else if (raw.getClass() == BigInteger.class) {
+      return ofDecimal(new BigDecimal((BigInteger) raw));
+    } else if (raw instanceof Character || raw instanceof UUID) {
+      return ofText(raw.toString());
+    }
+    return UNREADABLE;
+  }
+
+  private static Object ofDecimal(BigDecimal raw) {
+    if (raw.precision() > DIGITS_MAX || Math.abs((long) raw.scale()) > DIGITS_MAX) {
+      return UNREADABLE;
+    }
+    BigDecimal number = raw.stripTrailingZeros();
+    if (number.scale() <= 0 && number.toBigInteger().bitLength() < Long.SIZE) {
+      return number.longValue();
+    }
+    return number;
+  }
+
+  private static Object ofText(String text) {
+    if (text.length() > TEXT_MAX) {
+      int end = text.offsetByCodePoints(0, TEXT_MAX / 4);
+      return text.substring(0, end) + "…" + Long.toHexString(Keys.code(text));
+    }
+    if (looksWhole(text)) {
+      try {
+        return Long.parseLong(text);
+      } catch (NumberFormatException tooLarge) {
+        return text;
+      }
+    }
+    return text;
+  }
+
+  /** "007" and "+7" stay text: they are not the way that the number is written. */
+  private static boolean looksWhole(String text) {
+    int first = text.startsWith("-") ? 1 : 0;
+    if (text.length() == first || text.length() - first > 19) {
+      return false;
+    }
+    for (int i = first; i < text.length(); i++) {
+      if (text.charAt(i) < '0' || text.charAt(i) > '9') {
+        return false;
+      }
+    }
+    return text.charAt(first) != '0' || text.length() == 1;
+  }
+
+  /** A whole number is an even varint; anything else is an odd tag and what follows it. */
+  public static void write(ByteWriter out, long value) {
+    long zigzag = value << 1 ^ value >> 63;
+    if (zigzag >= 0) {
+      out.varint(zigzag << 1);
+    } else {
+      out.varint(WIDE).int64(value);
+    }
+  }
+
+  public static void write(ByteWriter out, @Nullable Object raw) {
+    Object value = normalize(raw);
+    if (value == null) {
+      out.varint(NULL);
+    } else if (value instanceof Long whole) {
+      write(out, whole.longValue());
+    } else if (value instanceof String text) {
+      out.varint(TEXT).text(text);
+    } else if (value instanceof Boolean truth) {
+      out.varint(truth ? TRUE : FALSE);
+    } else if (value instanceof BigDecimal number) {
+      out.varint(DECIMAL).text(number.toString());
+    } else {
+      out.varint(NOT_READ);
+    }
+  }
+
+  public static @Nullable Object read(ByteReader in) {
+    long tag = in.varint();
+    if ((tag & 1) == 0) {
+      return whole(tag);
+    }
+    return switch (checked(tag)) {
+      case NULL -> null;
+      case FALSE -> false;
+      case TRUE -> true;
+      case WIDE -> in.int64();
+      case DECIMAL -> decimal(in.text());
+      case TEXT -> in.text();
+      default -> UNREADABLE;
+    };
+  }
+
+  /** Reads a value as its {@link Keys#code}, with no allocation for a whole number. */
+  public static long readCode(ByteReader in) {
+    int start = in.position();
+    long tag = in.varint();
+    if ((tag & 1) == 0) {
+      return Keys.code(whole(tag));
+    }
+    in.seek(start);
+    return Keys.code(read(in));
+  }
+
+  public static void skip(ByteReader in) {
+    long tag = in.varint();
+    if ((tag & 1) != 0) {
+      switch (checked(tag)) {
+        case WIDE -> in.skip(Long.BYTES);
+        case DECIMAL, TEXT -> in.skip(in.count());
+        default -> {}
+      }
+    }
+  }
+
+  private static long whole(long tag) {
+    return tag >>> 2 ^ -(tag >>> 1 & 1);
+  }
+
+  private static int checked(long tag) {
+    if (tag < 0 || tag > TEXT) {
+      throw new WireException("unknown value tag " + tag);
+    }
+    return (int) tag;
+  }
+
+  private static Object decimal(String digits) {
+    try {
+      return digits.length() > 2 * DIGITS_MAX ? UNREADABLE : ofDecimal(new BigDecimal(digits));
+    } catch (NumberFormatException notANumber) {
+      return UNREADABLE;
+    }
+  }
+}
