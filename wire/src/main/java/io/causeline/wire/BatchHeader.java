@@ -48,10 +48,23 @@ public record BatchHeader(
     }
     int flags = in.int8();
     BatchHeader header =
-        new BatchHeader(in.count(), in.varint(), (flags & 1) != 0, (flags & 2) != 0, in.varint(),
-            in.count(), in.varint(), in.varint(), in.count(), in.count(), in.list(Notice::read));
+        new BatchHeader(
+            in.count(),
+            in.varint(),
+            (flags & 1) != 0,
+            (flags & 2) != 0,
+            in.varint(),
+            in.count(),
+            in.varint(),
+            in.varint(),
+            in.count(),
+            in.count(),
+            in.list(Notice::read));
     boolean seqFits = Stamp.seq(header.firstSeq) == header.firstSeq;
-    if (header.node < 1 || header.node > Stamp.NODE_MAX || header.number < 0 || !seqFits
+    if (header.node < 1
+        || header.node > Stamp.NODE_MAX
+        || header.number < 0
+        || !seqFits
         || header.records > in.remaining()) {
       throw new WireException("a batch's header is out of range");
     }

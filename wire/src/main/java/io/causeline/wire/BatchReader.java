@@ -164,7 +164,9 @@ public final class BatchReader {
     return idLength;
   }
 
-  /** Tells the defined actor from others of its name; {@link Stamp#NONE} for entities and threads. */
+  /**
+   * Tells the defined actor from others of its name; {@link Stamp#NONE} for entities and threads.
+   */
   public long firstRecord() {
     return firstRecord;
   }

@@ -3,7 +3,6 @@ package io.causeline.wire;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +13,8 @@ public final class BatchWriter {
   private final int node;
   private final ByteWriter body = new ByteWriter();
   private final ByteWriter whole = new ByteWriter();
-  private final Map<Role, Integer> roles = new IdentityHashMap<>();
-  private final Map<Shape, Integer> shapes = new IdentityHashMap<>();
+  private final IdentityHashMap<Role, Integer> roles = new IdentityHashMap<>();
+  private final IdentityHashMap<Shape, Integer> shapes = new IdentityHashMap<>();
   private final List<Role> rolesInOrder = new ArrayList<>();
   private final List<Notice> notices = new ArrayList<>();
   private long number;
@@ -52,14 +51,24 @@ public final class BatchWriter {
    *     Stamp#NONE} or {@link Stamp#UNKNOWN}
    */
   @SuppressWarnings("ReferenceEquality") // Roles are told apart by identity.
-  public long begin(RecordKind kind, long clock, Actor actor, Role role, Object id, long step,
-      boolean onStrand, long previous) {
+  public long begin(
+      RecordKind kind,
+      long clock,
+      Actor actor,
+      Role role,
+      Object id,
+      long step,
+      boolean onStrand,
+      long previous) {
     long seq = nextSeq++;
     boolean known = actor.lastSeq >= epochFirstSeq && rolesInOrder.get(actor.lastRole) == role;
     boolean stepFollows = !known || step != actor.lastStep + (kind == RecordKind.STEP ? 1 : 0);
     int previousMode = previousMode(previous, known ? actor.lastSeq : -1);
-    body.int8(kind.ordinal() | (onStrand ? RecordLayout.ON_STRAND : 0)
-        | (stepFollows ? RecordLayout.STEP_FOLLOWS : 0) | previousMode);
+    body.int8(
+        kind.ordinal()
+            | (onStrand ? RecordLayout.ON_STRAND : 0)
+            | (stepFollows ? RecordLayout.STEP_FOLLOWS : 0)
+            | previousMode);
     body.signed(clock - lastClock);
     lastClock = clock;
     latest = Math.max(latest, clock);
@@ -82,8 +91,8 @@ public final class BatchWriter {
   /**
    * Says what caused the record.
    *
-   * @param cause a stamp's record, an earlier record of the same actor, {@link Stamp#NONE} or {@link
-   *     Stamp#UNKNOWN}
+   * @param cause a stamp's record, an earlier record of the same actor, {@link Stamp#NONE} or
+   *     {@link Stamp#UNKNOWN}
    * @param index the stamp's index, or {@link Stamp#OWN}
    */
   public BatchWriter cause(long cause, int index) {
@@ -130,8 +139,18 @@ public final class BatchWriter {
   /** Ends the batch, and the epoch if it is due. {@link BatchHeader} explains the arguments. */
   public byte[] finish(long watermark, int clockErrorMicros, int planVersion, boolean last) {
     whole.clear();
-    new BatchHeader(node, number++, startsEpoch, last, batchFirstSeq, (int) (nextSeq - batchFirstSeq),
-            latestEarlier, watermark, clockErrorMicros, planVersion, notices)
+    new BatchHeader(
+            node,
+            number++,
+            startsEpoch,
+            last,
+            batchFirstSeq,
+            (int) (nextSeq - batchFirstSeq),
+            latestEarlier,
+            watermark,
+            clockErrorMicros,
+            planVersion,
+            notices)
         .write(whole);
     byte[] batch = whole.raw(body).toArray();
     body.clear();

@@ -63,7 +63,8 @@ public record CapturePlan(
         in.texts(),
         in.texts(),
         in.list(at -> new Kind(at.text(), at.oneOf(By.values()), at.text())),
-        in.list(at -> new Capture(at.oneOf(EventKind.values()), orNull(at), orNull(at), at.texts())));
+        in.list(
+            at -> new Capture(at.oneOf(EventKind.values()), orNull(at), orNull(at), at.texts())));
   }
 
   private static @Nullable String orNull(ByteReader in) {

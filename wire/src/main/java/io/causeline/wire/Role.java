@@ -12,7 +12,9 @@ import java.util.List;
 public record Role(
     String kind, List<String> kinds, String className, Nature nature, int planVersion) {
 
-  /** For roots, dead letters and continuations that no actor set up. The id is the thread's name. */
+  /**
+   * For roots, dead letters and continuations that no actor set up. The id is the thread's name.
+   */
   public static final Role THREAD = new Role("", List.of(), "", Nature.THREAD, Integer.MAX_VALUE);
 
   /** How identity and causes work for a role. The order is part of the wire format. */

@@ -1,0 +1,18 @@
+package io.causeline.engine;
+
+import java.nio.LongBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where open matches, look-back events and their chains are kept. A monitor maps a file, so that
+ * state which is not in use goes to disk. Several threads may call it at once.
+ */
+@FunctionalInterface
+public interface StateMemory {
+
+  /**
+   * Gives the engine a chunk of at most 8 MiB to keep for good, with any content. Null means that
+   * the limit is reached: the engine then forgets its oldest state and flags what needed it.
+   */
+  @Nullable LongBuffer allocate(int longs);
+}
