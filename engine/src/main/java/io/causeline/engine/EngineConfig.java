@@ -21,7 +21,8 @@ public record EngineConfig(
 
   /** One thread, and all state on the heap. */
   public static EngineConfig inMemory(long stepLogBytes) {
-    return new EngineConfig(stepLogBytes, 60_000_000, 400_000, LongBuffer::allocate, 1, Runnable::run);
+    return new EngineConfig(
+        stepLogBytes, 60_000_000, 400_000, LongBuffer::allocate, 1, Runnable::run);
   }
 
   public EngineConfig withStepLogMicros(long micros) {
