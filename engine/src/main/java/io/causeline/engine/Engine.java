@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Turns the batches of all nodes into reports and gaps. It does no I/O and reads no clock: time is
  * what watermarks and the roster say. One thread calls it. It starts with no partition.
  */
+@SuppressWarnings("DoNotCallSuggester")
 public final class Engine {
   public Engine(EngineConfig config) {}
 
