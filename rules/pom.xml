@@ -6,5 +6,16 @@
   <description>The rule language: grammar, compiler and plan.</description>
   <dependencies>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-wire</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>org.antlr</groupId><artifactId>antlr4-runtime</artifactId><version>4.13.2</version></dependency>
+    <dependency><groupId>org.apache.commons</groupId><artifactId>commons-text</artifactId><version>1.15.0</version></dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>org.antlr</groupId><artifactId>antlr4-maven-plugin</artifactId><version>4.13.2</version>
+        <configuration><listener>false</listener><treatWarningsAsErrors>true</treatWarningsAsErrors></configuration>
+        <executions><execution><goals><goal>antlr4</goal></goals></execution></executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -37,4 +37,9 @@ public record Clause(
     through = List.copyOf(through);
     indexKey = List.copyOf(indexKey);
   }
+
+  /** {@code target}, then {@code unless} if there is one. */
+  public List<Selector> selectors() {
+    return unless == null ? List.of(target) : List.of(target, unless);
+  }
 }

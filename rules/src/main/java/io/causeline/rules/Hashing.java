@@ -1,6 +1,7 @@
 package io.causeline.rules;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The field paths, and the actor kinds whose ids, leave the application only as a keyed hash. */
 public record Hashing(List<String> fields, List<String> actorKinds) {
@@ -9,5 +10,24 @@ public record Hashing(List<String> fields, List<String> actorKinds) {
   public Hashing {
     fields = List.copyOf(fields);
     actorKinds = List.copyOf(actorKinds);
+  }
+
+  /** Whether a declaration covers this path. */
+  public boolean hidesField(String path) {
+    return fields.stream().anyMatch(declared -> covers(declared, path));
+  }
+
+  /** Whether the ids of this kind are hashed; null stands for {@code any}. */
+  public boolean hidesIdOf(@Nullable String kind) {
+    return kind != null && actorKinds.contains(kind);
+  }
+
+  /** {@code card} covers {@code card()}, {@code payment.card} and {@code card.number} too. */
+  static boolean covers(String declared, String path) {
+    return dotted(path).contains(dotted(declared));
+  }
+
+  private static String dotted(String path) {
+    return "." + path.replace("()", "") + ".";
   }
 }

@@ -17,4 +17,9 @@ public record History(
   public History {
     key = List.copyOf(key);
   }
+
+  /** {@code from}, then {@code until} if there is one. */
+  public List<Selector> selectors() {
+    return until == null ? List.of(from) : List.of(from, until);
+  }
 }

@@ -1,5 +1,6 @@
 package io.causeline.rules;
 
+import io.causeline.wire.EventKind;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,13 +1,14 @@
 package io.causeline.rules;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One compiled rule. Its variables are numbered, so a match's bindings are a plain array.
  *
- * @param variables names by index: those of {@code when} first, then each clause's own, then the
- *     history's own
+ * @param variables names by index: those of {@code when} first, then the history's own, then each
+ *     clause's
  * @param when the sequence of events; the last is the trigger
  * @param whenTokens the {@code when} without comments or spacing, for report ids
  * @param fingerprint changes when the rule's tokens, or a declaration that it uses, change
@@ -29,5 +30,16 @@ public record Rule(
 
   public Selector trigger() {
     return when.get(when.size() - 1);
+  }
+
+  /** Every pattern of the rule, in the order written. */
+  public List<Pattern> patterns() {
+    List<Selector> selectors = new ArrayList<>();
+    if (history != null) {
+      selectors.addAll(history.selectors());
+    }
+    selectors.addAll(when);
+    clauses.forEach(clause -> selectors.addAll(clause.selectors()));
+    return selectors.stream().flatMap(selector -> selector.alternatives().stream()).toList();
   }
 }

@@ -22,6 +22,10 @@ public final class RuleException extends Exception {
     this.problems = List.copyOf(problems);
   }
 
+  public RuleException(String file, int line, int column, String cause) {
+    this(List.of(new Problem(file, line, column, cause)));
+  }
+
   public List<Problem> problems() {
     return problems;
   }

@@ -16,4 +16,11 @@ public record Selector(List<Pattern> alternatives, String text) {
     alternatives.forEach(pattern -> common.retainAll(pattern.bound()));
     return common;
   }
+
+  /** The variables that at least one alternative binds, in ascending order. */
+  public Set<Integer> everBound() {
+    Set<Integer> all = new TreeSet<>();
+    alternatives.forEach(pattern -> all.addAll(pattern.bound()));
+    return all;
+  }
 }

@@ -1,0 +1,123 @@
+package io.causeline.rules;
+
+import io.causeline.rules.syntax.RulesParser.FieldPathContext;
+import io.causeline.rules.syntax.RulesParser.FileContext;
+import io.causeline.rules.syntax.RulesParser.HashingContext;
+import io.causeline.rules.syntax.RulesParser.KindContext;
+import io.causeline.rules.syntax.RulesParser.KindDeclarationContext;
+import io.causeline.rules.syntax.RulesParser.RuleBlockContext;
+import io.causeline.wire.CapturePlan;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Turns a rule file into a {@link RuleSet}. Declarations hold for the whole file. */
+public final class RuleCompiler {
+  private final Source source;
+  private final FileContext file;
+
+  private RuleCompiler(Source source) throws RuleException {
+    this.source = source;
+    this.file = source.parse();
+  }
+
+  public static RuleSet compile(Path file) throws RuleException {
+    return compile(file.toString(), SourceText.read(file));
+  }
+
+  /** Compiles {@code text}; {@code fileName} is only for messages. */
+  public static RuleSet compile(String fileName, String text) throws RuleException {
+    return new RuleCompiler(new Source(fileName, text)).compileFile();
+  }
+
+  private RuleSet compileFile() throws RuleException {
+    List<String> shown =
+        paths(
+            "shown fields",
+            file.show().stream().flatMap(show -> show.fieldPath().stream()).toList());
+    List<CapturePlan.Kind> kinds =
+        source.atMost(Limits.RULES, "actor kinds", file.kindDeclaration()).stream()
+            .map(RuleCompiler::kind)
+            .toList();
+    List<FieldPathContext> hashedFields = new ArrayList<>();
+    List<KindContext> hashedKinds = new ArrayList<>();
+    for (HashingContext declaration : file.hashing()) {
+      hashedFields.addAll(declaration.fieldPath());
+      hashedKinds.addAll(declaration.kind());
+    }
+    Hashing hashing =
+        new Hashing(
+            paths("hashed fields", hashedFields),
+            source.atMost(Limits.RULES, "hashed kinds", hashedKinds).stream()
+                .map(kind -> Literals.text(kind.getText()))
+                .distinct()
+                .toList());
+    RuleSet rules = new RuleSet(shown, kinds, hashing, rules(kinds, hashing));
+    source.failOnProblems();
+    refuseMisspeltHashing(rules, hashedFields, hashedKinds);
+    source.failOnProblems();
+    return rules;
+  }
+
+  private List<String> paths(String what, List<FieldPathContext> paths) {
+    return source.atMost(Limits.FIELDS, what, paths).stream()
+        .map(path -> PatternCompiler.path(source, path))
+        .distinct()
+        .toList();
+  }
+
+  private static CapturePlan.Kind kind(KindDeclarationContext syntax) {
+    String pattern = Literals.text(syntax.getChild(syntax.getChildCount() - 1).getText());
+    CapturePlan.By by = CapturePlan.By.valueOf(syntax.by.getText().toUpperCase(Locale.ROOT));
+    return new CapturePlan.Kind(
+        Literals.text(syntax.kind().getText()),
+        by,
+        by == CapturePlan.By.CLASS ? PatternCompiler.typeName(pattern) : pattern);
+  }
+
+  private List<Rule> rules(List<CapturePlan.Kind> kinds, Hashing hashing) {
+    List<Rule> rules = new ArrayList<>();
+    Set<String> names = new HashSet<>();
+    for (RuleBlockContext block : source.atMost(Limits.RULES, "rules", file.ruleBlock())) {
+      Rule rule = new RuleBlockCompiler(source, kinds, hashing).compile(block);
+      if (!names.add(rule.name())) {
+        source.problem(block.ruleName(), "there is already a rule named '" + rule.name() + "'");
+      }
+      rules.add(rule);
+    }
+    return rules;
+  }
+
+  /** A misspelt declaration would let the real value leave the application in the clear. */
+  private void refuseMisspeltHashing(
+      RuleSet rules, List<FieldPathContext> fields, List<KindContext> kinds) {
+    Set<String> captured = rules.fieldPaths();
+    Set<String> knownKinds = new TreeSet<>();
+    rules.kinds().forEach(kind -> knownKinds.add(kind.name()));
+    for (Pattern pattern : rules.patterns()) {
+      if (pattern.actor().kind() != null) {
+        knownKinds.add(pattern.actor().kind());
+      }
+    }
+    for (FieldPathContext field : fields) {
+      String name = field.getText();
+      if (captured.stream().noneMatch(path -> Hashing.covers(name, path))) {
+        source.problem(
+            field,
+            "no rule or 'show' names a field '" + name + "'" + Spelling.hint(name, captured));
+      }
+    }
+    // A kind that no rule names still appears in chains, so only a near miss is refused.
+    for (KindContext kind : kinds) {
+      String name = kind.getText();
+      String hint = Spelling.hint(name, knownKinds);
+      if (kind.STRING() == null && !knownKinds.contains(name) && !hint.isEmpty()) {
+        source.problem(kind, "no rule names the kind '" + name + "'" + hint + " If not, quote it");
+      }
+    }
+  }
+}
