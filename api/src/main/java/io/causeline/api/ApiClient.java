@@ -1,18 +1,22 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Archive;
+import io.causeline.ledger.Search;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
+import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +25,14 @@ import org.jspecify.annotations.Nullable;
  * is cut off. Methods throw {@link Refusal}, and may be called from many threads.
  */
 public final class ApiClient {
+  private static final String STATUS = "/api/v1/status";
   private static final Duration PATIENCE = Duration.ofSeconds(8);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration FOLLOW_TIMEOUT = Duration.ofMillis(1500);
   private static final int FOLLOW_WAIT_MILLIS = 400;
+
+  private static final int SEARCH_PAGE = 100;
 
   private final Connection connection;
 
@@ -33,26 +40,32 @@ public final class ApiClient {
    * Makes no connection yet.
    *
    * @param addresses host:port of each monitor's API
-   * @param tls null for a loopback cluster without credentials
+   * @param credentials null for a loopback cluster that has none
    */
-  public ApiClient(List<String> addresses, @Nullable SSLContext tls) {
+  public ApiClient(List<String> addresses, @Nullable Credentials credentials) {
+    SSLContext tls = credentials == null ? null : MonitorTrust.clientContext(credentials);
     connection = new Connection(addresses.stream().distinct().toList(), tls);
   }
 
   /** The view of a current monitor or, if there is none, of any that answers. */
   public Status status() {
-    String path = "/api/v1/status";
+    return parse(statusJson(), Status.class);
+  }
+
+  private byte[] statusJson() {
     try {
-      return parse(connection.call(path, null, READ_TIMEOUT, Duration.ZERO), Status.class);
+      return connection.call(STATUS, null, READ_TIMEOUT, Duration.ZERO);
     } catch (Refusal noneCurrent) {
-      return parse(connection.get(connection.firstToAnswer(path), path), Status.class);
+      return connection.ask(connection.firstToAnswer(STATUS), STATUS, null, READ_TIMEOUT);
     }
   }
 
   /** Whether every monitor is up and current. */
   public boolean allReady() {
     try {
-      connection.monitors().forEach(monitor -> connection.get(monitor, "/api/v1/ready"));
+      connection
+          .monitors()
+          .forEach(monitor -> connection.ask(monitor, Connection.READY, null, READ_TIMEOUT));
       return true;
     } catch (Refusal notYet) {
       return false;
@@ -65,34 +78,69 @@ public final class ApiClient {
   }
 
   public Report report(String id) {
-    return read("/api/v1/reports/" + URLEncoder.encode(id, StandardCharsets.UTF_8), Report.class);
+    return read("/api/v1/reports/" + Query.encode(id), Report.class);
   }
 
   /** Every report so far, each once, in its latest version. */
   public List<Report> reports() {
-    Map<String, Report> reports = new LinkedHashMap<>();
-    readChanges(
-        0,
-        change -> {
-          if (change.report() != null) {
-            reports.put(change.report().id(), change.report());
-          }
-        });
-    return List.copyOf(reports.values());
+    return latest("changes", Change::report, Report::id);
   }
 
+  public Gap gap(String id) {
+    return read("/api/v1/gaps/" + Query.encode(id), Gap.class);
+  }
+
+  /** Every gap so far, earliest first. */
   public List<Gap> gaps() {
-    return List.of(read("/api/v1/gaps", Gap[].class));
+    return latest("gaps", Change::gap, Gap::id).stream()
+        .sorted(Comparator.comparing(Gap::from))
+        .toList();
+  }
+
+  /** Passes on the reports that fit, latest first, up to a limit. */
+  public void search(Search search, long limit, Consumer<Report> consumer) {
+    String next = null;
+    for (long left = limit; left > 0; ) {
+      String query = Math.min(left, SEARCH_PAGE) + Query.of(search) + Query.parameter("page", next);
+      Archive.Page page = read("/api/v1/reports?limit=" + query, Archive.Page.class);
+      page.reports().forEach(consumer);
+      next = page.next();
+      left = next == null ? 0 : left - page.reports().size();
+    }
+  }
+
+  /** Reports that look like one bug, largest group first. */
+  public List<Archive.Group> groups() {
+    return List.of(read("/api/v1/groups", Archive.Group[].class));
   }
 
   /** Passes on each change after a position, up to the present, and returns the new position. */
   public long readChanges(long after, Consumer<Change> consumer) {
+    return readFeed("changes", after, consumer);
+  }
+
+  private long readFeed(String feed, long after, Consumer<Change> consumer) {
     Page page = new Page(List.of(), after, true);
     while (page.more()) {
-      page = read("/api/v1/changes?after=" + page.next(), Page.class);
+      page = read("/api/v1/" + feed + "?after=" + page.next(), Page.class);
       page.changes().forEach(consumer);
     }
     return page.next();
+  }
+
+  private <T> List<T> latest(
+      String feed, Function<Change, @Nullable T> part, Function<T, String> id) {
+    Map<String, T> items = new LinkedHashMap<>();
+    readFeed(
+        feed,
+        0,
+        change -> {
+          T item = part.apply(change);
+          if (item != null) {
+            items.put(id.apply(item), item);
+          }
+        });
+    return List.copyOf(items.values());
   }
 
   /**
@@ -139,11 +187,47 @@ public final class ApiClient {
   }
 
   public void nodeGone(String name) {
-    write("/api/v1/nodes/gone", new Requests.NodeGone(name));
+    write("/api/v1/nodes/gone", new Requests.Named(name));
   }
 
-  public void deleteReports(List<String> ids) {
-    write("/api/v1/reports/delete", new Requests.DeleteReports(ids));
+  /** Returns how many of them existed. */
+  public long deleteReports(List<String> ids) {
+    byte[] answer = write("/api/v1/reports/delete", new Requests.DeleteReports(ids));
+    return parse(answer, Requests.Deleted.class).deleted();
+  }
+
+  public void addMonitor(String address) {
+    write("/api/v1/monitors/add", new Requests.Named(address));
+  }
+
+  public void removeMonitor(String address) {
+    write("/api/v1/monitors/remove", new Requests.Named(address));
+  }
+
+  public void replaceMonitor(String address, String replacement) {
+    write("/api/v1/monitors/replace", new Requests.Replace(address, replacement));
+  }
+
+  /** Tells every monitor that answers to stop waiting for the lost ones. Returns those told. */
+  public List<URI> recoverWithout(List<String> lost) {
+    List<URI> told = new ArrayList<>();
+    for (URI monitor : connection.monitors()) {
+      try {
+        connection.ask(
+            monitor, "/api/v1/monitors/recover", new Requests.Recover(lost), WRITE_TIMEOUT);
+        told.add(monitor);
+      } catch (Refusal refusal) {
+        if (!refusal.isUnavailable()) {
+          throw refusal;
+        }
+      }
+    }
+    return told;
+  }
+
+  /** The answer to a read, as it came. */
+  byte[] relay(String path) {
+    return path.equals(STATUS) ? statusJson() : connection.call(path, null, READ_TIMEOUT, PATIENCE);
   }
 
   private <T> T read(String path, Class<T> type) {

@@ -12,4 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param credentials the monitor's credentials folder; required off loopback
  * @param webhooks where reports and gaps are posted; give every monitor the same list
  */
-public record ApiConfig(InetSocketAddress listen, @Nullable Path credentials, List<URI> webhooks) {}
+public record ApiConfig(InetSocketAddress listen, @Nullable Path credentials, List<URI> webhooks) {
+
+  /** Returns the URL if it can be a webhook's. */
+  public static URI webhook(URI url) {
+    if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
+      throw Refusal.badInput("a webhook must be an http or https URL");
+    }
+    if (url.getUserInfo() != null) {
+      throw Refusal.badInput(
+          "a webhook's URL cannot hold a password; put a token in its path or query");
+    }
+    return url;
+  }
+}

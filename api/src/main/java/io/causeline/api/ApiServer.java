@@ -1,43 +1,52 @@
 package io.causeline.api;
 
-import io.causeline.report.Json;
+import io.causeline.wire.protocol.Credentials;
 import io.javalin.Javalin;
-import io.javalin.json.JavalinJackson;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
-/** Serves one monitor's HTTP API. */
+/** Serves one monitor's HTTP API, web page and metrics, and calls its webhooks. */
 public final class ApiServer implements AutoCloseable {
-  private final Javalin javalin;
+  private final Javalin server;
+  private final Webhooks webhooks;
 
-  private ApiServer(Javalin javalin) {
-    this.javalin = javalin;
+  private ApiServer(Javalin server, Webhooks webhooks) {
+    this.server = server;
+    this.webhooks = webhooks;
   }
 
   public static ApiServer start(ApiConfig config, Backend backend) {
-    if (config.credentials() != null || !config.listen().getAddress().isLoopbackAddress()) {
-      throw Refusal.badInput("the API listens only on loopback, without credentials");
+    Credentials credentials = load(config.credentials());
+    if (credentials == null && !config.listen().getAddress().isLoopbackAddress()) {
+      throw Refusal.badInput("listening on " + config.listen() + " needs credentials");
     }
-    Javalin javalin =
-        Javalin.create(
-            setup -> {
-              setup.showJavalinBanner = false;
-              setup.startupWatcherEnabled = false;
-              setup.jsonMapper(new JavalinJackson(Json.MAPPER, false));
-            });
-    new Routes(backend).addTo(javalin);
-    javalin.exception(
-        Refusal.class,
-        (refusal, http) ->
-            http.status(refusal.httpStatus())
-                .json(new Requests.Failure(String.valueOf(refusal.getMessage()))));
-    return new ApiServer(javalin.start(config.listen().getHostString(), config.listen().getPort()));
+    Webhooks webhooks = new Webhooks(config.webhooks(), backend);
+    Javalin server = WebServer.create(config.listen(), credentials);
+    new ReadRoutes(backend).addTo(server);
+    new WriteRoutes(backend).addTo(server);
+    server.get("/metrics", http -> Metrics.write(http, backend.status(), webhooks.backlog()));
+    WebServer.start(server, config.listen());
+    webhooks.start();
+    return new ApiServer(server, webhooks);
+  }
+
+  private static @Nullable Credentials load(@Nullable Path folder) {
+    try {
+      return folder == null ? null : Credentials.load(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public int port() {
-    return javalin.port();
+    return server.port();
   }
 
   @Override
   public void close() {
-    javalin.stop();
+    webhooks.close();
+    server.stop();
   }
 }

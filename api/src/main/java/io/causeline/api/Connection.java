@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends each request to whichever monitor answers, and stays with that one while it does. */
 final class Connection {
+  static final String READY = "/api/v1/ready";
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final long RETRY_MILLIS = 150;
 
@@ -52,7 +53,7 @@ final class Connection {
     for (int attempt = 1; ; attempt++) {
       try {
         // A slow answer gets longer each time, or a large one might never arrive.
-        return join(send(liveMonitor(), path, body, timeout.multipliedBy(attempt)));
+        return ask(liveMonitor(), path, body, timeout.multipliedBy(Math.min(attempt, 3)));
       } catch (Refusal refusal) {
         if (!refusal.isUnavailable()) {
           throw refusal;
@@ -70,7 +71,7 @@ final class Connection {
   URI liveMonitor() {
     URI monitor = chosen;
     if (monitor == null) {
-      monitor = firstToAnswer("/api/v1/ready");
+      monitor = firstToAnswer(READY);
       chosen = monitor;
     }
     return monitor;
@@ -100,8 +101,8 @@ final class Connection {
     return join(first);
   }
 
-  byte[] get(URI monitor, String path) {
-    return join(send(monitor, path, null, PROBE_TIMEOUT));
+  byte[] ask(URI monitor, String path, @Nullable Object body, Duration timeout) {
+    return join(send(monitor, path, body, timeout));
   }
 
   private CompletableFuture<byte[]> send(

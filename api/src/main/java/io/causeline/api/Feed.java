@@ -24,15 +24,22 @@ final class Feed {
       Thread.sleep(POLL_MILLIS);
     }
     long known = ledger.view().sequence();
-    List<Change> changes =
-        ledger.archive().changesAfter(position, limit).stream().map(Feed::change).toList();
-    long last = changes.isEmpty() ? position : changes.get(changes.size() - 1).position();
-    // Positions of deleted reports are stepped over, or a reader at the end would never wait.
-    long next = changes.isEmpty() ? Math.max(last, known) : last;
-    return new Page(changes, next, !changes.isEmpty() && next < ledger.view().sequence());
+    return page(ledger.archive().changesAfter(position, limit), Math.max(position, known));
   }
 
-  private static Change change(Archive.Change<Record> stored) {
+  Page gapsAfter(long position, int limit) {
+    long known = ledger.view().sequence();
+    return page(ledger.archive().gapsAfter(position, limit), Math.max(position, known));
+  }
+
+  /** An empty page steps to the feed's known end, past the positions of deleted reports. */
+  private static Page page(List<? extends Archive.Change<? extends Record>> stored, long end) {
+    List<Change> changes = stored.stream().map(Feed::change).toList();
+    long next = changes.isEmpty() ? end : changes.get(changes.size() - 1).position();
+    return new Page(changes, next, !changes.isEmpty());
+  }
+
+  private static Change change(Archive.Change<? extends Record> stored) {
     return stored.value() instanceof Report report
         ? new Change(stored.sequence(), report, null)
         : new Change(stored.sequence(), null, (Gap) stored.value());

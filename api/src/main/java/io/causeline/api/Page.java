@@ -6,6 +6,6 @@ import java.util.List;
  * A stretch of the change feed.
  *
  * @param next the position to ask after for the next page, on any monitor
- * @param more false if the page reaches the feed's present end
+ * @param more false once the feed's present end has been reached
  */
 public record Page(List<Change> changes, long next, boolean more) {}

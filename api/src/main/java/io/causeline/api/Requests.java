@@ -4,15 +4,24 @@ import java.util.List;
 
 /** The small JSON bodies that the client and the server share. */
 final class Requests {
+  static final int BYTES_MOST = 4 << 20;
+
   private Requests() {}
 
   record ApplyRules(String name, String text) {}
 
   record SetSwitch(Switch.Scope scope, String name, boolean on) {}
 
-  record NodeGone(String name) {}
+  /** Names a node or a monitor. */
+  record Named(String name) {}
+
+  record Replace(String name, String with) {}
+
+  record Recover(List<String> lost) {}
 
   record DeleteReports(List<String> ids) {}
+
+  record Deleted(long deleted) {}
 
   record Failure(String error) {}
 }

@@ -3,7 +3,10 @@ package io.causeline.cli;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.monitor.MonitorAddress;
+import io.causeline.wire.protocol.Credentials;
+import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +29,7 @@ final class ClusterOptions {
       names = "--credentials",
       paramLabel = "FOLDER",
       defaultValue = "${env:CAUSELINE_CREDENTIALS}",
-      description = "A folder made by 'causeline credentials'. Default: $CAUSELINE_CREDENTIALS.")
+      description = "With --cluster: a role's folder. Default: $CAUSELINE_CREDENTIALS.")
   @Nullable Path credentials;
 
   List<MonitorAddress> monitors() throws IOException {
@@ -44,13 +47,46 @@ final class ClusterOptions {
     return monitors().stream().map(MonitorAddress::toString).toList();
   }
 
-  /** The folder to connect to the agents' port with; null if the cluster has no credentials. */
-  @Nullable Path agentCredentials() {
-    return credentials == null ? null : credentials.toAbsolutePath().resolveSibling("agent");
+  /** The given folder if it is an agent's, else the agent's beside it; null without credentials. */
+  @Nullable Path agentCredentials() throws IOException {
+    if (dir != null) {
+      return LocalCluster.open(dir).credentials(Access.AGENT);
+    }
+    if (credentials == null) {
+      return null;
+    }
+    Path folder = credentials.toAbsolutePath().normalize();
+    return Files.exists(folder.resolve(Credentials.HASH_KEY_FILE))
+        ? folder
+        : folder.resolveSibling(Access.AGENT.unit());
+  }
+
+  AgentFlag agentFlag() throws IOException {
+    return dir != null
+        ? LocalCluster.open(dir).agentFlag()
+        : new AgentFlag(Home.agentJar(), monitors()).with("credentials", agentCredentials());
   }
 
   ApiClient client() throws IOException {
+    if (dir == null) {
+      return client(monitors(), credentials);
+    }
+    LocalCluster local = LocalCluster.open(dir);
+    // Its ports may by now belong to another cluster, whose answers would be wrong.
+    if (!local.isRunning()) {
+      throw Refusal.unavailable("the cluster is down; start it with: causeline up --dir " + dir);
+    }
+    return local.client();
+  }
+
+  static ApiClient client(List<MonitorAddress> monitors, @Nullable Path credentials)
+      throws IOException {
+    if (credentials != null && Files.isDirectory(credentials.resolve(Access.READER.unit()))) {
+      throw Refusal.badInput(
+          "--credentials takes one role's folder, such as " + credentials.resolve("reader"));
+    }
     return new ApiClient(
-        monitors().stream().map(at -> at.host() + ":" + at.httpPort()).toList(), null);
+        monitors.stream().map(at -> at.host() + ":" + at.httpPort()).toList(),
+        credentials == null ? null : Credentials.load(credentials));
   }
 }

@@ -1,35 +1,171 @@
 package io.causeline.cli;
 
+import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.report.Json;
+import io.causeline.wire.protocol.Credentials;
+import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster of monitors on this machine, kept in one folder. */
 final class LocalCluster {
-  private record Layout(int format, int monitors, int port) {}
+  static final int FORMAT = 1;
+  private static final String LAYOUT_FILE = "cluster.json";
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
+  /** What {@code up} was asked for. It is kept, so that a later {@code up} needs no options. */
+  record Layout(
+      int format, int monitors, int port, long heapMib, boolean tls, List<URI> webhooks) {}
+
+  private final Path dir;
   private final Layout layout;
 
-  private LocalCluster(Layout layout) {
+  private LocalCluster(Path dir, Layout layout) throws IOException {
+    this.dir = dir.toRealPath();
     this.layout = layout;
   }
 
+  static boolean existsIn(Path dir) {
+    return Files.exists(dir.resolve(LAYOUT_FILE));
+  }
+
   static LocalCluster open(Path dir) throws IOException {
-    Path file = dir.resolve("cluster.json");
-    if (!Files.exists(file)) {
+    if (!existsIn(dir)) {
       throw Refusal.badInput(dir + " holds no cluster; start one with: causeline up --dir " + dir);
     }
-    return new LocalCluster(Json.MAPPER.readValue(file.toFile(), Layout.class));
+    Layout layout = Json.MAPPER.readValue(dir.resolve(LAYOUT_FILE).toFile(), Layout.class);
+    if (layout.format() != FORMAT) {
+      throw Refusal.badInput(
+          dir + " has format " + layout.format() + ", which this release cannot read");
+    }
+    return new LocalCluster(dir, layout);
+  }
+
+  /** Makes a cluster's folder, or stores a new layout in one. */
+  static LocalCluster save(Path dir, Layout layout) throws IOException {
+    Secrets.ensureHashKey(dir.resolve(Credentials.HASH_KEY_FILE));
+    if (layout.tls()) {
+      Authority.issueMissing(dir.resolve("credentials"), List.of());
+    }
+    Secrets.write(dir.resolve(LAYOUT_FILE), Json.MAPPER.writeValueAsBytes(layout));
+    return new LocalCluster(dir, layout);
+  }
+
+  /** Keeps other {@code up} and {@code down} commands waiting until the result is closed. */
+  static FileChannel lock(Path dir) throws IOException {
+    Files.createDirectories(dir);
+    FileChannel file =
+        FileChannel.open(dir.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    file.lock();
+    return file;
+  }
+
+  Layout layout() {
+    return layout;
   }
 
   List<MonitorAddress> monitors() {
+    return processes().stream().map(LocalMonitor::address).toList();
+  }
+
+  @Nullable Path credentials(Access role) {
+    return layout.tls() ? dir.resolve("credentials").resolve(role.unit()) : null;
+  }
+
+  ApiClient client() throws IOException {
+    return ClusterOptions.client(monitors(), credentials(Access.ADMIN));
+  }
+
+  boolean isRunning() {
+    return processes().stream().anyMatch(monitor -> monitor.process().isPresent());
+  }
+
+  /** Starts the monitors that are down, and returns their number once all are ready. */
+  int start(List<String> jvmOptions) throws IOException, InterruptedException {
+    List<LocalMonitor> down = processes().stream().filter(it -> it.process().isEmpty()).toList();
+    down.forEach(LocalMonitor::requireFreePorts);
+    List<String> arguments = new ArrayList<>(List.of("--cluster", joined(monitors(), ",")));
+    if (layout.tls()) {
+      arguments.add("--credentials=" + credentials(Access.MONITOR));
+    }
+    List<String> options = new ArrayList<>(jvmOptions);
+    options.add("-Xmx" + layout.heapMib() + "m");
+    List<Process> started = new ArrayList<>();
+    for (LocalMonitor monitor : down) {
+      started.add(monitor.start(options, arguments, joined(layout.webhooks(), " ")));
+    }
+    ApiClient client = client();
+    long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
+    while (!client.allReady()) {
+      for (int index = 0; index < down.size(); index++) {
+        if (!started.get(index).isAlive()) {
+          throw Refusal.unavailable(down.get(index).lastWords());
+        }
+      }
+      if (System.nanoTime() > deadline) {
+        throw Refusal.unavailable("not every monitor is ready; see: causeline status --dir " + dir);
+      }
+      Thread.sleep(100);
+    }
+    return down.size();
+  }
+
+  void stop() throws IOException, InterruptedException {
+    Processes.stop(processes().stream().flatMap(monitor -> monitor.process().stream()).toList());
+    for (LocalMonitor monitor : processes()) {
+      Files.deleteIfExists(monitor.pidFile());
+    }
+  }
+
+  /** Stops the cluster and removes its folder, reports included. */
+  void delete() throws IOException, InterruptedException {
+    stop();
+    try (Stream<Path> files = Files.walk(dir)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** The agent's jar is copied here, so that the flag outlives a rebuild or an upgrade. */
+  AgentFlag agentFlag() throws IOException {
+    Path jar = dir.resolve(Home.agentJar().getFileName());
+    if (!Files.exists(jar) || Files.mismatch(jar, Home.agentJar()) >= 0) {
+      Path copy = Files.createTempFile(dir, "agent", ".tmp");
+      Files.copy(Home.agentJar(), copy, StandardCopyOption.REPLACE_EXISTING);
+      Files.move(copy, jar, StandardCopyOption.ATOMIC_MOVE);
+    }
+    return new AgentFlag(jar, monitors())
+        .with("credentials", credentials(Access.AGENT))
+        .with("hash-key", dir.resolve(Credentials.HASH_KEY_FILE))
+        .with("spool", dir.resolve("spool"));
+  }
+
+  private List<LocalMonitor> processes() {
     return IntStream.range(0, layout.monitors())
-        .mapToObj(index -> MonitorAddress.local(layout.port(), index))
+        .mapToObj(
+            index ->
+                new LocalMonitor(
+                    dir.resolve("monitor-" + index), MonitorAddress.local(layout.port(), index)))
         .toList();
+  }
+
+  private static String joined(List<?> items, String separator) {
+    return items.stream().map(Object::toString).collect(Collectors.joining(separator));
   }
 }

@@ -2,6 +2,7 @@ package io.causeline.cli;
 
 import io.causeline.api.Refusal;
 import io.causeline.monitor.MonitorAddress;
+import io.causeline.rules.RuleException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
@@ -23,7 +24,20 @@ import picocli.CommandLine.TypeConversionException;
     scope = ScopeType.INHERIT,
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      UpCommand.class,
+      DownCommand.class,
+      AgentFlagCommand.class,
       RulesCommand.class,
+      ReportsCommand.class,
+      GapsCommand.class,
+      StatusCommand.class,
+      WebCommand.class,
+      SwitchCommand.Off.class,
+      SwitchCommand.On.class,
+      NodesCommand.class,
+      MonitorCommand.class,
+      MonitorsCommand.class,
+      CredentialsCommand.class,
     })
 public final class Main {
   private Main() {}
@@ -62,7 +76,12 @@ public final class Main {
 
   private static int explain(Exception thrown, CommandLine command) throws Exception {
     Exception failure = thrown instanceof UncheckedIOException io ? io.getCause() : thrown;
-    if (!(failure instanceof Refusal || failure instanceof IOException)) {
+    if (failure instanceof Out.Closed) {
+      return Exit.FAILED;
+    }
+    if (!(failure instanceof Refusal
+        || failure instanceof RuleException
+        || failure instanceof IOException)) {
       throw thrown;
     }
     command.getErr().println(Text.safeLines(cause(failure)));

@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
     description = "Check, test and install rules.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      RulesApplyCommand.class,
       RulesShowCommand.class,
     })
 final class RulesCommand {}

@@ -11,7 +11,7 @@ final class RulesShowCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    System.out.println(Text.safeLines(cluster.client().rules().text()));
+    Out.lines(cluster.client().rules().text());
     return Exit.OK;
   }
 }

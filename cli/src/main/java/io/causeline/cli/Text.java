@@ -20,6 +20,11 @@ final class Text {
             found -> Matcher.quoteReplacement("\\u%04x".formatted((int) found.group().charAt(0))));
   }
 
+  /** Such as "1 report" or "2 reports". */
+  static String count(long number, String noun) {
+    return number + " " + noun + (number == 1 ? "" : "s");
+  }
+
   static String safeLines(String text) {
     return text.replace('\t', ' ').lines().map(Text::safe).collect(Collectors.joining("\n"));
   }

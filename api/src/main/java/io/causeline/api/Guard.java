@@ -1,0 +1,83 @@
+package io.causeline.api;
+
+import io.causeline.wire.protocol.Credentials;
+import io.causeline.wire.protocol.Credentials.Access;
+import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import io.javalin.http.HandlerType;
+import java.security.cert.X509Certificate;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** Decides who may ask what. It runs before every request. */
+final class Guard implements Handler {
+  private static final Pattern LOOPBACK =
+      Pattern.compile("localhost|127(\\.\\d{1,3}){3}|\\[::1]", Pattern.CASE_INSENSITIVE);
+  private static final String CONTENT_POLICY =
+      "default-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'";
+
+  private final String ownHost;
+  private final boolean tls;
+
+  Guard(String ownHost, boolean tls) {
+    this.ownHost = ownHost;
+    this.tls = tls;
+  }
+
+  @Override
+  public void handle(Context http) {
+    http.header("Content-Security-Policy", CONTENT_POLICY);
+    http.header("X-Content-Type-Options", "nosniff");
+    http.header("Cross-Origin-Resource-Policy", "same-origin");
+    http.header("Referrer-Policy", "no-referrer");
+    boolean changes = http.method() != HandlerType.GET && http.method() != HandlerType.HEAD;
+    if (tls) {
+      checkRole(http, changes);
+    } else {
+      checkHost(http);
+    }
+    checkSite(http, changes);
+  }
+
+  private static void checkRole(Context http, boolean changes) {
+    Access role = roleOf(http);
+    if (role == Access.AGENT) {
+      throw Refusal.forbidden("an agent's credential cannot use the API; use a reader's");
+    }
+    if (changes && role != Access.ADMIN) {
+      throw Refusal.forbidden(
+          "a " + role.unit() + "'s credential cannot change anything; use an admin's");
+    }
+  }
+
+  private static Access roleOf(Context http) {
+    X509Certificate[] chain = http.attribute("jakarta.servlet.request.X509Certificate");
+    if (chain == null) {
+      throw Refusal.forbidden("a credential is needed");
+    }
+    try {
+      return Credentials.accessOf(chain[0]);
+    } catch (SSLPeerUnverifiedException e) {
+      throw Refusal.forbidden(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A site can point its own name at 127.0.0.1, but its requests still carry that name. */
+  private void checkHost(Context http) {
+    String host = http.req().getServerName();
+    if (!LOOPBACK.matcher(host).matches() && !host.equalsIgnoreCase(ownHost)) {
+      throw Refusal.forbidden("without TLS, use the host name localhost or a loopback address");
+    }
+  }
+
+  /** A browser lends its place on loopback, or its certificate, to any site that it shows. */
+  private static void checkSite(Context http, boolean changes) {
+    String origin = http.header("Origin");
+    if (origin != null && !origin.replaceFirst("^https?://", "").equals(http.host())) {
+      throw Refusal.forbidden("requests from other sites are refused");
+    }
+    if (changes && !http.isJson()) {
+      throw new Refusal(415, "a change needs the header Content-Type: application/json");
+    }
+  }
+}

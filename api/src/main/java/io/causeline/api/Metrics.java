@@ -1,0 +1,111 @@
+package io.causeline.api;
+
+import io.causeline.report.RuleCounts;
+import io.javalin.http.Context;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** A status as Prometheus metrics. Labels name rules and states, never nodes, actors or keys. */
+final class Metrics {
+  private static final String PREFIX = "causeline_";
+
+  private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
+  private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
+
+  private Metrics() {}
+
+  static void write(Context http, Status status, long webhookBacklog) throws IOException {
+    Metrics metrics = new Metrics();
+    metrics.addCluster(status);
+    status.rules().forEach(metrics::addRule);
+    status.monitors().stream()
+        .filter(monitor -> monitor.name().equals(status.monitor()))
+        .forEach(metrics::addOwn);
+    metrics.gauge("webhook_backlog", "Changes that a webhook has yet to accept", webhookBacklog);
+
+    MetricSnapshots.Builder all = MetricSnapshots.builder();
+    metrics.gauges.values().forEach(gauge -> all.metricSnapshot(gauge.build()));
+    metrics.counters.values().forEach(counter -> all.metricSnapshot(counter.build()));
+    http.contentType(PrometheusTextFormatWriter.CONTENT_TYPE);
+    PrometheusTextFormatWriter.create().write(http.outputStream(), all.build());
+  }
+
+  private void addCluster(Status status) {
+    gauge("ready", "1 if this monitor can acknowledge", status.problem() == null ? 1 : 0);
+    gauge("reports", "Stored reports", status.reports());
+    gauge("gaps", "Stored gaps", status.gaps());
+    gauge("open_gaps", "Gaps that have not ended", status.openGaps());
+    gauge("rules_version", "Version of the installed rules", status.rulesVersion());
+    gauge("switches_off", "Rules, nodes or the fleet switched off", status.off().size());
+    gauge("monitors", "Members of the cluster", status.monitors().size());
+    gauge(
+        "monitors_up",
+        "Members that this monitor hears",
+        status.monitors().stream().filter(Status.Monitor::up).count());
+    if (status.checkedThrough() != null) {
+      double seconds = Duration.between(status.checkedThrough(), status.now()).toMillis() / 1e3;
+      gauge("checked_lag_seconds", "How far checkedThrough is behind", seconds, Labels.EMPTY);
+    }
+    for (String state : List.of("live", "silent", "exited", "gone")) {
+      long nodes = status.nodes().stream().filter(node -> node.state().equals(state)).count();
+      gauge("nodes", "Runs of application JVMs", (double) nodes, Labels.of("state", state));
+    }
+  }
+
+  private void addRule(Status.Rule rule) {
+    RuleCounts counts = rule.counts();
+    Labels name = Labels.of("rule", rule.name());
+    counter("triggers", "Triggers, once for each clause", (double) counts.triggers(), name);
+    Map.of("held", counts.held(), "violated", counts.violated(), "unchecked", counts.unchecked())
+        .forEach(
+            (verdict, count) ->
+                counter("verdicts", "Verdicts", count.doubleValue(), name.add("verdict", verdict)));
+    gauge("rule_errors", "Problems seen in running a rule", counts.errors().size(), name);
+    gauge("rule_unmatched_patterns", "Patterns never matched", rule.neverMatched().size(), name);
+  }
+
+  private void addOwn(Status.Monitor monitor) {
+    gauge("leader", "1 if this monitor leads", monitor.leader() ? 1 : 0);
+    monitor.figures().forEach(this::addFigure);
+  }
+
+  /** Prometheus wants snake case and seconds. */
+  private void addFigure(String figure, Number number) {
+    String name = "monitor_" + figure.replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT);
+    String inSeconds = name.replaceFirst("_ms(_total)?$", "_seconds$1");
+    double value = number.doubleValue() / (inSeconds.equals(name) ? 1 : 1e3);
+    String help = "This monitor's " + figure;
+    if (inSeconds.endsWith("_total")) {
+      counter(inSeconds.replaceFirst("_total$", ""), help, value, Labels.EMPTY);
+    } else {
+      gauge(inSeconds, help, value, Labels.EMPTY);
+    }
+  }
+
+  private void gauge(String name, String help, long value) {
+    gauge(name, help, (double) value, Labels.EMPTY);
+  }
+
+  private void gauge(String name, String help, double value, Labels labels) {
+    gauges
+        .computeIfAbsent(name, absent -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
+        .dataPoint(GaugeDataPointSnapshot.builder().value(value).labels(labels).build());
+  }
+
+  private void counter(String name, String help, double value, Labels labels) {
+    counters
+        .computeIfAbsent(name, absent -> CounterSnapshot.builder().name(PREFIX + name).help(help))
+        .dataPoint(CounterDataPointSnapshot.builder().value(value).labels(labels).build());
+  }
+}

@@ -1,0 +1,81 @@
+package io.causeline.api;
+
+import io.causeline.ledger.Search;
+import io.javalin.http.Context;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes query parameters. */
+final class Query {
+  private static final Instant LAST_TIME = Instant.parse("9999-12-31T23:59:59Z");
+
+  private Query() {}
+
+  static Search search(Context http) {
+    return new Search(
+        text(http, "rule"),
+        text(http, "key"),
+        text(http, "actor"),
+        text(http, "group"),
+        time(http, "from"),
+        time(http, "to"));
+  }
+
+  /** The parameters that {@link #search} reads back, each after an ampersand. */
+  static String of(Search search) {
+    return parameter("rule", search.rule())
+        + parameter("key", search.key())
+        + parameter("actor", search.actor())
+        + parameter("group", search.group())
+        + parameter("from", search.from())
+        + parameter("to", search.to());
+  }
+
+  static String parameter(String name, @Nullable Object value) {
+    return value == null ? "" : "&" + name + "=" + encode(value.toString());
+  }
+
+  static String encode(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8);
+  }
+
+  static @Nullable String text(Context http, String name) {
+    String value = http.queryParam(name);
+    return value == null || value.isEmpty() ? null : value;
+  }
+
+  static int limit(Context http, int usual, int most) {
+    return (int) number("limit", text(http, "limit"), usual, 1, most);
+  }
+
+  static long number(String name, @Nullable String value, long usual, long least, long most) {
+    if (value == null) {
+      return usual;
+    }
+    long number = value.matches("\\d{1,18}") ? Long.parseLong(value) : -1;
+    if (number < least || number > most) {
+      throw Refusal.badInput(name + " must be a whole number from " + least + " to " + most);
+    }
+    return number;
+  }
+
+  static @Nullable Instant time(Context http, String name) {
+    String value = text(http, name);
+    if (value == null) {
+      return null;
+    }
+    Instant time;
+    try {
+      time = Instant.parse(value);
+    } catch (DateTimeParseException e) {
+      throw Refusal.badInput(name + " must be an RFC 3339 time, such as 2027-01-04T10:00:00Z");
+    }
+    if (time.isBefore(Instant.EPOCH) || time.isAfter(LAST_TIME)) {
+      throw Refusal.badInput(name + " must be in the years 1970 to 9999");
+    }
+    return time;
+  }
+}

@@ -1,0 +1,155 @@
+package io.causeline.api;
+
+import io.causeline.api.export.Export;
+import io.causeline.ledger.Archive;
+import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.UnavailableException;
+import io.causeline.report.Json;
+import io.causeline.report.Report;
+import io.javalin.Javalin;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The paths that change nothing. */
+final class ReadRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(ReadRoutes.class);
+  private static final int PAGE_USUAL = 100;
+  private static final int PAGE_MOST = 500;
+  private static final int WAIT_MILLIS_MOST = 20_000;
+  private static final int FOLLOWERS_MOST = 100;
+  private static final Duration HEARTBEAT = Duration.ofSeconds(1);
+
+  private final Backend backend;
+  private final Feed feed;
+
+  /** Each follower holds a thread, so they may not have them all. */
+  private final Semaphore followers = new Semaphore(FOLLOWERS_MOST);
+
+  ReadRoutes(Backend backend) {
+    this.backend = backend;
+    this.feed = new Feed(backend.ledger());
+  }
+
+  void addTo(Javalin server) {
+    server.get("/api/v1/status", http -> http.json(backend.status()));
+    server.get("/api/v1/ready", http -> awaitCurrent());
+    server.get("/api/v1/changes", this::changes);
+    server.get("/api/v1/stream", this::stream);
+    server.get("/api/v1/groups", http -> http.json(archive().groups()));
+    server.get("/api/v1/reports", this::reports);
+    server.get("/api/v1/reports/{id}", this::report);
+    server.get("/api/v1/gaps", this::gaps);
+    server.get("/api/v1/gaps/{id}", this::gap);
+    server.get("/api/v1/rules", this::rules);
+  }
+
+  private Archive archive() {
+    return backend.ledger().archive();
+  }
+
+  /** Any read of the archive waits until this monitor is current, or says why it is not. */
+  private void awaitCurrent() {
+    archive().gap("");
+  }
+
+  private void reports(Context http) {
+    int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
+    http.json(archive().search(Query.search(http), Query.text(http, "page"), limit));
+  }
+
+  private void report(Context http) {
+    Export format = format(http);
+    String id = http.pathParam("id");
+    Report report =
+        archive().report(id).orElseThrow(() -> Refusal.notFound("no report has the id " + id));
+    http.contentType(format.mediaType()).result(format.of(report).getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static Export format(Context http) {
+    String name = Query.text(http, "format");
+    for (Export format : Export.values()) {
+      if (format.name().equalsIgnoreCase(name == null ? "json" : name)) {
+        return format;
+      }
+    }
+    throw Refusal.badInput("format must be json, mermaid or otlp");
+  }
+
+  private void gaps(Context http) {
+    http.json(feed.gapsAfter(after(http), Query.limit(http, PAGE_USUAL, PAGE_MOST)));
+  }
+
+  private void gap(Context http) {
+    String id = http.pathParam("id");
+    http.json(archive().gap(id).orElseThrow(() -> Refusal.notFound("no gap has the id " + id)));
+  }
+
+  private void rules(Context http) {
+    awaitCurrent();
+    RuleSet rules = backend.ledger().view().rules();
+    http.json(new RuleFile(rules.version(), rules.text()));
+  }
+
+  private void changes(Context http) throws InterruptedException {
+    long after = after(http);
+    int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
+    long wait = Query.number("waitMs", Query.text(http, "waitMs"), 0, 0, WAIT_MILLIS_MOST);
+    if (wait == 0) {
+      http.json(feed.after(after, limit, Duration.ZERO));
+      return;
+    }
+    admitFollower();
+    try {
+      http.json(feed.after(after, limit, Duration.ofMillis(wait)));
+    } finally {
+      followers.release();
+    }
+  }
+
+  /** Server-sent events. The stream ends when this monitor stops being current. */
+  private void stream(Context http) throws InterruptedException {
+    long after =
+        Query.number("Last-Event-ID", http.header("Last-Event-ID"), after(http), 0, Long.MAX_VALUE);
+    Page page = feed.after(after, PAGE_USUAL, Duration.ZERO);
+    admitFollower();
+    try (OutputStream out = http.contentType("text/event-stream").res().getOutputStream()) {
+      while (true) {
+        out.write(events(page).getBytes(StandardCharsets.UTF_8));
+        out.flush();
+        page = feed.after(page.next(), PAGE_USUAL, HEARTBEAT);
+      }
+    } catch (IOException | UnavailableException ended) {
+      LOG.debug("a stream ended; its reader resumes by position", ended);
+    } finally {
+      followers.release();
+    }
+  }
+
+  private static String events(Page page) throws IOException {
+    StringBuilder text = new StringBuilder(page.changes().isEmpty() ? ":\n\n" : "");
+    for (Change change : page.changes()) {
+      boolean report = change.report() != null;
+      text.append("id: ").append(change.position());
+      text.append("\nevent: ").append(report ? "report" : "gap").append("\ndata: ");
+      text.append(Json.MAPPER.writeValueAsString(report ? change.report() : change.gap()));
+      text.append("\n\n");
+    }
+    return text.toString();
+  }
+
+  private void admitFollower() {
+    if (!followers.tryAcquire()) {
+      throw Refusal.unavailable("this monitor already has " + FOLLOWERS_MOST + " followers");
+    }
+  }
+
+  private static long after(Context http) {
+    return Query.number("after", Query.text(http, "after"), 0, 0, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,83 @@
+package io.causeline.api;
+
+import io.causeline.ledger.RefusedException;
+import io.causeline.ledger.UnavailableException;
+import io.causeline.report.Json;
+import io.causeline.wire.protocol.Credentials;
+import io.javalin.Javalin;
+import io.javalin.http.Context;
+import io.javalin.http.HttpResponseException;
+import io.javalin.json.JavalinJackson;
+import io.javalin.util.JavalinBindException;
+import java.net.InetSocketAddress;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
+
+/** A guarded HTTP server that holds the web page, and answers each failure as JSON. */
+final class WebServer {
+  private WebServer() {}
+
+  static Javalin create(InetSocketAddress listen, @Nullable Credentials credentials) {
+    Javalin server =
+        Javalin.create(
+            setup -> {
+              setup.showJavalinBanner = false;
+              setup.startupWatcherEnabled = false;
+              setup.http.disableCompression();
+              setup.jsonMapper(new JavalinJackson(Json.MAPPER, false));
+              setup.staticFiles.add("/web");
+              setup.jetty.addConnector(
+                  (jetty, http) -> connector(jetty, http, listen, credentials));
+            });
+    server.before(new Guard(listen.getHostString(), credentials != null));
+    server.exception(Refusal.class, (cause, http) -> refuse(http, cause.httpStatus(), cause));
+    server.exception(RefusedException.class, (cause, http) -> refuse(http, 400, cause));
+    server.exception(UnavailableException.class, (cause, http) -> refuse(http, 503, cause));
+    server.exception(
+        HttpResponseException.class, (cause, http) -> refuse(http, cause.getStatus(), cause));
+    return server;
+  }
+
+  static void start(Javalin server, InetSocketAddress listen) {
+    try {
+      server.start();
+    } catch (JavalinBindException e) {
+      throw Refusal.badInput("cannot listen on " + listen + ": the port is in use");
+    }
+  }
+
+  private static ServerConnector connector(
+      Server jetty,
+      HttpConfiguration http,
+      InetSocketAddress listen,
+      @Nullable Credentials credentials) {
+    SslContextFactory.Server tls = null;
+    if (credentials != null) {
+      tls = new SslContextFactory.Server();
+      tls.setSslContext(credentials.context());
+      tls.setNeedClientAuth(true);
+      tls.setIncludeProtocols("TLSv1.3");
+      // Monitors are known by their role, so the certificate need not name this host.
+      http.addCustomizer(new SecureRequestCustomizer(false));
+    }
+    var connector =
+        new ServerConnector(
+            jetty,
+            1,
+            1,
+            AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
+    connector.setHost(listen.getHostString());
+    connector.setPort(listen.getPort());
+    return connector;
+  }
+
+  private static void refuse(Context http, int status, Exception cause) {
+    http.status(status).json(new Requests.Failure(String.valueOf(cause.getMessage())));
+  }
+}

@@ -1,0 +1,36 @@
+package io.causeline.api;
+
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** Runs each webhook on a thread of its own, so that a dead receiver holds up no other. */
+final class Webhooks implements AutoCloseable {
+  /** The pause between calls, in which a flood gathers into one. */
+  private static final long PAUSE_MILLIS = 1000;
+
+  private final List<Webhook> webhooks;
+  private final ScheduledExecutorService threads;
+
+  Webhooks(List<URI> receivers, Backend backend) {
+    webhooks = receivers.stream().distinct().map(url -> new Webhook(url, backend)).toList();
+    threads = Executors.newScheduledThreadPool(webhooks.size());
+  }
+
+  void start() {
+    for (Webhook webhook : webhooks) {
+      var unused = threads.scheduleWithFixedDelay(webhook, 0, PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  long backlog() {
+    return webhooks.stream().mapToLong(Webhook::backlog).max().orElse(0);
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+}

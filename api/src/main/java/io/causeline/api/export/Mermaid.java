@@ -1,0 +1,67 @@
+package io.causeline.api.export;
+
+import io.causeline.report.Event;
+import io.causeline.report.Report;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** A chain as a Mermaid sequence diagram. */
+final class Mermaid {
+  private final Chain chain;
+  private final Map<String, String> lanes = new LinkedHashMap<>();
+  private final StringBuilder body = new StringBuilder();
+
+  private Mermaid(Chain chain) {
+    this.chain = chain;
+  }
+
+  static String of(Report report) {
+    Mermaid diagram = new Mermaid(new Chain(report));
+    List<Event> events = diagram.chain.events();
+    events.forEach(diagram::draw);
+    for (Event event : events) {
+      if (event.id().equals(report.trigger())) {
+        diagram.note(event, "BROKEN " + report.rule() + " - " + report.clauseText());
+      }
+    }
+    StringBuilder text = new StringBuilder("sequenceDiagram\n");
+    diagram.lanes.forEach((who, lane) -> text.append(line("participant " + lane + " as ", who)));
+    return text.append(diagram.body).toString();
+  }
+
+  private void draw(Event event) {
+    String lane = lane(event);
+    Optional<Event> send = chain.sendOf(event);
+    send.ifPresent(
+        from -> body.append(line(lane(from) + "->>" + lane + ": ", Chain.message(event))));
+    Optional<String> part = chain.part(event);
+    if (part.isPresent()) {
+      note(event, part.get() + " - " + Chain.what(event));
+    } else if (send.isEmpty() && !chain.isReceived(event)) {
+      note(event, Chain.what(event));
+    }
+  }
+
+  private void note(Event event, String text) {
+    body.append(line("Note over " + lane(event) + ": ", text));
+  }
+
+  private String lane(Event event) {
+    String who = Chain.who(event) + (event.actor() == null ? " on " + event.node() : "");
+    return lanes.computeIfAbsent(who, absent -> "a" + lanes.size());
+  }
+
+  /** Writes all that could be syntax, markup or a directive as Mermaid's character codes. */
+  private static String line(String syntax, String text) {
+    return text.codePoints()
+        .mapToObj(
+            code ->
+                Character.isLetterOrDigit(code) || " ()/,.-_".indexOf(code) >= 0
+                    ? Character.toString(code)
+                    : "#" + code + ";")
+        .collect(Collectors.joining("", "  " + syntax, "\n"));
+  }
+}

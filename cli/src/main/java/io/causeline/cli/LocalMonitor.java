@@ -1,0 +1,81 @@
+package io.causeline.cli;
+
+import io.causeline.api.Refusal;
+import io.causeline.monitor.MonitorAddress;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** One monitor of a local cluster, run as a background process. */
+record LocalMonitor(Path dir, MonitorAddress address) {
+
+  Path pidFile() {
+    return dir.resolve("pid");
+  }
+
+  private Path logFile() {
+    return dir.resolve("monitor.log");
+  }
+
+  /** Found by its mark, since a pid file can be wiped, or name another process after a reboot. */
+  Optional<ProcessHandle> process() {
+    return ProcessHandle.allProcesses()
+        .filter(it -> it.info().arguments().map(List::of).orElse(List.of()).contains(mark()))
+        .findAny();
+  }
+
+  private String mark() {
+    return "-Dcauseline.monitor=" + dir;
+  }
+
+  Process start(List<String> jvmOptions, List<String> clusterArguments, String webhooks)
+      throws IOException {
+    Files.createDirectories(dir);
+    List<String> arguments =
+        new ArrayList<>(List.of("monitor", "--dir=" + dir, "--address=" + address));
+    arguments.addAll(clusterArguments);
+    List<String> options = new ArrayList<>(List.of(mark(), "@" + Home.file("monitor.options")));
+    options.addAll(jvmOptions);
+    List<String> command = new ArrayList<>(List.of("nohup"));
+    command.addAll(Home.causeline(options, arguments));
+    ProcessBuilder builder = Processes.logged(command, logFile());
+    builder.environment().remove("CAUSELINE_CREDENTIALS");
+    builder.environment().remove(MonitorCommand.WEBHOOKS);
+    if (!webhooks.isEmpty()) {
+      builder.environment().put(MonitorCommand.WEBHOOKS, webhooks);
+    }
+    Process process = builder.start();
+    Files.writeString(pidFile(), process.pid() + "\n");
+    return process;
+  }
+
+  String lastWords() throws IOException {
+    return "monitor " + address + " stopped. " + Processes.tail(logFile());
+  }
+
+  void requireFreePorts() {
+    if (!portsAreFree(address.port(), MonitorAddress.PORTS)) {
+      throw Refusal.badInput(
+          "another program uses one of the ports %d to %d"
+              .formatted(address.port(), address.port() + MonitorAddress.PORTS - 1));
+    }
+  }
+
+  static boolean portsAreFree(int first, int count) {
+    return IntStream.range(first, first + count).allMatch(LocalMonitor::isFree);
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return probe.isBound();
+    } catch (IOException inUse) {
+      return false;
+    }
+  }
+}

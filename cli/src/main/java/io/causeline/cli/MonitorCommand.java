@@ -1,0 +1,87 @@
+package io.causeline.cli;
+
+import io.causeline.api.Refusal;
+import io.causeline.monitor.Monitor;
+import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.MonitorConfig;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "monitor", description = "Run one monitor in the foreground.")
+final class MonitorCommand implements Callable<Integer> {
+  static final String WEBHOOKS = "CAUSELINE_WEBHOOKS";
+
+  @Option(names = "--dir", paramLabel = "D", required = true, description = "Its data folder.")
+  Path dir;
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      required = true,
+      description = "Where others reach it. It uses this port and the next three.")
+  MonitorAddress address;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      required = true,
+      defaultValue = "${env:CAUSELINE_CLUSTER}",
+      description = "The cluster's first monitors, the same on each. Default: $CAUSELINE_CLUSTER.")
+  List<MonitorAddress> members;
+
+  @Option(
+      names = "--bind",
+      paramLabel = "HOST",
+      description = "Where it listens. Default: the host of --address.")
+  @Nullable String bind;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "FOLDER",
+      defaultValue = "${env:CAUSELINE_CREDENTIALS}",
+      description =
+          "A monitor's credentials; needed off loopback. Default: $CAUSELINE_CREDENTIALS.")
+  @Nullable Path credentials;
+
+  @Option(
+      names = "--log-size",
+      paramLabel = "SIZE",
+      converter = Size.class,
+      description = "The most disk for recent records. Default: 8g.")
+  long logBytes = MonitorConfig.DEFAULT_LOG_BYTES;
+
+  @Option(
+      names = "--webhook",
+      paramLabel = "URL",
+      split = " ",
+      defaultValue = "${env:" + WEBHOOKS + "}",
+      description =
+          "Post reports and gaps here; the same on each monitor. Default: $" + WEBHOOKS + ".")
+  List<URI> webhooks = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Monitor monitor;
+    try {
+      String host = Objects.requireNonNullElse(bind, address.host());
+      monitor =
+          Monitor.start(new MonitorConfig(dir, address, host, members, credentials, logBytes));
+    } catch (IllegalArgumentException e) {
+      throw Refusal.badInput(String.valueOf(e.getMessage()));
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(monitor::close));
+    Out.line("Monitor " + address + " is running");
+    new CountDownLatch(1).await();
+    return Exit.OK;
+  }
+}

@@ -1,0 +1,68 @@
+package io.causeline.cli;
+
+import io.causeline.api.Refusal;
+import io.causeline.monitor.MonitorAddress;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "monitors",
+    description = "Change the cluster's members.",
+    synopsisSubcommandLabel = "COMMAND")
+final class MonitorsCommand {
+
+  @Command(description = "Admit a monitor. It votes once it runs and has caught up.")
+  int add(
+      @Mixin ClusterOptions cluster, @Parameters(paramLabel = "HOST:PORT") MonitorAddress monitor)
+      throws IOException {
+    cluster.client().addMonitor(monitor.toString());
+    Out.line("Admitted " + monitor);
+    return Exit.OK;
+  }
+
+  @Command(description = "Take a monitor out of the cluster.")
+  int remove(
+      @Mixin ClusterOptions cluster, @Parameters(paramLabel = "HOST:PORT") MonitorAddress monitor)
+      throws IOException {
+    cluster.client().removeMonitor(monitor.toString());
+    Out.line("Removed " + monitor);
+    return Exit.OK;
+  }
+
+  @Command(description = "Give one monitor's place to another, in one step.")
+  int replace(
+      @Mixin ClusterOptions cluster,
+      @Parameters(index = "0", paramLabel = "OLD") MonitorAddress old,
+      @Parameters(index = "1", paramLabel = "NEW") MonitorAddress replacement)
+      throws IOException {
+    cluster.client().replaceMonitor(old.toString(), replacement.toString());
+    Out.line(replacement + " takes the place of " + old + " once it has caught up");
+    return Exit.OK;
+  }
+
+  @Command(
+      description =
+          "Stop waiting for monitors whose disks are lost for good. Reports that only they held are lost.")
+  int recover(
+      @Mixin ClusterOptions cluster,
+      @Option(
+              names = "--without",
+              paramLabel = "HOST:PORT",
+              split = ",",
+              required = true,
+              description = "The lost monitors.")
+          List<MonitorAddress> lost)
+      throws IOException {
+    List<URI> told = cluster.client().recoverWithout(lost.stream().map(Object::toString).toList());
+    if (told.isEmpty()) {
+      throw Refusal.unavailable("no monitor answers");
+    }
+    Out.line("Told " + Text.count(told.size(), "monitor") + " to go on without " + lost);
+    return Exit.OK;
+  }
+}

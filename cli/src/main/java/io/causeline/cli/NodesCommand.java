@@ -1,0 +1,23 @@
+package io.causeline.cli;
+
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "nodes",
+    description = "Manage application nodes.",
+    synopsisSubcommandLabel = "COMMAND")
+final class NodesCommand {
+
+  @Command(description = "Declare that a silent node has stopped for good, which closes its gap.")
+  int gone(
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "NAME", description = "The node, as status names it.") String name)
+      throws IOException {
+    cluster.client().nodeGone(name);
+    Out.line("Node " + name + " is gone");
+    return Exit.OK;
+  }
+}

@@ -1,0 +1,106 @@
+package io.causeline.cli;
+
+import io.causeline.api.export.Chain;
+import io.causeline.report.Event;
+import io.causeline.report.Gap;
+import io.causeline.report.Link;
+import io.causeline.report.Report;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reports and gaps as a person reads them in a terminal. Users' text is escaped. */
+final class ReportText {
+  private static final int LISTED_MOST = 8;
+
+  private final StringBuilder text = new StringBuilder();
+
+  private ReportText(String headline) {
+    text.append(Text.safe(headline)).append('\n');
+  }
+
+  static String of(Report report) {
+    return of("VIOLATION", report);
+  }
+
+  static String of(String label, Report report) {
+    ReportText page = new ReportText(label + " " + report.rule() + ": " + report.summary());
+    page.fact("id", report.id());
+    page.fact("clause " + report.clause(), report.clauseText().replaceAll("\\s*\\n\\s*", " "));
+    page.fact("missing", report.missing());
+    page.fact("with", report.bindings().isEmpty() ? null : Chain.values(report.bindings()));
+    page.fact("settled", report.settledAt());
+    page.fact(
+        "assumes",
+        report.assumes() == null ? null : "the rule's " + report.assumes() + " statement");
+    page.fact("chain", report.complete() ? null : "incomplete: its earliest causes are not known");
+    return page.text + "\n" + events(new Chain(report)) + "\n";
+  }
+
+  static String of(Gap gap) {
+    ReportText page = new ReportText((gap.to() == null ? "OPEN GAP " : "GAP ") + gap.reason());
+    page.fact("id", gap.id());
+    page.fact("from", gap.from());
+    page.fact("to", gap.to());
+    page.fact("rules", listed(gap.rules()));
+    page.fact("nodes", listed(gap.nodes()));
+    page.fact(
+        "keys",
+        gap.keys() == null
+            ? null
+            : listed(gap.keys().stream().map(key -> "(" + Chain.values(key) + ")").toList()));
+    page.fact("key ranges", listed(gap.keyRanges()));
+    page.fact("suspects", gap.suspects().isEmpty() ? null : gap.suspects().size());
+    return page.text.toString();
+  }
+
+  private static @Nullable String listed(@Nullable List<?> items) {
+    if (items == null) {
+      return null;
+    }
+    String rest =
+        items.size() > LISTED_MOST ? " and " + (items.size() - LISTED_MOST) + " more" : "";
+    return items.stream()
+        .limit(LISTED_MOST)
+        .map(String::valueOf)
+        .collect(Collectors.joining(", ", "", rest));
+  }
+
+  private void fact(String name, @Nullable Object value) {
+    if (value != null) {
+      text.append("  %-10s  %s\n".formatted(name, Text.safe(value.toString())));
+    }
+  }
+
+  private static Table events(Chain chain) {
+    Table table = new Table("#", "after", "ms", "node", "actor", "step", "event");
+    List<Event> events = chain.events();
+    Map<String, Integer> numbers = new HashMap<>();
+    for (Event event : events) {
+      numbers.put(event.id(), numbers.size() + 1);
+      double millis = ChronoUnit.MICROS.between(events.get(0).time(), event.time()) / 1e3;
+      table.row(
+          numbers.size(),
+          chain.linksInto(event).stream()
+              .map(link -> numbers.get(link.from()) + (link.kind() == Link.Kind.MESSAGE ? ">" : ""))
+              .collect(Collectors.joining(" ")),
+          String.format(Locale.ROOT, "%+.1f", millis),
+          event.node(),
+          Chain.who(event),
+          event.step(),
+          Chain.what(event) + notes(chain, event));
+    }
+    return table;
+  }
+
+  private static String notes(Chain chain, Event event) {
+    String actorClass = event.kind() == Event.Kind.SEND ? event.actorClass() : null;
+    return (event.continuation() ? " in a callback" : "")
+        + (actorClass == null ? "" : "  [" + actorClass.replaceFirst(".*\\.", "") + "]")
+        + chain.part(event).map(part -> "  <== " + part).orElse("");
+  }
+}

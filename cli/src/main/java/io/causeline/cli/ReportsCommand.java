@@ -1,0 +1,133 @@
+package io.causeline.cli;
+
+import io.causeline.api.ApiClient;
+import io.causeline.api.Change;
+import io.causeline.api.Refusal;
+import io.causeline.api.export.Export;
+import io.causeline.ledger.Archive;
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "reports",
+    description =
+        "Show violations with their chains: all, oldest first, or a selection, latest first.",
+    subcommands = ReportsDeleteCommand.class)
+final class ReportsCommand implements Callable<Integer> {
+  @Mixin ClusterOptions cluster;
+  @Mixin SearchOptions selection;
+
+  @Parameters(paramLabel = "ID", arity = "0..1", description = "One report.")
+  @Nullable String id;
+
+  @Option(names = "--limit", paramLabel = "N", description = "Only the latest N.")
+  @Nullable Long limit;
+
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Go on printing. A report that grows is printed again.")
+  boolean follow;
+
+  @Option(names = "--groups", description = "Count the reports that look like one bug.")
+  boolean groups;
+
+  @Option(names = "--json", description = "Print one JSON object a line.")
+  boolean json;
+
+  @Option(names = "--format", paramLabel = "json|mermaid|otlp", description = "Export the chains.")
+  @Nullable Export format;
+
+  private final Set<String> printed = new HashSet<>();
+
+  @Override
+  public Integer call() throws IOException {
+    boolean selects = limit != null || !selection.picksAll();
+    if (Stream.of(id != null, follow, groups, selects).filter(given -> given).count() > 1) {
+      throw Refusal.badInput("give only one of: an id, --follow, --groups, or options that select");
+    }
+    if (limit != null && limit < 1) {
+      throw Refusal.badInput("--limit must be at least 1");
+    }
+    if (json && format == null) {
+      format = Export.JSON;
+    }
+    ApiClient client = cluster.client();
+    if (id != null) {
+      print(client.report(id));
+    } else if (follow) {
+      client.follow(0, this::printChange, outage -> System.err.println(Text.safeLines(outage)));
+    } else if (groups) {
+      printGroups(client.groups());
+    } else {
+      list(client, selects);
+    }
+    return Exit.OK;
+  }
+
+  private void list(ApiClient client, boolean selects) {
+    if (selects) {
+      client.search(
+          selection.search(), Objects.requireNonNullElse(limit, Long.MAX_VALUE), this::printOnce);
+    } else {
+      client.readChanges(0, change -> printOnce(change.report()));
+    }
+    if (printed.isEmpty() && format == null) {
+      Out.line("No reports. 'causeline status' shows what has been checked.");
+    }
+  }
+
+  private void printChange(Change change) {
+    Gap gap = change.gap();
+    if (change.report() != null) {
+      print(change.report());
+    } else if (gap != null && format == null && printed.add(gap.id() + (gap.to() == null))) {
+      Out.paragraph(ReportText.of(gap));
+    }
+  }
+
+  private void printOnce(@Nullable Report report) {
+    if (report != null && printed.add(report.id())) {
+      print(report);
+    }
+  }
+
+  private void print(Report report) {
+    if (format == null) {
+      Out.paragraph(ReportText.of(report));
+    } else if (format == Export.MERMAID) {
+      Out.lines(format.of(report));
+    } else {
+      Out.line(format.of(report));
+    }
+  }
+
+  private void printGroups(List<Archive.Group> all) {
+    if (format != null) {
+      all.forEach(Out::json);
+      return;
+    }
+    Table table = new Table("reports", "rule", "clause", "group", "latest", "chain ends with");
+    all.forEach(
+        it ->
+            table.row(
+                it.count(),
+                it.rule(),
+                it.clause(),
+                it.id(),
+                it.last(),
+                String.join(" > ", it.shape())));
+    Out.lines(all.isEmpty() ? "No reports" : table.toString());
+  }
+}

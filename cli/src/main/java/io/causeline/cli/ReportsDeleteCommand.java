@@ -1,0 +1,46 @@
+package io.causeline.cli;
+
+import io.causeline.api.ApiClient;
+import io.causeline.api.Refusal;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "delete", description = "Delete reports for good. Nothing else ever deletes one.")
+final class ReportsDeleteCommand implements Callable<Integer> {
+  private static final int BATCH = 1000;
+
+  @Mixin ClusterOptions cluster;
+  @Mixin SearchOptions selection;
+
+  @Parameters(paramLabel = "ID", description = "The reports.")
+  List<String> ids = new ArrayList<>();
+
+  @Option(names = "--all", description = "Every report.")
+  boolean all;
+
+  @Override
+  public Integer call() throws IOException {
+    if (Stream.of(!ids.isEmpty(), all, !selection.picksAll()).filter(given -> given).count() != 1) {
+      throw Refusal.badInput("give one of: ids, --all, or options that select, such as --rule");
+    }
+    ApiClient client = cluster.client();
+    if (ids.isEmpty()) {
+      client.search(selection.search(), Long.MAX_VALUE, report -> ids.add(report.id()));
+    } else {
+      ids.forEach(client::report);
+    }
+    long deleted = 0;
+    for (int first = 0; first < ids.size(); first += BATCH) {
+      deleted += client.deleteReports(ids.subList(first, Math.min(ids.size(), first + BATCH)));
+    }
+    Out.line("Deleted " + Text.count(deleted, "report"));
+    return Exit.OK;
+  }
+}

@@ -1,0 +1,137 @@
+package io.causeline.cli;
+
+import io.causeline.api.Status;
+import io.causeline.api.Switch;
+import io.causeline.report.RuleCounts;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** A cluster's status as a person reads it in a terminal. */
+final class StatusText {
+  /** With more nodes than this, only those that need attention are listed. */
+  private static final int NODES_LISTED_MOST = 20;
+
+  private final Status status;
+  private final List<String> lines = new ArrayList<>();
+
+  private StatusText(Status status) {
+    this.status = status;
+  }
+
+  static String of(Status status) {
+    StatusText text = new StatusText(status);
+    text.summary();
+    text.monitors();
+    text.nodes();
+    text.rules();
+    return String.join("\n", text.lines);
+  }
+
+  static String name(Switch target) {
+    return switch (target.scope()) {
+      case RULE -> "rule " + target.name();
+      case NODE -> "node " + target.name();
+      case FLEET -> "the fleet";
+    };
+  }
+
+  private void summary() {
+    if (status.problem() != null) {
+      say("NOTHING IS BEING ACKNOWLEDGED: " + status.problem());
+    }
+    if (status.warning() != null) {
+      say("Warning: " + status.warning());
+    }
+    Instant through = status.checkedThrough();
+    say(
+        through == null
+            ? "Nothing is checked yet"
+            : "Checked through " + through + " (" + ago(through) + ")");
+    say(
+        "%s, %s (%d open)"
+            .formatted(
+                Text.count(status.reports(), "report"),
+                Text.count(status.gaps(), "gap"),
+                status.openGaps()));
+    status.off().forEach(target -> say("Switched off: " + name(target)));
+  }
+
+  private void monitors() {
+    Table table = new Table("monitor", "state", "role");
+    for (Status.Monitor monitor : status.monitors()) {
+      String role = monitor.leader() ? "leader" : monitor.voter() ? "voter" : "no vote";
+      table.row(monitor.name(), monitor.up() ? monitor.state() : "DOWN", role);
+    }
+    lines.add("\nMonitors, as " + Text.safe(status.monitor()) + " sees them\n" + table);
+  }
+
+  private void nodes() {
+    List<Status.Node> nodes = status.nodes();
+    if (nodes.isEmpty()) {
+      lines.add(
+          "\nNo application has connected. 'causeline agent-flag' prints the argument for its JVM.");
+      return;
+    }
+    Map<String, Long> byState =
+        nodes.stream()
+            .collect(
+                Collectors.groupingBy(Status.Node::state, TreeMap::new, Collectors.counting()));
+    lines.add(
+        byState.entrySet().stream()
+            .map(state -> state.getValue() + " " + state.getKey())
+            .collect(Collectors.joining(", ", "\nNodes: ", "")));
+    List<Status.Node> listed =
+        nodes.stream()
+            .filter(
+                it ->
+                    nodes.size() <= NODES_LISTED_MOST
+                        || it.state().equals("silent")
+                        || it.problem() != null)
+            .toList();
+    Table table = new Table("node", "state", "since", "monitor", "");
+    listed.forEach(
+        it -> table.row(it.name(), it.state(), ago(it.since()), it.intake(), it.problem()));
+    if (!listed.isEmpty()) {
+      lines.add(table.toString());
+    }
+  }
+
+  private void rules() {
+    if (status.rules().isEmpty()) {
+      lines.add("\nNo rules are installed. 'causeline rules apply FILE' installs some.");
+      return;
+    }
+    Table table = new Table("rule", "triggers", "held", "violated", "unchecked");
+    for (Status.Rule rule : status.rules()) {
+      RuleCounts counts = rule.counts();
+      table.row(
+          rule.name(), counts.triggers(), counts.held(), counts.violated(), counts.unchecked());
+    }
+    lines.add("\nRules, version " + status.rulesVersion() + "\n" + table);
+    for (Status.Rule rule : status.rules()) {
+      rule.counts().errors().forEach(error -> say("  " + rule.name() + ": ERROR: " + error));
+      if (!status.nodes().isEmpty()) {
+        rule.neverMatched().forEach(it -> say("  " + rule.name() + ": never matched: " + it));
+      }
+    }
+  }
+
+  private void say(String line) {
+    lines.add(Text.safe(line));
+  }
+
+  private String ago(Instant time) {
+    double seconds = Math.max(0, Duration.between(time, status.now()).toMillis() / 1e3);
+    if (seconds < 120) {
+      return String.format(Locale.ROOT, "%.1f s ago", seconds);
+    }
+    long minutes = (long) seconds / 60;
+    return minutes < 120 ? minutes + " min ago" : minutes / 60 + " h ago";
+  }
+}

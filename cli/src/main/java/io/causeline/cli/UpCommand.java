@@ -1,0 +1,153 @@
+package io.causeline.cli;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.causeline.api.ApiClient;
+import io.causeline.api.ApiConfig;
+import io.causeline.api.Refusal;
+import io.causeline.monitor.MonitorAddress;
+import io.causeline.rules.RuleException;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description = "Start a local cluster in the background, or restart its monitors that are down.")
+final class UpCommand implements Callable<Integer> {
+  private static final int FIRST_PORT = 7400;
+  private static final int PORT_BLOCK = 100;
+  private static final int LAST_PORT = 65_535;
+  private static final long HEAP_MIB_LEAST = 128;
+  private static final long HEAP_MIB_USUAL_MOST = 2048;
+
+  @Option(names = "--dir", paramLabel = "D", required = true, description = "Its folder.")
+  Path dir;
+
+  @Option(names = "--monitors", paramLabel = "N", description = "How many monitors. Default: 5.")
+  @Nullable Integer monitors;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "Its first port; each monitor takes 4. Default: free ones, from 7400.")
+  @Nullable Integer port;
+
+  @Option(names = "--rules", paramLabel = "FILE", description = "Rules to install.")
+  @Nullable Path rules;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = Size.class,
+      description =
+          "Each monitor's heap, such as 512m or 4g. Default: a third of the machine's memory in all, and at most 2g each.")
+  @Nullable Long heapBytes;
+
+  @Option(names = "--tls", description = "Make credentials in D/credentials and require them.")
+  boolean tls;
+
+  @Option(names = "--webhook", paramLabel = "URL", description = "Post reports and gaps here.")
+  @Nullable List<URI> webhooks;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, RuleException {
+    String ruleText = rules == null ? null : RulesApplyCommand.checkedText(rules);
+    try (FileChannel unused = LocalCluster.lock(dir)) {
+      LocalCluster cluster =
+          LocalCluster.save(dir, LocalCluster.existsIn(dir) ? changedLayout() : newLayout());
+      int started = cluster.start(List.of());
+      ApiClient client = cluster.client();
+      if (ruleText != null) {
+        client.applyRules(String.valueOf(rules), ruleText);
+      }
+      Out.line(
+          Text.count(cluster.monitors().size(), "monitor") + " ready (" + started + " started)");
+      Out.line(
+          "Web page: "
+              + (cluster.layout().tls() ? "run causeline web --dir " + dir : client.webAddress()));
+    }
+    return Exit.OK;
+  }
+
+  private LocalCluster.Layout newLayout() {
+    int count = Objects.requireNonNullElse(monitors, 5);
+    int ports = count * MonitorAddress.PORTS;
+    if (count < 1 || count > PORT_BLOCK / MonitorAddress.PORTS) {
+      throw Refusal.badInput("--monitors must be from 1 to " + PORT_BLOCK / MonitorAddress.PORTS);
+    }
+    int first = port == null ? freePorts(ports) : port;
+    if (first < 1 || first > LAST_PORT - ports + 1) {
+      throw Refusal.badInput("--port must be from 1 to " + (LAST_PORT - ports + 1));
+    }
+    if (!LocalMonitor.portsAreFree(first, ports)) {
+      throw Refusal.badInput(
+          "ports "
+              + first
+              + " to "
+              + (first + ports - 1)
+              + " are not all free; try another --port");
+    }
+    return new LocalCluster.Layout(
+        LocalCluster.FORMAT, count, first, heapMib(usualHeapMib(count)), tls, webhooks(List.of()));
+  }
+
+  private LocalCluster.Layout changedLayout() throws IOException {
+    LocalCluster cluster = LocalCluster.open(dir);
+    LocalCluster.Layout old = cluster.layout();
+    if ((monitors != null && monitors != old.monitors())
+        || (port != null && port != old.port())
+        || (tls && !old.tls())) {
+      throw Refusal.badInput(
+          "%s holds a cluster of %d from port %d, %s TLS; for another, use a new folder"
+              .formatted(dir, old.monitors(), old.port(), old.tls() ? "with" : "without"));
+    }
+    var changed =
+        new LocalCluster.Layout(
+            old.format(),
+            old.monitors(),
+            old.port(),
+            heapMib(old.heapMib()),
+            old.tls(),
+            webhooks(old.webhooks()));
+    if (!changed.equals(old) && cluster.isRunning()) {
+      throw Refusal.badInput(
+          "to change --memory or --webhook, first run: causeline down --dir " + dir);
+    }
+    return changed;
+  }
+
+  private List<URI> webhooks(List<URI> otherwise) {
+    return webhooks == null ? otherwise : webhooks.stream().map(ApiConfig::webhook).toList();
+  }
+
+  private long heapMib(long otherwise) {
+    long mib = heapBytes == null ? otherwise : heapBytes >> 20;
+    if (mib < HEAP_MIB_LEAST) {
+      throw Refusal.badInput("--memory must be at least " + HEAP_MIB_LEAST + "m");
+    }
+    return mib;
+  }
+
+  /** The rest is for the monitors' mapped files, and for the application that they watch. */
+  private static long usualHeapMib(int count) {
+    long machineMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    return Math.max(HEAP_MIB_LEAST, Math.min(HEAP_MIB_USUAL_MOST, machineMib / 3 / count));
+  }
+
+  static int freePorts(int count) {
+    return IntStream.iterate(FIRST_PORT, it -> it + count <= LAST_PORT, it -> it + PORT_BLOCK)
+        .filter(first -> LocalMonitor.portsAreFree(first, count))
+        .findFirst()
+        .orElseThrow(() -> Refusal.unavailable("no ports are free"));
+  }
+}
