@@ -4,4 +4,7 @@
   <parent><groupId>io.causeline</groupId><artifactId>causeline-parent</artifactId><version>0.1.0</version><relativePath>../../pom.xml</relativePath></parent>
   <artifactId>causeline-workload</artifactId>
   <description>The freight domain that the dispatch application and the simulator share.</description>
+  <dependencies>
+    <dependency><groupId>io.causeline</groupId><artifactId>causeline-truth</artifactId><version>${project.version}</version></dependency>
+  </dependencies>
 </project>
