@@ -1,0 +1,194 @@
+package io.causeline.dispatch;
+
+import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
+import io.causeline.truth.TruthClock;
+import io.causeline.truth.TruthLog;
+import io.causeline.workload.FreightTruth;
+import io.causeline.workload.Generator;
+import io.causeline.workload.Kind;
+import io.causeline.workload.Load;
+import io.causeline.workload.Message;
+import io.causeline.workload.World;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.apache.pekko.actor.Address;
+import org.apache.pekko.actor.AddressFromURIString;
+import org.apache.pekko.actor.CoordinatedShutdown;
+import org.apache.pekko.actor.typed.ActorSystem;
+import org.apache.pekko.cluster.MemberStatus;
+import org.apache.pekko.cluster.typed.Cluster;
+import org.apache.pekko.cluster.typed.JoinSeedNodes;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one JVM of the dispatch application, and its share of the load. */
+@Command(
+    name = "dispatch",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description = "One JVM of a sharded Pekko freight application with planted bugs.")
+public final class Dispatch implements Callable<Integer> {
+  private static final String SYSTEM = "dispatch";
+  private static final int WARM_UP_FLOWS_PER_SECOND = 50;
+  private static final int EVENTS_PER_TICK = 1_000;
+  private static final long QUIET_MS = 1_500;
+
+  /** Covers the difference between the moments at which the JVMs began. */
+  private static final double END_MARGIN_SECONDS = 1;
+
+  @Option(names = "--index", required = true, description = "This JVM's place among the members.")
+  int index;
+
+  @Option(
+      names = "--members",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Every JVM of the run.")
+  List<String> members;
+
+  @Option(
+      names = "--founders",
+      description = "How many members form the cluster; the rest join later. Default: all.")
+  @Nullable Integer founders;
+
+  @Option(
+      names = "--generators",
+      description = "How many members generate load. Default: the founders.")
+  @Nullable Integer generators;
+
+  @Option(
+      names = "--leave",
+      description = "Leave the cluster after --seconds. For a member that generates nothing.")
+  boolean leave;
+
+  @Option(names = "--truth", description = "The folder for the ground-truth log.")
+  @Nullable Path truth;
+
+  @Option(
+      names = "--journal",
+      description = "Run event-sourced, with passivation, on this shared folder.")
+  @Nullable Path journal;
+
+  @Option(names = "--rate", description = "Messages a second, in all JVMs together.")
+  long rate = 10_000;
+
+  @Option(
+      names = "--actors",
+      description = "Live actors in all. Default: 4 for every 3 messages a second.")
+  @Nullable Long actors;
+
+  @Option(names = "--seconds", description = "How long new flows are started.")
+  double seconds = 60;
+
+  @Option(
+      names = "--warm-up",
+      description = "Seconds of light, healthy traffic first, while shards are placed.")
+  double warmUpSeconds = 3;
+
+  @Option(names = "--bug-rate", description = "The share of flows with a planted bug.")
+  double bugRate = 0.02;
+
+  @Option(names = "--seed")
+  long seed = 1;
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new Dispatch()).execute(args));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    String name = SYSTEM + "-" + index;
+    Load load = new Load(rate, seconds, bugRate, List.of(), Load.Burst.NONE);
+    World world = new World(seed, rate, actors == null ? World.referenceActors(rate) : actors);
+    TruthLog log =
+        truth == null
+            ? null
+            : TruthLog.create(truth, index, name, FreightTruth.SCHEMA, TruthClock.of(truth));
+    Site site = new Site(index, world, log, journal != null);
+    ActorSystem<Void> system = ActorSystem.create(site.guardian(), SYSTEM, config());
+    site.awaitRegions();
+    join(Cluster.get(system));
+    System.out.println(name + " is up");
+
+    int lanes = generators == null ? founderCount() : generators;
+    if (index < lanes) {
+      generate(new Generator(world, load, index, lanes), site);
+    } else {
+      pause(leave ? seconds : warmUpSeconds + seconds + Generator.TAIL_SECONDS);
+    }
+    if (leave) {
+      CoordinatedShutdown.get(system).runAll(CoordinatedShutdown.clusterLeavingReason());
+    } else {
+      awaitQuiet(site);
+      system.terminate();
+    }
+    system.getWhenTerminated().toCompletableFuture().join();
+    if (log != null) {
+      log.close();
+    }
+    System.out.println(name + " handled " + site.steps().sum() + " messages");
+    return 0;
+  }
+
+  private Config config() {
+    Address self = address(members.get(index));
+    return ConfigFactory.parseMap(
+            Map.of(
+                "pekko.remote.artery.canonical.hostname", self.host().get(),
+                "pekko.remote.artery.canonical.port", self.port().get(),
+                "pekko.cluster.min-nr-of-members", founderCount(),
+                "pekko.cluster.sharding.number-of-shards", 4 * members.size(),
+                "folder-journal.folder", String.valueOf(journal)))
+        .withFallback(ConfigFactory.load());
+  }
+
+  private void join(Cluster cluster) throws InterruptedException {
+    cluster.manager().tell(new JoinSeedNodes(List.of(address(members.get(0)))));
+    while (!cluster.selfMember().status().equals(MemberStatus.up())) {
+      Thread.sleep(20);
+    }
+  }
+
+  private void generate(Generator generator, Site site) throws InterruptedException {
+    Lane root = Lane.ofRoot(site.truth());
+    Generator.Sink gateway =
+        (long key, Message message) ->
+            site.locate(Kind.GATEWAY, index)
+                .tell(new Tag(root.send(message), false, null).attachTo(message));
+    for (int i = 0; i < warmUpSeconds * WARM_UP_FLOWS_PER_SECOND; i++) {
+      generator.warmUp(gateway);
+      pause(1.0 / WARM_UP_FLOWS_PER_SECOND);
+    }
+    long start = System.nanoTime();
+    while (!generator.isDone()) {
+      generator.advanceTo((System.nanoTime() - start) / 1e9, EVENTS_PER_TICK, gateway);
+      Thread.sleep(1);
+    }
+  }
+
+  private static void awaitQuiet(Site site) throws InterruptedException {
+    pause(END_MARGIN_SECONDS);
+    for (long before = -1; before != site.steps().sum(); Thread.sleep(QUIET_MS)) {
+      before = site.steps().sum();
+    }
+  }
+
+  private int founderCount() {
+    return founders == null ? members.size() : founders;
+  }
+
+  private static Address address(String member) {
+    return AddressFromURIString.parse("pekko://" + SYSTEM + "@" + member);
+  }
+
+  private static void pause(double seconds) throws InterruptedException {
+    Thread.sleep(Math.round(seconds * 1_000));
+  }
+}

@@ -1,0 +1,122 @@
+package io.causeline.dispatch;
+
+import io.causeline.workload.Actor;
+import io.causeline.workload.Context;
+import io.causeline.workload.Kind;
+import io.causeline.workload.Message;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.pekko.actor.typed.ActorRef;
+import org.apache.pekko.actor.typed.javadsl.ActorContext;
+import org.apache.pekko.actor.typed.javadsl.TimerScheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one actor's domain logic on Pekko. A step's sends wait for {@link #flush}, so that an
+ * event-sourced entity can persist first.
+ */
+final class Host implements Context {
+  private static final Duration ASK_TIMEOUT = Duration.ofMinutes(5);
+
+  private final Site site;
+  private final Actor actor;
+  private final Lane lane;
+  private final ActorContext<Message> context;
+  private final TimerScheduler<Message> timers;
+  private final List<Runnable> effects = new ArrayList<>(0);
+  private @Nullable ActorRef<Message> asker;
+  private boolean stopping;
+
+  Host(
+      Site site,
+      Kind kind,
+      long id,
+      ActorContext<Message> context,
+      TimerScheduler<Message> timers) {
+    this.site = site;
+    this.context = context;
+    this.timers = timers;
+    actor = site.world().spawn(kind, id);
+    lane = Lane.start(site.truth(), kind, id);
+  }
+
+  Actor actor() {
+    return actor;
+  }
+
+  Lane lane() {
+    return lane;
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  void step(Message message) {
+    Tag tag = Tag.detachFrom(message);
+    lane.receive(message, tag);
+    site.steps().increment();
+    asker = tag.replyTo();
+    try {
+      actor.receive(message, this);
+    } catch (Actor.Failure failure) {
+      flush();
+      lane.fail();
+      throw failure;
+    }
+  }
+
+  void flush() {
+    effects.forEach(Runnable::run);
+    effects.clear();
+  }
+
+  @Override
+  public void send(Kind kind, long id, Message message) {
+    effects.add(
+        () -> {
+          long send = lane.send(message);
+          if (kind == Kind.PRINTER) {
+            lane.deadLetter(send);
+          } else {
+            new Tag(send, false, null).attachTo(message);
+          }
+          site.locate(kind, id).tell(message);
+        });
+  }
+
+  /** An answer that never comes is a fault of the run, so it fails the actor. */
+  @Override
+  public void ask(Kind kind, long id, Message request) {
+    effects.add(
+        () ->
+            context.ask(
+                Message.class,
+                site.locate(kind, id),
+                ASK_TIMEOUT,
+                replyTo -> new Tag(lane.send(request), false, replyTo).attachTo(request),
+                (answer, timeout) -> Objects.requireNonNull(answer, "no answer to " + request)));
+  }
+
+  @Override
+  public void reply(Kind kind, long id, Message answer) {
+    ActorRef<Message> replyTo = Objects.requireNonNull(asker);
+    effects.add(() -> replyTo.tell(new Tag(lane.send(answer), false, null).attachTo(answer)));
+  }
+
+  @Override
+  public void schedule(long delayMs, Message message) {
+    effects.add(
+        () ->
+            timers.startSingleTimer(
+                new Tag(lane.setTimer(), true, null).attachTo(message),
+                Duration.ofMillis(delayMs)));
+  }
+
+  @Override
+  public void stop() {
+    stopping = true;
+  }
+}

@@ -1,0 +1,132 @@
+package io.causeline.dispatch;
+
+import io.causeline.truth.TruthLog;
+import io.causeline.workload.Actor;
+import io.causeline.workload.Kind;
+import io.causeline.workload.Message;
+import io.causeline.workload.World;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.apache.pekko.actor.typed.ActorRef;
+import org.apache.pekko.actor.typed.ActorSystem;
+import org.apache.pekko.actor.typed.Behavior;
+import org.apache.pekko.actor.typed.RecipientRef;
+import org.apache.pekko.actor.typed.SupervisorStrategy;
+import org.apache.pekko.actor.typed.javadsl.Behaviors;
+import org.apache.pekko.cluster.sharding.typed.ClusterShardingSettings;
+import org.apache.pekko.cluster.sharding.typed.javadsl.ClusterSharding;
+import org.apache.pekko.cluster.sharding.typed.javadsl.Entity;
+import org.apache.pekko.cluster.sharding.typed.javadsl.EntityTypeKey;
+import org.jspecify.annotations.Nullable;
+
+/** One JVM's share of the application: its gateway, its shard regions and its ground truth. */
+final class Site {
+  /** Longer than any timer, since passivation cancels an entity's timers. */
+  private static final Duration PASSIVATE_AFTER = Duration.ofSeconds(7);
+
+  private final int index;
+  private final World world;
+  private final @Nullable TruthLog truth;
+  private final boolean eventSourced;
+  private final Map<Kind, EntityTypeKey<Message>> entityTypes = new EnumMap<>(Kind.class);
+  private final Map<Kind, ActorRef<Message>> localActors = new ConcurrentHashMap<>();
+  private final CompletableFuture<ClusterSharding> sharding = new CompletableFuture<>();
+  private final LongAdder steps = new LongAdder();
+
+  Site(int index, World world, @Nullable TruthLog truth, boolean eventSourced) {
+    this.index = index;
+    this.world = world;
+    this.truth = truth;
+    this.eventSourced = eventSourced;
+    for (Kind kind : Kind.values()) {
+      if (!kind.isNodeLocal()) {
+        entityTypes.put(kind, EntityTypeKey.create(Message.class, kind.title()));
+      }
+    }
+  }
+
+  Behavior<Void> guardian() {
+    return Behaviors.setup(
+        context -> {
+          Behavior<Message> gateway =
+              Behaviors.setup(
+                  own ->
+                      Behaviors.withTimers(
+                          timers ->
+                              new Gateway(own, new Host(this, Kind.GATEWAY, index, own, timers))));
+          localActors.put(Kind.GATEWAY, context.spawn(gateway, Integer.toString(index)));
+          localActors.put(Kind.PRINTER, context.spawn(Behaviors.stopped(), "printer"));
+          startRegions(context.getSystem());
+          return Behaviors.empty();
+        });
+  }
+
+  /** Returns once every kind of actor can be sent to. */
+  void awaitRegions() {
+    sharding.join();
+  }
+
+  RecipientRef<Message> locate(Kind kind, long id) {
+    return kind.isNodeLocal()
+        ? Objects.requireNonNull(localActors.get(kind))
+        : sharding.join().entityRefFor(entityTypes.get(kind), Long.toString(id));
+  }
+
+  World world() {
+    return world;
+  }
+
+  @Nullable TruthLog truth() {
+    return truth;
+  }
+
+  LongAdder steps() {
+    return steps;
+  }
+
+  private void startRegions(ActorSystem<?> system) {
+    ClusterSharding regions = ClusterSharding.get(system);
+    entityTypes.forEach(
+        (kind, type) -> {
+          ClusterShardingSettings settings = ClusterShardingSettings.create(system);
+          if (isPersistent(kind)) {
+            settings =
+                settings.withPassivationStrategy(
+                    ClusterShardingSettings.PassivationStrategySettings$.MODULE$
+                        .defaults()
+                        .withIdleEntityPassivation(PASSIVATE_AFTER));
+          }
+          regions.init(
+              Entity.of(type, entity -> entity(kind, Long.parseLong(entity.getEntityId())))
+                  .withSettings(settings));
+        });
+    sharding.complete(regions);
+  }
+
+  private Behavior<Message> entity(Kind kind, long id) {
+    return Behaviors.setup(
+        context ->
+            Behaviors.withTimers(
+                timers -> resumed(behavior(new Host(this, kind, id, context, timers), kind, id))));
+  }
+
+  private Behavior<Message> behavior(Host host, Kind kind, long id) {
+    return isPersistent(kind)
+        ? new PersistentEntity(kind, id, host)
+        : Behaviors.withStash(16, stash -> PlainEntity.behavior(host, stash));
+  }
+
+  private static Behavior<Message> resumed(Behavior<Message> behavior) {
+    return Behaviors.supervise(behavior)
+        .onFailure(Actor.Failure.class, SupervisorStrategy.resume().withLoggingEnabled(false));
+  }
+
+  private boolean isPersistent(Kind kind) {
+    return eventSourced && (kind == Kind.SHIPMENT || kind == Kind.PAYMENT);
+  }
+}
