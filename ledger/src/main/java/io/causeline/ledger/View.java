@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId random; 0 until this monitor has first caught up
  * @param rosterTime the time of the latest entry; any node not in the roster joins later
+ * @param earlierRules the versions that were in force until shortly before the latest, oldest first
  * @param roster by node id
+ * @param nodeByRun node ids by run token
  * @param checkedThrough by partition; starts at the cluster's birth
  * @param counts by rule name, since the rule was installed
  * @param sequence the latest change to a report or gap
@@ -25,7 +27,9 @@ public record View(
     long clusterId,
     long rosterTime,
     RuleSet rules,
+    List<RuleSet> earlierRules,
     List<NodeState> roster,
+    Map<String, Integer> nodeByRun,
     List<Long> checkedThrough,
     Map<String, RuleCounts> counts,
     boolean fleetOff,

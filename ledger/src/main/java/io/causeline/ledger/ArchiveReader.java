@@ -1,0 +1,129 @@
+package io.causeline.ledger;
+
+import io.causeline.ledger.Layout.StoredGap;
+import io.causeline.ledger.Layout.StoredGroup;
+import io.causeline.ledger.Layout.StoredReport;
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers from one moment of one database, whether or not it is current. */
+final class ArchiveReader implements Archive {
+  private final Database.Reading reading;
+
+  ArchiveReader(Database.Reading reading) {
+    this.reading = reading;
+  }
+
+  @Override
+  public Optional<Report> report(String id) {
+    return Optional.ofNullable(reading.get(Layout.report(id), StoredReport.class))
+        .map(StoredReport::report);
+  }
+
+  @Override
+  public Optional<Gap> gap(String id) {
+    List<Report> suspects = new ArrayList<>();
+    reading.ascend(
+        Layout.suspectsOf(id), "", (key, json) -> suspects.add(Codec.read(json, Report.class)));
+    suspects.sort(Comparator.comparing(Report::settledAt));
+    return Optional.ofNullable(reading.get(Layout.gap(id), StoredGap.class))
+        .map(stored -> stored.gap().withSuspects(suspects));
+  }
+
+  @Override
+  public List<Change<Report>> reportsAfter(long sequence, int limit) {
+    return load(idsAfter(Layout.REPORT_CHANGES, sequence, limit), this::report);
+  }
+
+  @Override
+  public List<Change<Gap>> gapsAfter(long sequence, int limit) {
+    return load(idsAfter(Layout.GAP_CHANGES, sequence, limit), this::gap);
+  }
+
+  @Override
+  public List<Change<Record>> changesAfter(long sequence, int limit) {
+    List<Change<Record>> all = new ArrayList<>();
+    all.addAll(this.<Record>load(idsAfter(Layout.REPORT_CHANGES, sequence, limit), this::report));
+    all.addAll(this.<Record>load(idsAfter(Layout.GAP_CHANGES, sequence, limit), this::gap));
+    return all.stream().sorted(Comparator.comparingLong(Change::sequence)).limit(limit).toList();
+  }
+
+  /** Walks the index that is likely to be the shortest, and probes the others. */
+  @Override
+  public Page search(Search search, @Nullable String page, int limit) {
+    List<String> indexes = new ArrayList<>();
+    Optional.ofNullable(search.key()).map(Layout::byKey).ifPresent(indexes::add);
+    Optional.ofNullable(search.actor()).map(Layout::byActor).ifPresent(indexes::add);
+    Optional.ofNullable(search.group()).map(Layout::byGroup).ifPresent(indexes::add);
+    Optional.ofNullable(search.rule()).map(Layout::byRule).ifPresent(indexes::add);
+    String walked = indexes.isEmpty() ? Layout.BY_TIME : indexes.remove(0);
+    String latest = (search.to() == null ? "" : Layout.sortable(search.to())) + Database.LAST;
+    String earliest = search.from() == null ? "" : Layout.sortable(search.from());
+    List<String> places = new ArrayList<>();
+    reading.descend(
+        walked,
+        page != null && page.compareTo(latest) < 0 ? page : latest,
+        (place, none) -> {
+          if (place.compareTo(earliest) < 0) {
+            return false;
+          }
+          if (indexes.stream().allMatch(index -> reading.has(index + place))) {
+            places.add(place);
+          }
+          return places.size() <= limit;
+        });
+    return new Page(
+        places.stream().limit(limit).map(at -> report(Layout.idAt(at)).orElseThrow()).toList(),
+        places.size() > limit ? places.get(limit) : null);
+  }
+
+  @Override
+  public List<Group> groups() {
+    List<Group> groups = new ArrayList<>();
+    reading.ascend(
+        Layout.GROUPS,
+        "",
+        (id, json) -> groups.add(group(id, Codec.read(json, StoredGroup.class))));
+    groups.sort(Comparator.comparingLong(Group::count).reversed());
+    return groups;
+  }
+
+  private Group group(String id, StoredGroup stored) {
+    List<String> ends = new ArrayList<>();
+    reading.ascend(Layout.byGroup(id), "", (place, none) -> !ends.add(place));
+    reading.descend(Layout.byGroup(id), Database.LAST, (place, none) -> !ends.add(place));
+    return new Group(
+        id,
+        stored.rule(),
+        stored.clause(),
+        stored.shape(),
+        stored.count(),
+        Layout.timeAt(ends.get(0)),
+        Layout.timeAt(ends.get(1)),
+        Layout.idAt(ends.get(1)));
+  }
+
+  private List<Change<String>> idsAfter(String changes, long sequence, int limit) {
+    List<Change<String>> ids = new ArrayList<>();
+    reading.ascend(
+        changes,
+        Layout.sortable(sequence) + Database.LAST,
+        (number, id) ->
+            ids.size() < limit
+                && ids.add(new Change<>(Layout.number(number), Codec.read(id, String.class))));
+    return ids;
+  }
+
+  private <T> List<Change<T>> load(
+      List<Change<String>> ids, Function<String, Optional<? extends T>> find) {
+    return ids.stream()
+        .map(id -> new Change<T>(id.sequence(), find.apply(id.value()).orElseThrow()))
+        .toList();
+  }
+}

@@ -1,0 +1,60 @@
+package io.causeline.ledger;
+
+import io.causeline.report.Event;
+import io.causeline.report.Link;
+import io.causeline.report.Report;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+
+/** What the reports of one bug share: the last of the trigger's causes, with no ids or values. */
+final class ChainShape {
+  private static final int EVENTS_MAX = 6;
+
+  private ChainShape() {}
+
+  /** The causes in order, ending with the trigger. */
+  static List<String> of(Report report) {
+    Map<String, Event> events = new HashMap<>();
+    report.events().forEach(event -> events.put(event.id(), event));
+    Map<String, Event> causes = new HashMap<>();
+    for (Link link : report.links()) {
+      Event from = events.get(link.from());
+      Event to = events.get(link.to());
+      if (link.kind() == Link.Kind.MESSAGE && from != null) {
+        causes.put(link.to(), from);
+      } else if (from != null && to != null && Objects.equals(from.step(), to.step())) {
+        causes.putIfAbsent(link.to(), from);
+      }
+    }
+    List<String> shape = new ArrayList<>();
+    Event event = events.get(report.trigger());
+    for (; event != null && shape.size() < EVENTS_MAX; event = causes.get(event.id())) {
+      shape.add(describe(event));
+    }
+    Collections.reverse(shape);
+    return shape;
+  }
+
+  static String groupId(Report report, List<String> shape) {
+    return UUID.nameUUIDFromBytes(Codec.write(List.of(report.rule(), report.clause(), shape)))
+        .toString()
+        .replace("-", "");
+  }
+
+  private static String describe(Event event) {
+    String actor = event.actor() == null ? "a thread" : event.actor().split("/", 2)[0];
+    return switch (event.kind()) {
+      case SEND -> actor + " sends " + event.message();
+      case RECEIVE -> actor + " receives " + event.message();
+      case START -> actor + " starts";
+      case STOP -> actor + " stops";
+      case FAIL -> actor + " fails";
+      case DEAD_LETTER -> "dead letter " + event.message();
+    };
+  }
+}

@@ -1,0 +1,58 @@
+package io.causeline.ledger;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.causeline.report.Findings;
+import io.causeline.report.NodeState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A write, as the Raft log holds it. Names and fields are part of the stored format. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "do")
+@JsonSubTypes({
+  @JsonSubTypes.Type(Command.Barrier.class),
+  @JsonSubTypes.Type(Command.Submit.class),
+  @JsonSubTypes.Type(Command.RegisterNode.class),
+  @JsonSubTypes.Type(Command.SetNodeStatus.class),
+  @JsonSubTypes.Type(Command.ApplyRules.class),
+  @JsonSubTypes.Type(Command.SwitchRule.class),
+  @JsonSubTypes.Type(Command.SwitchNode.class),
+  @JsonSubTypes.Type(Command.SwitchFleet.class),
+  @JsonSubTypes.Type(Command.DeleteReports.class),
+  @JsonSubTypes.Type(Command.AdvanceCursor.class),
+  @JsonSubTypes.Type(Command.Admit.class),
+  @JsonSubTypes.Type(Command.Dismiss.class)
+})
+sealed interface Command {
+
+  /** Changes nothing. A monitor that has applied its own barrier has all that came before. */
+  record Barrier() implements Command {}
+
+  record Submit(Findings findings) implements Command {}
+
+  record RegisterNode(String run, String name) implements Command {}
+
+  record SetNodeStatus(int node, NodeState.Status status, long since) implements Command {}
+
+  record ApplyRules(String text, List<RuleSet.Definition> rules) implements Command {}
+
+  record SwitchRule(String rule, boolean on) implements Command {}
+
+  record SwitchNode(String name, boolean on) implements Command {}
+
+  record SwitchFleet(boolean on) implements Command {}
+
+  record DeleteReports(List<String> ids) implements Command {}
+
+  record AdvanceCursor(String consumer, long sequence) implements Command {}
+
+  record Admit(Member monitor, @Nullable String replaces) implements Command {}
+
+  record Dismiss(String name) implements Command {}
+
+  /** One process's commands. It sends the next batch only once this one is applied. */
+  record Batch(long session, long number, List<Command> commands) {}
+
+  /** One Raft entry, stamped with the leader's cluster time. */
+  record Entry(long time, List<Batch> batches) {}
+}

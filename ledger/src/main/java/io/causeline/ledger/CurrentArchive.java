@@ -1,0 +1,63 @@
+package io.causeline.ledger;
+
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the replica only once it is known to be current. */
+final class CurrentArchive implements Archive {
+  private final Replica replica;
+  private final Runnable awaitCurrent;
+
+  CurrentArchive(Replica replica, Runnable awaitCurrent) {
+    this.replica = replica;
+    this.awaitCurrent = awaitCurrent;
+  }
+
+  @Override
+  public Optional<Report> report(String id) {
+    return query(archive -> archive.report(id));
+  }
+
+  @Override
+  public Optional<Gap> gap(String id) {
+    return query(archive -> archive.gap(id));
+  }
+
+  @Override
+  public List<Change<Report>> reportsAfter(long sequence, int limit) {
+    return query(archive -> archive.reportsAfter(sequence, limit));
+  }
+
+  @Override
+  public List<Change<Gap>> gapsAfter(long sequence, int limit) {
+    return query(archive -> archive.gapsAfter(sequence, limit));
+  }
+
+  @Override
+  public List<Change<Record>> changesAfter(long sequence, int limit) {
+    return query(archive -> archive.changesAfter(sequence, limit));
+  }
+
+  @Override
+  public Page search(Search search, @Nullable String page, int limit) {
+    return query(archive -> archive.search(search, page, limit));
+  }
+
+  @Override
+  public List<Group> groups() {
+    return query(Archive::groups);
+  }
+
+  private <T> T query(Function<Archive, T> query) {
+    awaitCurrent.run();
+    try {
+      return replica.query(query);
+    } catch (Database.Failure e) {
+      throw new UnavailableException("this monitor cannot read its disk: " + e.getMessage());
+    }
+  }
+}

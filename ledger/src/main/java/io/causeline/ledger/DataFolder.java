@@ -1,0 +1,185 @@
+package io.causeline.ledger;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+
+/**
+ * The ledger's files.
+ *
+ * <pre>
+ * format-1          the stored format's version, in the name
+ * promised-N        the highest generation accepted
+ * store-N/          the database; the highest N counts, and appears whole or not at all
+ * damaged/          a store that failed its checks, kept until the monitor has caught up
+ * logs/LIFE/GROUP/  one life's Raft log, kept until a later life has caught up
+ * scratch/          copies on their way in or out
+ * </pre>
+ */
+final class DataFolder implements AutoCloseable {
+  private static final long FORMAT = 1;
+  private static final long FREE_BYTES_MIN = 64 << 20;
+
+  private final Path dir;
+  private final FileChannel lock;
+
+  DataFolder(Path dir) throws IOException {
+    this.dir = Files.createDirectories(dir).toRealPath();
+    long format = highest("format-");
+    if (format > FORMAT) {
+      throw new IOException(
+          "%s has stored format %d, and this release reads format %d; use a newer release"
+              .formatted(dir, format, FORMAT));
+    }
+    lock = FileChannel.open(dir.resolve("format-" + FORMAT), CREATE, WRITE);
+    if (!tryLock()) {
+      lock.close();
+      throw new IOException("another monitor is using " + dir);
+    }
+    FileUtils.deleteFully(dir.resolve("scratch"));
+    Files.createDirectories(dir.resolve("scratch"));
+    Files.createDirectories(dir.resolve("logs"));
+    sync(this.dir);
+    sync(this.dir.resolve(".."));
+  }
+
+  long promised() throws IOException {
+    return highest("promised-");
+  }
+
+  void promise(long generation) throws IOException {
+    if (generation > promised()) {
+      Files.createFile(dir.resolve("promised-" + generation));
+      sync(dir);
+      deleteAllBut(dir, "promised-", "promised-" + generation);
+    }
+  }
+
+  /** The current store's folder, which may not exist. */
+  Path store() throws IOException {
+    return dir.resolve("store-" + highest("store-"));
+  }
+
+  /** Makes a closed store in the scratch folder the current one. */
+  Path promote(Path copy) throws IOException {
+    for (Path file : list(copy)) {
+      sync(file);
+    }
+    sync(copy);
+    Path store = Files.move(copy, dir.resolve("store-" + (highest("store-") + 1)), ATOMIC_MOVE);
+    sync(dir);
+    return store;
+  }
+
+  void deleteOlderStores() throws IOException {
+    deleteAllBut(dir, "store-", store().getFileName().toString());
+  }
+
+  void setStoreAside() throws IOException {
+    deleteOlderStores();
+    FileUtils.deleteFully(dir.resolve("damaged"));
+    Files.move(store(), dir.resolve("damaged"), ATOMIC_MOVE);
+    sync(dir);
+  }
+
+  boolean damaged() {
+    return Files.exists(dir.resolve("damaged"));
+  }
+
+  Path logOf(Voter life) {
+    return dir.resolve("logs").resolve(life.life());
+  }
+
+  /** Makes the folders that Ratis has created for a log survive a power loss. */
+  void syncLogOf(Voter life, UUID group) throws IOException {
+    Path at = segments(logOf(life), group);
+    for (; !at.equals(dir); at = at.resolve("..").normalize()) {
+      sync(at);
+    }
+  }
+
+  /** The segment folders that any life has kept for a group. */
+  List<Path> logsOf(UUID group) throws IOException {
+    return list(dir.resolve("logs")).stream()
+        .map(log -> segments(log, group))
+        .filter(Files::isDirectory)
+        .toList();
+  }
+
+  /** Deletes what only mattered until this life had caught up. */
+  void forgetAllBut(Voter life) throws IOException {
+    deleteAllBut(dir.resolve("logs"), "", life.life());
+    FileUtils.deleteFully(dir.resolve("damaged"));
+  }
+
+  /** A path that does not exist yet. */
+  Path scratch() {
+    return dir.resolve("scratch").resolve(UUID.randomUUID().toString());
+  }
+
+  void requireSpace() throws IOException {
+    if (dir.toFile().getUsableSpace() < FREE_BYTES_MIN) {
+      throw new IOException(
+          "the disk that holds %s is full; the ledger needs %d MB free"
+              .formatted(dir, FREE_BYTES_MIN >> 20));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  static List<Path> list(Path dir) throws IOException {
+    try (Stream<Path> files = Files.list(dir)) {
+      return files.toList();
+    }
+  }
+
+  private boolean tryLock() throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException heldByThisProcess) {
+      return false;
+    }
+  }
+
+  private static Path segments(Path log, UUID group) {
+    return log.resolve(group.toString()).resolve("current");
+  }
+
+  private long highest(String prefix) throws IOException {
+    return list(dir).stream()
+        .map(file -> file.getFileName().toString())
+        .filter(name -> name.matches(prefix + "[0-9]{1,18}"))
+        .mapToLong(name -> Long.parseLong(name.substring(prefix.length())))
+        .max()
+        .orElse(0);
+  }
+
+  private static void deleteAllBut(Path dir, String prefix, String kept) throws IOException {
+    for (Path file : list(dir)) {
+      String name = file.getFileName().toString();
+      if (name.startsWith(prefix) && !name.equals(kept)) {
+        FileUtils.deleteFully(file);
+      }
+    }
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    }
+  }
+}

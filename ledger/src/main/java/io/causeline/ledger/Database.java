@@ -1,0 +1,229 @@
+package io.causeline.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatchWithIndex;
+import org.rocksdb.WriteOptions;
+
+/** An ordered map from text to bytes on RocksDB, with atomic writes and consistent reads. */
+final class Database implements AutoCloseable {
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private static final BloomFilter FILTER = new BloomFilter(10);
+  private static final ReadOptions LATEST = new ReadOptions();
+  private static final WriteOptions UNSYNCED = new WriteOptions();
+
+  /** Sorts after every key. */
+  static final String LAST = Character.toString(Character.MAX_CODE_POINT);
+
+  /** The disk failed. Unlike a refusal, this does not happen alike on every monitor. */
+  static final class Failure extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Failure(RocksDBException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
+  private interface Call<T> {
+    T run() throws RocksDBException;
+  }
+
+  private interface Action {
+    void run() throws RocksDBException;
+  }
+
+  private final Options options;
+  private final RocksDB db;
+
+  /** Opens the database and checks every block of it. */
+  Database(Path dir, boolean create) throws RocksDBException {
+    options =
+        new Options()
+            .setCreateIfMissing(create)
+            .setWriteBufferSize(16 << 20)
+            .setAllowFAllocate(false)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setTableFormatConfig(
+                new BlockBasedTableConfig()
+                    .setBlockSize(16 << 10)
+                    .setFormatVersion(6)
+                    .setFilterPolicy(FILTER));
+    try {
+      db = RocksDB.open(options, dir.toString());
+    } catch (RocksDBException e) {
+      options.close();
+      throw e;
+    }
+    try {
+      db.verifyChecksum();
+    } catch (RocksDBException e) {
+      close();
+      throw e;
+    }
+  }
+
+  <T> T read(Function<Reading, T> query) {
+    Snapshot snapshot = db.getSnapshot();
+    try (ReadOptions asOf = new ReadOptions().setSnapshot(snapshot)) {
+      return query.apply(new Reading(asOf));
+    } finally {
+      db.releaseSnapshot(snapshot);
+    }
+  }
+
+  Writing write() {
+    return new Writing();
+  }
+
+  /** Until this is called, a power loss may undo the latest writes, which the Raft log holds. */
+  void sync() {
+    perform(db::syncWal);
+  }
+
+  /** Makes a synced copy, mostly of hard links, in a folder that does not exist yet. */
+  void copyTo(Path dir) throws IOException {
+    try (Checkpoint checkpoint = Checkpoint.create(db)) {
+      checkpoint.createCheckpoint(dir.toString());
+    } catch (RocksDBException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    db.close();
+    options.close();
+  }
+
+  /** Point reads. */
+  interface Source {
+    byte @Nullable [] get(String key);
+
+    default <T> @Nullable T get(String key, Class<T> type) {
+      byte[] json = get(key);
+      return json == null ? null : Codec.read(json, type);
+    }
+
+    default boolean has(String key) {
+      return get(key) != null;
+    }
+
+    default List<String> texts(String key) {
+      String[] texts = get(key, String[].class);
+      return texts == null ? List.of() : List.of(texts);
+    }
+  }
+
+  /** The database as of one moment. A visitor gets each key less its prefix, until it says no. */
+  final class Reading implements Source {
+    private final ReadOptions asOf;
+
+    private Reading(ReadOptions asOf) {
+      this.asOf = asOf;
+    }
+
+    @Override
+    public byte @Nullable [] get(String key) {
+      return call(() -> db.get(asOf, key.getBytes(UTF_8)));
+    }
+
+    void ascend(String prefix, String from, BiPredicate<String, byte[]> visitor) {
+      try (RocksIterator cursor = db.newIterator(asOf)) {
+        cursor.seek((prefix + from).getBytes(UTF_8));
+        while (visit(cursor, prefix, visitor)) {
+          cursor.next();
+        }
+      }
+    }
+
+    void descend(String prefix, String from, BiPredicate<String, byte[]> visitor) {
+      try (RocksIterator cursor = db.newIterator(asOf)) {
+        cursor.seekForPrev((prefix + from).getBytes(UTF_8));
+        while (visit(cursor, prefix, visitor)) {
+          cursor.prev();
+        }
+      }
+    }
+
+    private boolean visit(
+        RocksIterator cursor, String prefix, BiPredicate<String, byte[]> visitor) {
+      if (!cursor.isValid()) {
+        perform(cursor::status);
+        return false;
+      }
+      String key = new String(cursor.key(), UTF_8);
+      return key.startsWith(prefix) && visitor.test(key.substring(prefix.length()), cursor.value());
+    }
+  }
+
+  /** Changes that take effect together. Its reads see its own writes. */
+  final class Writing implements Source, AutoCloseable {
+    private final WriteBatchWithIndex batch = new WriteBatchWithIndex(true);
+
+    @Override
+    public byte @Nullable [] get(String key) {
+      return call(() -> batch.getFromBatchAndDB(db, LATEST, key.getBytes(UTF_8)));
+    }
+
+    void put(String key, Object value) {
+      byte[] json = Codec.write(value);
+      perform(() -> batch.put(key.getBytes(UTF_8), json));
+    }
+
+    /** Stores a key with no value. */
+    void mark(String key) {
+      perform(() -> batch.put(key.getBytes(UTF_8), new byte[0]));
+    }
+
+    void delete(String key) {
+      perform(() -> batch.delete(key.getBytes(UTF_8)));
+    }
+
+    void commit() {
+      perform(() -> db.write(UNSYNCED, batch));
+    }
+
+    @Override
+    public void close() {
+      batch.close();
+    }
+  }
+
+  private static <T> T call(Call<T> call) {
+    try {
+      return call.run();
+    } catch (RocksDBException e) {
+      throw new Failure(e);
+    }
+  }
+
+  private static void perform(Action action) {
+    try {
+      action.run();
+    } catch (RocksDBException e) {
+      throw new Failure(e);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.causeline.ledger;
+
+import io.causeline.report.Event;
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The database's keys and the values under them. All of it is part of the stored format. */
+final class Layout {
+  static final String HEAD = "head";
+  static final String RULES = "rules";
+  static final String NODES = "node/";
+
+  /** By sequence number, the id of the report that last changed then. */
+  static final String REPORT_CHANGES = "change/report/";
+
+  static final String GAP_CHANGES = "change/gap/";
+  static final String GROUPS = "group/";
+
+  /** The index that holds every report. */
+  static final String BY_TIME = "by/time/";
+
+  record StoredReport(long sequence, String group, Report report) {}
+
+  /** Suspects are stored apart, so that adding one does not rewrite the others. */
+  record StoredGap(long sequence, Gap gap) {}
+
+  record StoredGroup(String rule, int clause, List<String> shape, long count) {}
+
+  private Layout() {}
+
+  static String report(String id) {
+    return "report/" + id;
+  }
+
+  static String gap(String id) {
+    return "gap/" + id;
+  }
+
+  static String suspectsOf(String gap) {
+    return prefix("suspect/", gap);
+  }
+
+  /** The ids of the gaps that show this suspect. */
+  static String gapsOf(String suspect) {
+    return "suspected/" + suspect;
+  }
+
+  /** Keeps a slower monitor from bringing back a suspect that was cleared. */
+  static String cleared(String suspect) {
+    return "cleared/" + suspect;
+  }
+
+  static String byRule(String rule) {
+    return prefix("by/rule/", rule);
+  }
+
+  static String byKey(String value) {
+    return prefix("by/key/", value);
+  }
+
+  static String byActor(String actor) {
+    return prefix("by/actor/", actor);
+  }
+
+  static String byGroup(String group) {
+    return prefix("by/group/", group);
+  }
+
+  /** Each index key of a report: an index's prefix, then its settling time and id. */
+  static Set<String> indexKeys(StoredReport stored) {
+    Report report = stored.report();
+    String place = sortable(report.settledAt()) + report.id();
+    Set<String> keys = new LinkedHashSet<>();
+    keys.add(BY_TIME + place);
+    keys.add(byRule(report.rule()) + place);
+    keys.add(byGroup(stored.group()) + place);
+    report.bindings().values().forEach(value -> keys.add(byKey(String.valueOf(value)) + place));
+    for (Event event : report.events()) {
+      if (event.actor() != null) {
+        keys.add(byActor(event.actor()) + place);
+      }
+    }
+    return keys;
+  }
+
+  static String idAt(String place) {
+    return place.substring(16);
+  }
+
+  static Instant timeAt(String place) {
+    return Times.instant(number(place));
+  }
+
+  static String sortable(Instant time) {
+    return sortable(Times.micros(time));
+  }
+
+  static String sortable(long number) {
+    return HexFormat.of().toHexDigits(number ^ Long.MIN_VALUE);
+  }
+
+  static long number(String sortable) {
+    return HexFormat.fromHexDigitsToLong(sortable, 0, 16) ^ Long.MIN_VALUE;
+  }
+
+  /** The length keeps one value from being the start of another, whatever its characters. */
+  private static String prefix(String index, String value) {
+    return index + value.length() + "/" + value + "/";
+  }
+}

@@ -1,0 +1,124 @@
+package io.causeline.ledger;
+
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.causeline.ledger.Peers.Call;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a monitor does for the others while it leads: it logs their writes and gives them votes. */
+final class Leadership {
+  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+
+  /** Findings wait this long for company. An entry costs about the same whatever it holds. */
+  private static final long GATHER_MILLIS = 40;
+
+  private static final int ENTRY_BYTES = 1 << 20;
+  private static final int WAITING_MAX = 64;
+  private static final long CANDIDATE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Candidate(Voter voter, long askedAtNanos) {}
+
+  private final Supplier<@Nullable Life> life;
+  private final LongSupplier clock;
+  private final Executor afterGathering;
+  private final Queue<byte[]> waiting = new ArrayDeque<>();
+  private final Map<String, Candidate> candidates = new HashMap<>();
+  private Future<?> change = CompletableFuture.completedFuture(null);
+  private boolean gathering;
+
+  Leadership(Supplier<@Nullable Life> life, LongSupplier clock, Executor thread) {
+    this.life = life;
+    this.clock = clock;
+    afterGathering =
+        CompletableFuture.delayedExecutor(GATHER_MILLIS, TimeUnit.MILLISECONDS, thread);
+  }
+
+  Map<Call, Peers.Handler> handlers() {
+    return Map.of(
+        Call.WRITE, batch -> write(batch, true),
+        Call.GATHER, batch -> write(batch, false),
+        Call.JOIN, request -> join(Codec.read(request, Voter.class)));
+  }
+
+  /** Takes a batch. Its sender learns of success by applying it, and otherwise sends it again. */
+  synchronized byte[] write(byte[] batch, boolean urgent) throws IOException {
+    Life current = life.get();
+    if (current == null || !current.leading() || waiting.size() >= WAITING_MAX) {
+      throw new IOException("not the leader, or too busy");
+    }
+    waiting.add(batch);
+    if (urgent) {
+      flush();
+    } else if (!gathering) {
+      gathering = true;
+      afterGathering.execute(this::endGathering);
+    }
+    return Peers.NOTHING;
+  }
+
+  /** Starts the change of voters that the membership and the candidates call for, if any. */
+  synchronized void reconcile(Life current, Membership membership) {
+    List<Voter> voters = current.voters();
+    candidates
+        .values()
+        .removeIf(
+            one ->
+                voters.contains(one.voter())
+                    || System.nanoTime() - one.askedAtNanos() > CANDIDATE_NANOS);
+    List<Voter> target =
+        membership.target(voters, candidates.values().stream().map(Candidate::voter).toList());
+    if (change.isDone() && !Set.copyOf(target).equals(Set.copyOf(voters))) {
+      try {
+        change = current.changeVoters(target);
+      } catch (IOException e) {
+        LOG.debug("cannot change the voters yet", e);
+      }
+    }
+  }
+
+  private synchronized byte[] join(Voter voter) {
+    candidates.put(voter.name(), new Candidate(voter, System.nanoTime()));
+    return Peers.NOTHING;
+  }
+
+  private synchronized void endGathering() {
+    gathering = false;
+    flush();
+  }
+
+  private void flush() {
+    while (!waiting.isEmpty()) {
+      List<RawValue> batches = new ArrayList<>();
+      for (int bytes = 0; bytes < ENTRY_BYTES && !waiting.isEmpty(); ) {
+        byte[] batch = waiting.remove();
+        batches.add(new RawValue(new String(batch, StandardCharsets.UTF_8)));
+        bytes += batch.length;
+      }
+      Life current = life.get();
+      try {
+        if (current != null && current.leading()) {
+          var unused =
+              current.append(Codec.write(Map.of("time", clock.getAsLong(), "batches", batches)));
+        }
+      } catch (IOException e) {
+        LOG.debug("an entry was not logged, and will be sent again", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.causeline.ledger;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.GroupManagementRequest;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.NetUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Ratis server under a fresh id with an empty log. It enters one group at most, and is never
+ * restarted.
+ */
+final class Life implements AutoCloseable {
+  static {
+    // Ratis would end the whole process over a busy port or a failed write.
+    ExitUtils.disableSystemExit();
+  }
+
+  private final Voter self;
+  private final RaftServer server;
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong calls = new AtomicLong();
+  private volatile @Nullable RaftMachine machine;
+  private volatile RaftServer.@Nullable Division division;
+
+  Life(
+      Member member,
+      DataFolder folder,
+      @Nullable GrpcTlsConfig tls,
+      ServerServiceDefinition service,
+      int entriesKept)
+      throws IOException {
+    String life = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    self = new Voter(member.name(), life, member.ledgerAddress());
+    Parameters parameters = new Parameters();
+    GrpcConfigKeys.Server.setServicesCustomizer(
+        parameters,
+        (builder, types) -> builder.addService(service).intercept(new AddresseeCheck(self.id())));
+    if (tls != null) {
+      GrpcConfigKeys.TLS.setConf(parameters, tls);
+    }
+    RaftProperties properties =
+        RaftSettings.of(NetUtils.createSocketAddr(self.address()), folder.logOf(self), entriesKept);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(self.id())
+            .setProperties(properties)
+            .setParameters(parameters)
+            .setStateMachineRegistry(group -> Objects.requireNonNull(machine))
+            .build();
+    try {
+      server.start();
+    } catch (ExitUtils.ExitException e) {
+      ExitUtils.clear();
+      server.close();
+      throw new IOException("the ledger cannot listen on " + self.address(), e.getCause());
+    }
+  }
+
+  Voter self() {
+    return self;
+  }
+
+  /** With no voters, it stays silent in elections until a leader has added it. */
+  void enter(UUID group, List<Voter> voters, RaftMachine state) throws IOException {
+    machine = state;
+    RaftGroupId id = RaftGroupId.valueOf(group);
+    RaftGroup peers = RaftGroup.valueOf(id, peers(voters));
+    RaftClientReply reply =
+        server.groupManagement(
+            GroupManagementRequest.newAdd(client, self.id(), calls.incrementAndGet(), peers, true));
+    if (!reply.isSuccess()) {
+      throw new IOException(reply.getException());
+    }
+    division = server.getDivision(id);
+  }
+
+  boolean entered() {
+    return division != null;
+  }
+
+  /** Why this life can do no more; null while it can. */
+  @Nullable String ending() {
+    RaftMachine state = machine;
+    Throwable failure = state == null ? null : state.failure();
+    if (failure != null) {
+      return "the ledger cannot write to its disk: " + failure.getMessage();
+    }
+    RaftServer.Division group = division;
+    LifeCycle.State phase = group == null ? null : group.getInfo().getLifeCycleState();
+    return phase != null && phase.isClosingOrClosed() ? "this monitor has lost its vote" : null;
+  }
+
+  boolean leading() {
+    RaftServer.Division group = division;
+    return group != null && group.getInfo().isLeaderReady() && group.getInfo().isAlive();
+  }
+
+  @Nullable Voter leader() {
+    RaftServer.Division group = division;
+    RaftPeerId id = group == null ? null : group.getInfo().getLeaderId();
+    RaftPeer peer = group == null || id == null ? null : group.getRaftConf().getPeer(id);
+    return peer == null ? null : Voter.of(peer);
+  }
+
+  /** By the latest configuration in the log. */
+  List<Voter> voters() {
+    RaftServer.Division group = division;
+    return group == null
+        ? List.of()
+        : group.getRaftConf().getCurrentPeers().stream().map(Voter::of).toList();
+  }
+
+  CompletableFuture<RaftClientReply> append(byte[] entry) throws IOException {
+    return server.submitClientRequestAsync(
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setCallId(calls.incrementAndGet())
+            .setServerId(self.id())
+            .setGroupId(groupId())
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+            .build());
+  }
+
+  /** One joint-consensus change, which waits until the new voters have caught up. */
+  CompletableFuture<RaftClientReply> changeVoters(List<Voter> voters) throws IOException {
+    return server.setConfigurationAsync(
+        new SetConfigurationRequest(
+            client, self.id(), groupId(), calls.incrementAndGet(), peers(voters)));
+  }
+
+  @Override
+  public void close() throws IOException {
+    // The server closes its groups in the background, but the log must stand still before a new
+    // life reads it.
+    RaftServer.Division group = division;
+    if (group != null) {
+      group.close();
+    }
+    server.close();
+  }
+
+  private RaftGroupId groupId() {
+    return Objects.requireNonNull(division).getMemberId().getGroupId();
+  }
+
+  private static List<RaftPeer> peers(List<Voter> voters) {
+    return voters.stream().map(Voter::peer).toList();
+  }
+}

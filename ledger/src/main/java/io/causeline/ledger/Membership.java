@@ -1,0 +1,112 @@
+package io.causeline.ledger;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whom the operator has admitted, and who votes. The leader moves the second towards the first.
+ *
+ * @param replacing for a monitor that does not vote yet, the one whose vote it will take
+ * @param voters as of the latest applied configuration
+ */
+record Membership(List<Member> members, Map<String, String> replacing, List<Voter> voters) {
+  static final Membership NONE = new Membership(List.of(), Map.of(), List.of());
+
+  /** A majority of this many is three disks. */
+  static final int VOTERS_FOR_THREE_DISKS = 4;
+
+  Membership {
+    members = members.stream().sorted(Comparator.comparing(Member::name)).toList();
+  }
+
+  boolean admits(String name) {
+    return members.stream().anyMatch(member -> member.name().equals(name));
+  }
+
+  Membership admit(Member monitor, @Nullable String replaces) {
+    if (admits(monitor.name())) {
+      throw new RefusedException(monitor.name() + " is already one of the cluster's monitors");
+    }
+    Map<String, String> next = new TreeMap<>(replacing);
+    if (replaces != null) {
+      requireMember(replaces);
+      if (replacing.containsValue(replaces)) {
+        throw new RefusedException(
+            replaces + " is already being replaced; remove its replacement first");
+      }
+      next.put(monitor.name(), replaces);
+    }
+    List<Member> more = new ArrayList<>(members);
+    more.add(monitor);
+    return new Membership(more, next, voters);
+  }
+
+  Membership dismiss(String name) {
+    requireMember(name);
+    Set<String> voting = names(voters);
+    voting.removeIf(voter -> !admits(voter));
+    if (voting.contains(name) && voting.size() == 1) {
+      throw new RefusedException(name + " is the only monitor that votes");
+    }
+    if (voting.contains(name) && voting.size() == VOTERS_FOR_THREE_DISKS) {
+      throw new RefusedException(
+          "with three monitors a report would be on only two disks; add one first, or replace "
+              + name);
+    }
+    return without(Set.of(name));
+  }
+
+  /** Takes note of a configuration. A monitor whose replacement now votes instead is dismissed. */
+  Membership withVoters(List<Voter> current) {
+    Set<String> voting = names(current);
+    return new Membership(members, replacing, current)
+        .without(
+            replacing.entrySet().stream()
+                .filter(pair -> voting.contains(pair.getKey()) && !voting.contains(pair.getValue()))
+                .map(Map.Entry::getValue)
+                .collect(Collectors.toSet()));
+  }
+
+  Membership without(Set<String> names) {
+    Map<String, String> next = new TreeMap<>(replacing);
+    next.keySet().removeAll(names);
+    next.values().removeAll(names);
+    return new Membership(
+        members.stream().filter(member -> !names.contains(member.name())).toList(), next, voters);
+  }
+
+  /** The voters that there should be, given the present ones and the lives that ask to join. */
+  List<Voter> target(List<Voter> current, List<Voter> candidates) {
+    Map<String, Voter> seats = new TreeMap<>();
+    current.forEach(voter -> seats.put(voter.name(), voter));
+    candidates.forEach(voter -> seats.put(voter.name(), voter));
+    seats.keySet().removeIf(name -> !admits(name));
+    replacing.forEach(
+        (replacement, replaced) -> {
+          if (seats.containsKey(replacement)) {
+            seats.remove(replaced);
+          }
+        });
+    return List.copyOf(seats.values());
+  }
+
+  static Set<String> names(List<Voter> voters) {
+    return voters.stream().map(Voter::name).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private void requireMember(String name) {
+    if (!admits(name)) {
+      throw new RefusedException(
+          name
+              + " is not one of the cluster's monitors, which are "
+              + members.stream().map(Member::name).collect(Collectors.joining(", ")));
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.causeline.ledger;
+
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.causeline.ledger.Head.Outcome;
+import io.causeline.ledger.Head.Receipt;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets this process's writes into the log, in order and once each. One batch is out at a time, and
+ * is sent again until its receipt shows in the local store. Confined to one thread.
+ */
+final class Outbox {
+  static final int BATCH_BYTES = 1 << 20;
+  static final int COMMAND_BYTES_MAX = 3 << 20;
+  private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The way to the leader. */
+  interface Courier {
+    @Nullable Voter leader();
+
+    CompletableFuture<?> send(Voter leader, byte[] batch, boolean urgent);
+  }
+
+  private record Write(byte[] json, boolean urgent, CompletableFuture<Long> result) {}
+
+  private final long session = ThreadLocalRandom.current().nextLong();
+  private final Courier courier;
+  private final Queue<Write> queued = new ArrayDeque<>();
+  private final List<Write> out = new ArrayList<>();
+  private long number;
+  private @Nullable Voter sentTo;
+  private long sentAtNanos;
+  private CompletableFuture<?> delivery = CompletableFuture.completedFuture(null);
+  private volatile long outSinceNanos;
+
+  Outbox(Courier courier) {
+    this.courier = courier;
+  }
+
+  /** A write whose result is completed by someone else before it is sent is dropped. */
+  void add(byte[] command, boolean urgent, CompletableFuture<Long> result) {
+    queued.add(new Write(command, urgent, result));
+    if (out.isEmpty()) {
+      pump();
+    }
+  }
+
+  void onApplied(Map<Long, Receipt> sessions) {
+    Receipt receipt = sessions.get(session);
+    if (out.isEmpty() || receipt == null || receipt.number() != number) {
+      return;
+    }
+    List<Write> done = List.copyOf(out);
+    out.clear();
+    outSinceNanos = 0;
+    pump();
+    for (int i = 0; i < done.size(); i++) {
+      Outcome outcome = receipt.outcomes().getOrDefault(i, new Outcome(0, null));
+      if (outcome.refusal() == null) {
+        done.get(i).result().complete(outcome.value());
+      } else {
+        done.get(i).result().completeExceptionally(new RefusedException(outcome.refusal()));
+      }
+    }
+  }
+
+  /** Sends what is due. */
+  void pump() {
+    Voter leader = courier.leader();
+    if (leader == null) {
+      queued.removeIf(write -> write.result().isDone());
+      return;
+    }
+    if (out.isEmpty()) {
+      fill();
+    }
+    boolean due =
+        !leader.equals(sentTo)
+            || delivery.isCompletedExceptionally()
+            || System.nanoTime() - sentAtNanos > RESEND_NANOS;
+    if (due && !out.isEmpty()) {
+      List<RawValue> commands =
+          out.stream()
+              .map(w -> new RawValue(new String(w.json(), StandardCharsets.UTF_8)))
+              .toList();
+      byte[] batch =
+          Codec.write(Map.of("session", session, "number", number, "commands", commands));
+      sentTo = leader;
+      sentAtNanos = System.nanoTime();
+      boolean urgent = !queued.isEmpty() || out.stream().anyMatch(Write::urgent);
+      delivery = courier.send(leader, batch, urgent);
+    }
+  }
+
+  /** How long the batch that is out has gone unanswered. For any thread. */
+  long stalledMillis() {
+    long since = outSinceNanos;
+    return since == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since);
+  }
+
+  void failAll(RuntimeException cause) {
+    out.forEach(write -> write.result().completeExceptionally(cause));
+    queued.forEach(write -> write.result().completeExceptionally(cause));
+  }
+
+  private void fill() {
+    for (int bytes = 0; bytes < BATCH_BYTES && !queued.isEmpty(); ) {
+      Write write = queued.remove();
+      if (!write.result().isDone()) {
+        out.add(write);
+        bytes += write.json().length;
+      }
+    }
+    if (!out.isEmpty()) {
+      number++;
+      sentTo = null;
+      outSinceNanos = System.nanoTime();
+    }
+  }
+}

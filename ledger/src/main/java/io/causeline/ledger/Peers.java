@@ -1,0 +1,165 @@
+package io.causeline.ledger;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.grpc.GrpcUtil;
+import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.apache.ratis.util.NetUtils;
+import org.apache.ratis.util.function.CheckedFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that monitors make to each other beside Raft's own, on the same port. */
+final class Peers implements AutoCloseable {
+  /** The last part is the protocol's version. */
+  private static final String SERVICE = "causeline.ledger.v1";
+
+  /** A call, with the milliseconds that it may take. */
+  enum Call {
+    /** Gives the monitor's {@link Standing}. */
+    STANDING(700),
+    /** Asks the leader for a vote for a {@link Voter}. */
+    JOIN(1_000),
+    /** Hands the leader a {@link Command.Batch}. */
+    WRITE(2_000),
+    /** The same, for a batch that may wait to share an entry with others. */
+    GATHER(2_000),
+    /** See {@link StoreTransfer}. */
+    OFFER(30_000),
+    READ(10_000),
+    RELEASE(2_000);
+
+    private final long timeoutMillis;
+
+    Call(long timeoutMillis) {
+      this.timeoutMillis = timeoutMillis;
+    }
+  }
+
+  /** Answers one kind of call. */
+  interface Handler extends CheckedFunction<byte[], byte[], IOException> {}
+
+  static final byte[] NOTHING = {};
+
+  private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final @Nullable GrpcTlsConfig tls;
+
+  Peers(@Nullable GrpcTlsConfig tls) {
+    this.tls = tls;
+  }
+
+  static ServerServiceDefinition service(Map<Call, Handler> handlers) {
+    ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(SERVICE);
+    handlers.forEach(
+        (call, handler) ->
+            service.addMethod(
+                method(call),
+                ServerCalls.asyncUnaryCall(
+                    (request, reply) -> {
+                      try {
+                        reply.onNext(handler.apply(request));
+                        reply.onCompleted();
+                      } catch (IOException | RuntimeException e) {
+                        reply.onError(Status.ABORTED.withDescription(e.toString()).asException());
+                      }
+                    })));
+    return service.build();
+  }
+
+  CompletableFuture<byte[]> call(String address, Call call, byte[] request) {
+    ManagedChannel channel = channels.computeIfAbsent(address, this::connect);
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    CallOptions options =
+        CallOptions.DEFAULT.withDeadlineAfter(call.timeoutMillis, TimeUnit.MILLISECONDS);
+    ClientCalls.asyncUnaryCall(
+        channel.newCall(method(call), options),
+        request,
+        new StreamObserver<byte[]>() {
+          @Override
+          public void onNext(byte[] reply) {
+            result.complete(reply);
+          }
+
+          @Override
+          public void onError(Throwable error) {
+            // gRPC would otherwise wait ever longer before it tries a dead monitor again.
+            channel.resetConnectBackoff();
+            result.completeExceptionally(error);
+          }
+
+          @Override
+          public void onCompleted() {}
+        });
+    return result;
+  }
+
+  /** The standings of those that answer in time. */
+  List<Standing> poll(Collection<String> addresses) {
+    List<CompletableFuture<Standing>> asked =
+        addresses.stream()
+            .map(address -> call(address, Call.STANDING, NOTHING))
+            .map(reply -> reply.thenApply(json -> Codec.read(json, Standing.class)))
+            .toList();
+    return asked.stream()
+        .map(reply -> reply.exceptionally(silent -> null).join())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    channels.values().forEach(ManagedChannel::shutdownNow);
+  }
+
+  private ManagedChannel connect(String address) {
+    InetSocketAddress target = NetUtils.createSocketAddr(address);
+    NettyChannelBuilder builder =
+        NettyChannelBuilder.forAddress(target.getHostString(), target.getPort())
+            .proxyDetector(any -> null);
+    return (tls == null
+            ? builder.usePlaintext()
+            : builder.sslContext(GrpcUtil.buildSslContextForClient(tls)))
+        .build();
+  }
+
+  private static MethodDescriptor<byte[], byte[]> method(Call call) {
+    return MethodDescriptor.newBuilder(new Bytes(), new Bytes())
+        .setType(MethodDescriptor.MethodType.UNARY)
+        .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, call.name()))
+        .build();
+  }
+
+  private static final class Bytes implements MethodDescriptor.Marshaller<byte[]> {
+    @Override
+    public InputStream stream(byte[] value) {
+      return new ByteArrayInputStream(value);
+    }
+
+    @Override
+    public byte[] parse(InputStream stream) {
+      try {
+        return stream.readAllBytes();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}

@@ -1,0 +1,348 @@
+package io.causeline.ledger;
+
+import io.causeline.ledger.Peers.Call;
+import io.causeline.report.Findings;
+import io.causeline.report.NodeState;
+import io.causeline.wire.protocol.Credentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.util.NetUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The ledger on Apache Ratis. One thread supervises membership and may block; another owns the
+ * outbox and the view, and never does.
+ */
+public final class RaftLedger implements Ledger {
+  static {
+    // Ratis logs a stack trace for each message that a dead monitor misses.
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.ratis", "error");
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(RaftLedger.class);
+  private static final long TICK_MILLIS = 50;
+  private static final long WRITE_MILLIS = 10_000;
+
+  /** Lets a read ride out an election. */
+  private static final long READ_MILLIS = 3_000;
+
+  private final ScheduledThreadPoolExecutor supervision = thread("ledger-supervisor");
+  private final ScheduledThreadPoolExecutor events = thread("ledger");
+  private final DataFolder folder;
+  private final Views views;
+  private final Replica replica;
+  private final Peers peers;
+  private final Supervisor supervisor;
+  private final Outbox outbox = new Outbox(new ToLeader());
+
+  /** The life that has seen a write of its own come back, and so has caught up. */
+  private @Nullable Life provenLife;
+
+  private CompletableFuture<?> proof = CompletableFuture.completedFuture(null);
+  private volatile long readyAtNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
+
+  /** Opens the data and the port, and joins the cluster in the background. */
+  public static Ledger open(LedgerConfig config) throws IOException {
+    return open(config, RaftSettings.ENTRIES_KEPT);
+  }
+
+  static Ledger open(LedgerConfig config, int entriesKept) throws IOException {
+    InetSocketAddress address = NetUtils.createSocketAddr(config.self().ledgerAddress());
+    if (config.credentials() == null
+        && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
+      throw new IOException(
+          config.self().ledgerAddress() + " is not on loopback, so the ledger needs credentials");
+    }
+    RaftLedger ledger = new RaftLedger(config, entriesKept);
+    try {
+      ledger.supervisor.begin();
+    } catch (IOException | RuntimeException e) {
+      ledger.close();
+      throw e;
+    }
+    repeat(ledger.supervision, ledger.supervisor::step);
+    repeat(ledger.events, ledger::tick);
+    return ledger;
+  }
+
+  private RaftLedger(LedgerConfig config, int entriesKept) throws IOException {
+    GrpcTlsConfig tls =
+        config.credentials() == null
+            ? null
+            : MonitorTrust.mutualTls(Credentials.load(config.credentials()));
+    folder = new DataFolder(config.dir());
+    views = new Views(config.founders());
+    replica = new Replica(folder, this::onStored);
+    peers = new Peers(tls);
+    supervisor = new Supervisor(config, folder, replica, peers, tls, entriesKept, events);
+  }
+
+  @Override
+  public View view() {
+    return views.current();
+  }
+
+  @Override
+  public Runnable onChange(Consumer<View> listener) {
+    return views.listen(listener);
+  }
+
+  @Override
+  public Archive archive() {
+    return new CurrentArchive(replica, this::awaitCurrent);
+  }
+
+  @Override
+  public CompletableFuture<Void> submit(Findings findings) {
+    List<byte[]> commands;
+    try {
+      commands = FindingsSplitter.split(findings);
+    } catch (RefusedException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return CompletableFuture.allOf(
+        commands.stream().map(json -> enqueue(json, false)).toArray(CompletableFuture<?>[]::new));
+  }
+
+  @Override
+  public CompletableFuture<NodeState> registerNode(String run, String name) {
+    return write(new Command.RegisterNode(run, name), WRITE_MILLIS)
+        .thenApply(
+            id -> stored().roster().stream().filter(n -> n.id() == id).findAny().orElseThrow());
+  }
+
+  @Override
+  public CompletableFuture<Void> setNodeStatus(int node, NodeState.Status status, long since) {
+    return write(new Command.SetNodeStatus(node, status, since));
+  }
+
+  @Override
+  public CompletableFuture<RuleSet> applyRules(String text, List<RuleSet.Definition> rules) {
+    return write(new Command.ApplyRules(text, rules)).thenApply(done -> stored().rules());
+  }
+
+  @Override
+  public CompletableFuture<RuleSet> switchRule(String rule, boolean on) {
+    return write(new Command.SwitchRule(rule, on)).thenApply(done -> stored().rules());
+  }
+
+  @Override
+  public CompletableFuture<Void> switchNode(String name, boolean on) {
+    return write(new Command.SwitchNode(name, on));
+  }
+
+  @Override
+  public CompletableFuture<Void> switchFleet(boolean on) {
+    return write(new Command.SwitchFleet(on));
+  }
+
+  @Override
+  public CompletableFuture<Long> deleteReports(List<String> ids) {
+    return write(new Command.DeleteReports(ids), WRITE_MILLIS);
+  }
+
+  @Override
+  public CompletableFuture<Void> advanceCursor(String consumer, long sequence) {
+    return write(new Command.AdvanceCursor(consumer, sequence));
+  }
+
+  @Override
+  public CompletableFuture<Void> addMonitor(Member monitor) {
+    return write(new Command.Admit(monitor, null));
+  }
+
+  @Override
+  public CompletableFuture<Void> removeMonitor(String name) {
+    return write(new Command.Dismiss(name));
+  }
+
+  @Override
+  public CompletableFuture<Void> replaceMonitor(String name, Member replacement) {
+    return write(new Command.Admit(replacement, name));
+  }
+
+  @Override
+  public CompletableFuture<Void> recoverWithout(List<String> lostMonitors) {
+    return CompletableFuture.runAsync(() -> supervisor.consentTo(lostMonitors), supervision);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (supervision.isShutdown()) {
+      return;
+    }
+    peers.close();
+    stop(supervision);
+    supervisor.close();
+    events.execute(() -> outbox.failAll(new UnavailableException("this monitor is stopping")));
+    stop(events);
+    replica.close();
+    try {
+      folder.close();
+    } catch (IOException e) {
+      LOG.warn("cannot unlock the ledger's folder", e);
+    }
+  }
+
+  /**
+   * Sends a barrier through the log. Ratis's own linearizable read trusts a leader that has already
+   * confirmed its commit index once, though it may have been deposed since.
+   */
+  private void awaitCurrent() {
+    if (!view().health().ready()
+        && System.nanoTime() - readyAtNanos > TimeUnit.MILLISECONDS.toNanos(READ_MILLIS)) {
+      throw unavailable();
+    }
+    try {
+      write(new Command.Barrier(), READ_MILLIS).join();
+    } catch (CompletionException e) {
+      throw unavailable();
+    }
+  }
+
+  private CompletableFuture<Void> write(Command command) {
+    return write(command, WRITE_MILLIS).thenApply(nothing -> null);
+  }
+
+  private CompletableFuture<Long> write(Command command, long timeoutMillis) {
+    byte[] json = Codec.write(command);
+    if (json.length > Outbox.COMMAND_BYTES_MAX) {
+      return CompletableFuture.failedFuture(
+          new RefusedException(
+              "the request is larger than " + (Outbox.COMMAND_BYTES_MAX >> 20) + " MB"));
+    }
+    return enqueue(json, true)
+        .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
+        .exceptionally(
+            cause -> {
+              throw cause instanceof RefusedException refusal ? refusal : unavailable();
+            });
+  }
+
+  private CompletableFuture<Long> enqueue(byte[] json, boolean urgent) {
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    try {
+      events.execute(() -> outbox.add(json, urgent, result));
+    } catch (RejectedExecutionException closed) {
+      result.completeExceptionally(new UnavailableException("this monitor is stopping"));
+    }
+    return result;
+  }
+
+  private UnavailableException unavailable() {
+    return new UnavailableException(
+        Objects.requireNonNullElse(view().health().problem(), "the leader did not answer in time"));
+  }
+
+  private View stored() {
+    Store.Summary summary = replica.summary();
+    return summary == null ? view() : summary.view();
+  }
+
+  private void onStored(Store.Summary summary) {
+    events.execute(
+        () -> {
+          views.onStored(summary.view());
+          outbox.onApplied(summary.sessions());
+        });
+  }
+
+  private void tick() {
+    Life life = supervisor.life();
+    String problem = supervisor.problem();
+    if (problem == null && !Objects.equals(life, provenLife)) {
+      problem = "this monitor is catching up";
+      if (proof.isDone()) {
+        proof = enqueue(Codec.write(new Command.Barrier()), true).thenRun(() -> provenLife = life);
+      }
+    } else if (problem == null && outbox.stalledMillis() > READ_MILLIS) {
+      problem = "the leader is not storing this monitor's writes";
+    }
+    Voter leader = life == null ? null : life.leader();
+    List<String> voters = List.copyOf(Membership.names(replica.membership().voters()));
+    if (problem == null) {
+      readyAtNanos = System.nanoTime();
+    }
+    String before = view().health().problem();
+    if (!Objects.equals(problem, before)) {
+      LOG.info("{}", problem == null ? "the ledger is ready" : problem);
+    }
+    views.onHealth(
+        new View.Health(leader == null ? null : leader.name(), voters, problem, warning(voters)));
+    outbox.pump();
+  }
+
+  private static @Nullable String warning(List<String> voters) {
+    int count = voters.size();
+    if (count == 0 || count >= 5) {
+      return null;
+    }
+    return count == Membership.VOTERS_FOR_THREE_DISKS
+        ? "with 4 monitors, the crash of two stops acknowledgement; run five"
+        : "with %d of five monitors, a report is synced on %s instead of three, and the crash of two can lose it"
+            .formatted(count, count == 1 ? "one disk" : "two disks");
+  }
+
+  private static ScheduledThreadPoolExecutor thread(String name) {
+    return new ScheduledThreadPoolExecutor(
+        1,
+        task -> {
+          Thread thread = new Thread(task, name);
+          thread.setDaemon(true);
+          return thread;
+        });
+  }
+
+  private static void repeat(ScheduledThreadPoolExecutor thread, Runnable task) {
+    Runnable guarded =
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException e) {
+            LOG.error("the ledger hit an unexpected error", e);
+          }
+        };
+    var unused = thread.scheduleWithFixedDelay(guarded, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private static void stop(ScheduledThreadPoolExecutor thread) {
+    thread.shutdown();
+    try {
+      thread.awaitTermination(1, TimeUnit.MINUTES);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private final class ToLeader implements Outbox.Courier {
+    @Override
+    public @Nullable Voter leader() {
+      Life life = supervisor.life();
+      return life == null ? null : life.leader();
+    }
+
+    @Override
+    public CompletableFuture<?> send(Voter leader, byte[] batch, boolean urgent) {
+      Life life = supervisor.life();
+      if (life == null || !leader.equals(life.self())) {
+        return peers.call(leader.address(), urgent ? Call.WRITE : Call.GATHER, batch);
+      }
+      try {
+        return CompletableFuture.completedFuture(supervisor.leadership().write(batch, urgent));
+      } catch (IOException e) {
+        return CompletableFuture.failedFuture(e);
+      }
+    }
+  }
+}

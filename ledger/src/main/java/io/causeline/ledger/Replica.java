@@ -1,0 +1,222 @@
+package io.causeline.ledger;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.function.CheckedFunction;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This monitor's copy of the ledger, across its lives. The store is only ever exchanged for one
+ * that reaches further, and only once that one is safely on disk.
+ */
+final class Replica implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+  /** How far the store and the best of the old logs reach, and who votes there. */
+  record Reach(Position position, List<Voter> voters, @Nullable Path log) {}
+
+  private final DataFolder folder;
+  private final Consumer<Store.Summary> onChange;
+
+  /** Held for writing while the native store is closed or exchanged. */
+  private final ReadWriteLock exchange = new ReentrantReadWriteLock();
+
+  private @Nullable Store store;
+  private volatile Store.@Nullable Summary summary;
+
+  Replica(DataFolder folder, Consumer<Store.Summary> onChange) {
+    this.folder = folder;
+    this.onChange = onChange;
+  }
+
+  /** Null with no data. */
+  Store.@Nullable Summary summary() {
+    return summary;
+  }
+
+  Position applied() {
+    Store.Summary current = summary;
+    return current == null ? Position.NONE : current.applied();
+  }
+
+  long clusterId() {
+    Store.Summary current = summary;
+    return current == null ? 0 : current.view().clusterId();
+  }
+
+  Membership membership() {
+    Store.Summary current = summary;
+    return current == null ? Membership.NONE : current.membership();
+  }
+
+  UUID group() {
+    return new UUID(clusterId(), applied().generation());
+  }
+
+  /** Reads the store afresh from disk, and sets it aside if it is damaged. */
+  void reopen() throws IOException {
+    exchange(null);
+    Path dir = folder.store();
+    if (!Files.exists(dir)) {
+      return;
+    }
+    try {
+      exchange(new Store(dir, false));
+    } catch (RocksDBException e) {
+      // A full or busy disk says nothing against the data.
+      Status.Code code = e.getStatus() == null ? Status.Code.IOError : e.getStatus().getCode();
+      if (code == Status.Code.IOError && !String.valueOf(e.getMessage()).contains("No such file")) {
+        throw new IOException("cannot open " + dir + ": " + e.getMessage(), e);
+      }
+      LOG.warn("{} is damaged and is set aside: {}", dir, e.getMessage());
+      folder.setStoreAside();
+    }
+  }
+
+  /** Only while no life is writing a log. */
+  Reach reach() throws IOException {
+    Reach best = new Reach(applied(), membership().voters(), null);
+    for (Path log : folder.logsOf(group())) {
+      List<Voter> voters = new ArrayList<>(membership().voters());
+      Position end =
+          LogTail.read(
+              log,
+              applied(),
+              entry -> {
+                if (entry.hasConfigurationEntry()) {
+                  voters.clear();
+                  voters.addAll(Voter.allOf(entry.getConfigurationEntry()));
+                }
+              });
+      if (end.compareTo(best.position()) > 0) {
+        best = new Reach(end, voters, log);
+      }
+    }
+    return best;
+  }
+
+  /** Turns all that this monitor has, committed or not, into a new generation's starting state. */
+  void found(Proposal proposal, Reach reach, List<Member> founders, long now) throws IOException {
+    Path copy = summary == null ? folder.scratch() : copy();
+    try {
+      try (Store next = new Store(copy, true)) {
+        if (reach.log() != null
+            && !LogTail.read(reach.log(), applied(), next::apply).equals(reach.position())) {
+          throw new IOException("the log in " + reach.log() + " changed while it was being read");
+        }
+        next.beginGeneration(proposal, founders, now);
+        next.sync();
+      }
+      adopt(copy);
+    } catch (RocksDBException e) {
+      throw new IOException(e.getMessage(), e);
+    } finally {
+      FileUtils.deleteFully(copy);
+    }
+  }
+
+  /** Takes a store from the scratch folder in place of the present one, if it reaches further. */
+  void adopt(Path copy) throws IOException {
+    try {
+      try (Store checked = new Store(copy, false)) {
+        Store.Summary offered = checked.summary();
+        if (clusterId() != 0 && clusterId() != offered.view().clusterId()) {
+          throw new IOException("the copied ledger is another cluster's");
+        }
+        if (offered.applied().compareTo(applied()) <= 0) {
+          return;
+        }
+      }
+      exchange(new Store(folder.promote(copy), false));
+      folder.deleteOlderStores();
+    } catch (RocksDBException e) {
+      throw new IOException("the copied ledger cannot be opened: " + e.getMessage(), e);
+    }
+  }
+
+  /** A copy of the store in the scratch folder. */
+  Path copy() throws IOException {
+    Path copy = folder.scratch();
+    return use(
+        current -> {
+          current.copyTo(copy);
+          return copy;
+        });
+  }
+
+  void apply(LogEntryProto entry) {
+    onChange.accept(
+        use(
+            current -> {
+              current.apply(entry);
+              Store.Summary after = current.summary();
+              summary = after;
+              return after;
+            }));
+  }
+
+  /** Syncs the store, and gives a position that it has on disk. */
+  Position sync() {
+    return use(
+        current -> {
+          Position before = applied();
+          current.sync();
+          return before;
+        });
+  }
+
+  <T> T query(Function<Archive, T> query) {
+    return use(current -> current.query(query));
+  }
+
+  @Override
+  public void close() {
+    exchange(null);
+  }
+
+  private <T, E extends Exception> T use(CheckedFunction<Store, T, E> action) throws E {
+    Lock lock = exchange.readLock();
+    lock.lock();
+    try {
+      if (store == null) {
+        throw new UnavailableException("this monitor has no copy of the ledger open");
+      }
+      return action.apply(store);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void exchange(@Nullable Store next) {
+    Store.Summary after = next == null ? null : next.summary();
+    Lock lock = exchange.writeLock();
+    lock.lock();
+    try {
+      if (store != null) {
+        store.close();
+      }
+      store = next;
+      summary = after;
+    } finally {
+      lock.unlock();
+    }
+    if (after != null) {
+      onChange.accept(after);
+    }
+  }
+}

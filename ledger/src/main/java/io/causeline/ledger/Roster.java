@@ -1,0 +1,76 @@
+package io.causeline.ledger;
+
+import io.causeline.report.NodeState;
+import io.causeline.report.NodeState.Status;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Every run of an application node that the cluster has known. */
+final class Roster {
+  private record StoredNode(String run, NodeState state) {}
+
+  private final Map<Integer, StoredNode> byId = new TreeMap<>();
+  private final Map<String, Integer> idByRun = new HashMap<>();
+  private Map<String, Integer> sharedIds = Map.of();
+  private @Nullable List<NodeState> listed;
+
+  Roster(Database.Reading stored) {
+    stored.ascend(
+        Layout.NODES,
+        "",
+        (id, json) -> {
+          remember(Codec.read(json, StoredNode.class));
+          return true;
+        });
+  }
+
+  int register(String run, String name, Head head, Database.Writing writing) {
+    Integer known = idByRun.get(run);
+    if (known != null) {
+      return known;
+    }
+    int id = ++head.lastNode;
+    store(new StoredNode(run, new NodeState(id, name, head.time, Status.LIVE, head.time)), writing);
+    return id;
+  }
+
+  void setStatus(int id, Status status, long since, Database.Writing writing) {
+    StoredNode node = byId.get(id);
+    if (node == null) {
+      throw new RefusedException("no node has the id " + id);
+    }
+    NodeState old = node.state();
+    if (old.status() != Status.EXITED && old.status() != Status.GONE) {
+      NodeState next = new NodeState(id, old.name(), old.joinedAt(), status, since);
+      store(new StoredNode(node.run(), next), writing);
+    }
+  }
+
+  List<NodeState> list() {
+    if (listed == null) {
+      listed = byId.values().stream().map(StoredNode::state).toList();
+    }
+    return listed;
+  }
+
+  Map<String, Integer> idByRun() {
+    if (sharedIds.size() != idByRun.size()) {
+      sharedIds = Map.copyOf(idByRun);
+    }
+    return sharedIds;
+  }
+
+  private void store(StoredNode node, Database.Writing writing) {
+    remember(node);
+    writing.put(Layout.NODES + node.state().id(), node);
+  }
+
+  private void remember(StoredNode node) {
+    byId.put(node.state().id(), node);
+    idByRun.put(node.run(), node.state().id());
+    listed = null;
+  }
+}

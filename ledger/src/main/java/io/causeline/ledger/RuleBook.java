@@ -1,0 +1,71 @@
+package io.causeline.ledger;
+
+import io.causeline.ledger.RuleSet.Installed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The rule file and its recent past. Each change gives a new book. */
+record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int lastSerial) {
+  static final RuleBook EMPTY = new RuleBook(RuleSet.NONE, List.of(), 0, 0);
+
+  /** Longer than any agent's spool or monitor's log can hold records read by an old version. */
+  private static final long KEEP_MICROS = 600_000_000;
+
+  private static final int KEEP_MAX = 64;
+
+  /** A rule that is switched off stays off, whatever its new text. */
+  RuleBook apply(String text, List<RuleSet.Definition> definitions, long now) {
+    int serial = lastSerial;
+    List<Installed> rules = new ArrayList<>();
+    for (RuleSet.Definition rule : definitions) {
+      Installed old = find(rule.name()).orElse(null);
+      if (old != null && (!old.on() || old.fingerprint().equals(rule.fingerprint()))) {
+        rules.add(restated(old, rule.fingerprint(), old.on()));
+      } else {
+        rules.add(
+            new Installed(rule.name(), rule.fingerprint(), ++serial, lastVersion + 1, now, true));
+      }
+    }
+    boolean same = text.equals(current.text()) && rules.equals(current.rules());
+    return same ? this : next(text, rules, serial, now);
+  }
+
+  RuleBook switched(String name, boolean on, long now) {
+    Installed old =
+        find(name).orElseThrow(() -> new RefusedException("no rule is named \"" + name + "\""));
+    if (old.on() == on) {
+      return this;
+    }
+    List<Installed> rules = new ArrayList<>(current.rules());
+    rules.set(
+        rules.indexOf(old),
+        on
+            ? new Installed(name, old.fingerprint(), lastSerial + 1, lastVersion + 1, now, true)
+            : restated(old, old.fingerprint(), false));
+    return next(current.text(), rules, on ? lastSerial + 1 : lastSerial, now);
+  }
+
+  RuleBook skipping(int numbers) {
+    return new RuleBook(current, earlier, lastVersion + numbers, lastSerial + numbers);
+  }
+
+  Optional<Installed> find(String name) {
+    return current.rules().stream().filter(rule -> rule.name().equals(name)).findFirst();
+  }
+
+  private static Installed restated(Installed old, String fingerprint, boolean on) {
+    return new Installed(old.name(), fingerprint, old.serial(), old.since(), old.installedAt(), on);
+  }
+
+  private RuleBook next(String text, List<Installed> rules, int serial, long now) {
+    List<RuleSet> kept = new ArrayList<>(earlier);
+    kept.add(current);
+    while (kept.size() > KEEP_MAX
+        || (kept.size() > 1 && kept.get(1).appliedAt() < now - KEEP_MICROS)) {
+      kept.remove(0);
+    }
+    RuleSet set = new RuleSet(lastVersion + 1, now, text, List.copyOf(rules));
+    return new RuleBook(set, List.copyOf(kept), set.version(), serial);
+  }
+}

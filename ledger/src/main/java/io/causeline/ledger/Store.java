@@ -1,0 +1,253 @@
+package io.causeline.ledger;
+
+import io.causeline.ledger.Head.Outcome;
+import io.causeline.ledger.Head.Receipt;
+import io.causeline.ledger.RuleSet.Installed;
+import io.causeline.report.Findings;
+import io.causeline.report.Gap;
+import io.causeline.report.RuleCounts;
+import io.causeline.report.Times;
+import io.causeline.wire.Keys;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * The replicated state: what a prefix of the committed entries adds up to. It reads no clock, so
+ * every monitor gets the same. One thread writes at a time; any may query.
+ */
+final class Store implements AutoCloseable {
+  private static final int SESSIONS_MAX = 32;
+
+  /** How many node ids, rule numbers and changes a lost part of the log is taken to have used. */
+  private static final int LOST_IDS = 10_000;
+
+  private static final long LOST_CHANGES = 1_000_000_000;
+
+  /** An immutable picture of the store. */
+  record Summary(Position applied, Membership membership, Map<Long, Receipt> sessions, View view) {}
+
+  private final Database database;
+  private final Head head;
+  private final Roster roster;
+  private RuleBook rules;
+
+  Store(Path dir, boolean create) throws RocksDBException {
+    database = new Database(dir, create);
+    head =
+        database.read(
+            at -> Objects.requireNonNullElse(at.get(Layout.HEAD, Head.class), new Head()));
+    rules =
+        database.read(
+            at -> Objects.requireNonNullElse(at.get(Layout.RULES, RuleBook.class), RuleBook.EMPTY));
+    roster = database.read(Roster::new);
+  }
+
+  /** Makes this the starting state of a new Raft group. */
+  void beginGeneration(Proposal proposal, List<Member> founders, long now) {
+    if (head.clusterId == 0) {
+      head.clusterId = proposal.clusterId();
+      head.time = now;
+      head.checkedThrough = Collections.nCopies(Keys.PARTITIONS, now);
+      head.membership = new Membership(founders, Map.of(), List.of());
+    }
+    if (proposal.forced()) {
+      head.lastNode += LOST_IDS;
+      head.sequence += LOST_CHANGES;
+      rules = rules.skipping(LOST_IDS);
+    }
+    head.applied = new Position(proposal.generation(), 0, -1);
+    head.membership = head.membership.without(proposal.dismissed()).withVoters(proposal.voters());
+    try (Database.Writing writing = database.write()) {
+      writing.put(Layout.RULES, rules);
+      writing.put(Layout.HEAD, head);
+      writing.commit();
+    }
+  }
+
+  /** Applies the next entry, unless the store already has it. */
+  void apply(LogEntryProto entry) {
+    if (entry.getIndex() <= head.applied.index()) {
+      return;
+    }
+    try (Database.Writing writing = database.write()) {
+      if (entry.hasConfigurationEntry()) {
+        head.membership = head.membership.withVoters(Voter.allOf(entry.getConfigurationEntry()));
+      } else if (entry.hasStateMachineLogEntry()) {
+        byte[] json = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        Command.Entry commands = Codec.read(json, Command.Entry.class);
+        commands.batches().forEach(batch -> apply(batch, commands.time(), writing));
+      }
+      head.applied = new Position(head.applied.generation(), entry.getTerm(), entry.getIndex());
+      writing.put(Layout.HEAD, head);
+      writing.commit();
+    }
+  }
+
+  Summary summary() {
+    View view =
+        new View(
+            head.clusterId,
+            head.time,
+            rules.current(),
+            rules.earlier(),
+            roster.list(),
+            roster.idByRun(),
+            head.checkedThrough,
+            head.counts,
+            head.fleetOff,
+            head.nodesOff,
+            head.sequence,
+            head.reports,
+            head.gaps,
+            head.openGaps,
+            head.cursors,
+            head.membership.members(),
+            Views.STARTING);
+    return new Summary(head.applied, head.membership, Map.copyOf(head.sessions), view);
+  }
+
+  <T> T query(Function<Archive, T> query) {
+    return database.read(reading -> query.apply(new ArchiveReader(reading)));
+  }
+
+  void sync() {
+    database.sync();
+  }
+
+  void copyTo(Path dir) throws IOException {
+    database.copyTo(dir);
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+
+  private void apply(Command.Batch batch, long leaderTime, Database.Writing writing) {
+    Receipt last = head.sessions.get(batch.session());
+    if (last != null && last.number() >= batch.number()) {
+      return;
+    }
+    Map<Integer, Outcome> outcomes = new HashMap<>();
+    for (int i = 0; i < batch.commands().size(); i++) {
+      Command command = batch.commands().get(i);
+      if (command instanceof Command.Barrier) {
+        continue;
+      }
+      head.time = Math.max(head.time + 1, leaderTime);
+      try {
+        long value = execute(command, writing);
+        if (value != 0) {
+          outcomes.put(i, new Outcome(value, null));
+        }
+      } catch (RefusedException e) {
+        outcomes.put(i, new Outcome(0, e.getMessage()));
+      } catch (NullPointerException | IndexOutOfBoundsException e) {
+        // A malformed command fails alike everywhere, and would stop every monitor for good.
+        outcomes.put(i, new Outcome(0, "the ledger was given a malformed write: " + e));
+      }
+    }
+    head.sessions.remove(batch.session());
+    head.sessions.put(batch.session(), new Receipt(batch.number(), outcomes));
+    if (head.sessions.size() > SESSIONS_MAX) {
+      head.sessions.remove(head.sessions.keySet().iterator().next());
+    }
+  }
+
+  private long execute(Command command, Database.Writing writing) {
+    ArchiveWriter archive = new ArchiveWriter(head, writing);
+    if (command instanceof Command.Submit submit) {
+      add(submit.findings(), archive);
+    } else if (command instanceof Command.RegisterNode node) {
+      return roster.register(node.run(), node.name(), head, writing);
+    } else if (command instanceof Command.SetNodeStatus change) {
+      roster.setStatus(change.node(), change.status(), change.since(), writing);
+    } else if (command instanceof Command.ApplyRules file) {
+      install(rules.apply(file.text(), file.rules(), head.time), archive, writing);
+    } else if (command instanceof Command.SwitchRule wish) {
+      install(rules.switched(wish.rule(), wish.on(), head.time), archive, writing);
+    } else if (command instanceof Command.SwitchNode wish) {
+      Set<String> off = new HashSet<>(head.nodesOff);
+      if (wish.on() ? off.remove(wish.name()) : off.add(wish.name())) {
+        head.nodesOff = Set.copyOf(off);
+      }
+    } else if (command instanceof Command.SwitchFleet wish) {
+      head.fleetOff = !wish.on();
+    } else if (command instanceof Command.DeleteReports doomed) {
+      return doomed.ids().stream().filter(archive::delete).count();
+    } else if (command instanceof Command.AdvanceCursor cursor) {
+      Map<String, Long> cursors = new HashMap<>(head.cursors);
+      cursors.merge(cursor.consumer(), cursor.sequence(), Math::max);
+      head.cursors = Map.copyOf(cursors);
+    } else if (command instanceof Command.Admit admit) {
+      head.membership = head.membership.admit(admit.monitor(), admit.replaces());
+    } else if (command instanceof Command.Dismiss dismiss) {
+      head.membership = head.membership.dismiss(dismiss.name());
+    }
+    return 0;
+  }
+
+  private void add(Findings findings, ArchiveWriter archive) {
+    findings.reports().forEach(archive::add);
+    findings.gaps().forEach(archive::add);
+    findings.cleared().forEach(archive::clear);
+    if (!findings.counts().isEmpty()) {
+      Map<String, RuleCounts> counts = new HashMap<>(head.counts);
+      findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
+      counts.keySet().removeIf(rule -> rules.find(rule).isEmpty());
+      head.counts = Map.copyOf(counts);
+    }
+    List<Long> through = new ArrayList<>(head.checkedThrough);
+    findings
+        .checkedThrough()
+        .forEach((part, time) -> through.set(part, Math.max(through.get(part), time)));
+    if (!through.equals(head.checkedThrough)) {
+      head.checkedThrough = List.copyOf(through);
+    }
+  }
+
+  private void install(RuleBook next, ArchiveWriter archive, Database.Writing writing) {
+    Map<String, RuleCounts> counts = new HashMap<>(head.counts);
+    for (Installed old : rules.current().rules()) {
+      Installed kept = next.find(old.name()).filter(r -> r.serial() == old.serial()).orElse(null);
+      if (kept == null) {
+        counts.remove(old.name());
+      }
+      if (kept == null && !old.on()) {
+        archive.add(offGap(old, head.time, Times.instant(head.time)));
+      } else if (kept != null && old.on() && !kept.on()) {
+        long unchecked = Math.max(old.installedAt(), Collections.min(head.checkedThrough));
+        archive.add(offGap(old, Math.min(unchecked, head.time), null));
+      }
+    }
+    head.counts = Map.copyOf(counts);
+    rules = next;
+    writing.put(Layout.RULES, rules);
+  }
+
+  private static Gap offGap(Installed rule, long from, @Nullable Instant to) {
+    return new Gap(
+        "rule-off-" + rule.serial(),
+        List.of(rule.name()),
+        Times.instant(from),
+        to,
+        "the operator switched the rule off",
+        null,
+        null,
+        null,
+        List.of());
+  }
+}

@@ -1,0 +1,416 @@
+package io.causeline.ledger;
+
+import io.causeline.ledger.Peers.Call;
+import io.causeline.ledger.Standing.Phase;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this monitor in the cluster's Raft group, through as many lives as it takes.
+ *
+ * <p>A life begins idle. If some monitor leads, the life catches up with it and asks for the vote
+ * of its earlier self. If none does, {@link Recovery} says when a new group may be founded; that
+ * takes the acceptance of every life in it, and a life accepts only once. Whatever goes wrong, the
+ * cure is to end the life, which to the others is just a crash.
+ */
+final class Supervisor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+
+  /** Longer than an ordinary election. */
+  private static final long LEADERLESS_MILLIS = 1_500;
+
+  /** How long a wait may last that nothing shows to be hopeless. */
+  private static final long PATIENCE_MILLIS = 10_000;
+
+  private final LedgerConfig config;
+  private final DataFolder folder;
+  private final Replica replica;
+  private final Peers peers;
+  private final StoreTransfer transfer;
+  private final Leadership leadership;
+  private final @Nullable GrpcTlsConfig tls;
+  private final int entriesKept;
+
+  /** Every address at which a monitor has been heard of. */
+  private final Set<String> addresses = new HashSet<>();
+
+  private volatile @Nullable Life life;
+  private volatile Replica.@Nullable Reach reach;
+  private volatile @Nullable Proposal accepted;
+  private volatile @Nullable List<String> consent;
+  private volatile @Nullable String problem = Views.STARTING.problem();
+  private volatile long promised;
+
+  /** Set when this life is about to act in a group. From then on its position may move. */
+  private volatile boolean committed;
+
+  private boolean voted;
+  private long calmAtNanos;
+  private long waitedAtNanos;
+
+  Supervisor(
+      LedgerConfig config,
+      DataFolder folder,
+      Replica replica,
+      Peers peers,
+      @Nullable GrpcTlsConfig tls,
+      int entriesKept,
+      Executor timers) {
+    this.config = config;
+    this.folder = folder;
+    this.replica = replica;
+    this.peers = peers;
+    this.tls = tls;
+    this.entriesKept = entriesKept;
+    transfer = new StoreTransfer(replica, folder, peers);
+    leadership = new Leadership(() -> life, config.clock(), timers);
+    config.founders().forEach(founder -> addresses.add(founder.ledgerAddress()));
+  }
+
+  @Nullable Life life() {
+    return life;
+  }
+
+  Leadership leadership() {
+    return leadership;
+  }
+
+  /** Null while this monitor has a vote and a leader. */
+  @Nullable String problem() {
+    return problem;
+  }
+
+  /** Records the operator's word, if it would let the cluster go on. */
+  void consentTo(List<String> lost) {
+    if (problem == null) {
+      throw new RefusedException(
+          "the cluster has a majority and needs no recovery; remove or replace a lost monitor");
+    }
+    List<Standing> answers = survey();
+    Set<String> voters = Membership.names(Recovery.best(answers).voters());
+    for (String name : lost) {
+      if (!voters.contains(name)) {
+        throw new RefusedException(name + " is not one of the voters " + String.join(", ", voters));
+      }
+      if (answers.stream().anyMatch(one -> one.self().name().equals(name))) {
+        throw new RefusedException(name + " is up, so the cluster cannot go on without it");
+      }
+    }
+    answers.forEach(one -> voters.remove(one.self().name()));
+    lost.forEach(voters::remove);
+    if (leaderAmong(answers).isPresent() || Recovery.best(answers).clusterId() == 0) {
+      throw new RefusedException("there is nothing to recover: " + problem);
+    }
+    if (!voters.isEmpty()) {
+      throw new RefusedException(
+          "start " + String.join(", ", voters) + " first, or name them as lost too");
+    }
+    consent = List.copyOf(lost);
+  }
+
+  /** Does what is due. It may block for as long as a copy of the ledger takes. */
+  void step() {
+    try {
+      Life current = life;
+      if (current == null) {
+        folder.requireSpace();
+        begin();
+      } else if (current.entered()) {
+        serve(current);
+      } else {
+        seek(current);
+      }
+      transfer.releaseAbandoned();
+    } catch (IOException | RuntimeException e) {
+      end(Objects.requireNonNullElse(e.getMessage(), e.toString()));
+      LOG.debug("the ledger's life ended", e);
+    }
+  }
+
+  void begin() throws IOException {
+    replica.reopen();
+    reach = replica.reach();
+    promised = folder.promised();
+    accepted = null;
+    committed = false;
+    voted = false;
+    calmAtNanos = System.nanoTime();
+    Map<Call, Peers.Handler> handlers = new EnumMap<>(leadership.handlers());
+    handlers.putAll(transfer.handlers());
+    handlers.put(Call.STANDING, request -> Codec.write(standing()));
+    life = new Life(config.self(), folder, tls, Peers.service(handlers), entriesKept);
+  }
+
+  @Override
+  public void close() {
+    end(null);
+  }
+
+  private void seek(Life current) throws IOException {
+    folder.requireSpace();
+    List<Standing> answers = survey();
+    Standing leader = leaderAmong(answers).orElse(null);
+    if (accepted != null) {
+      honour(current, accepted, answers);
+    } else if (leader != null) {
+      join(current, leader);
+    } else {
+      Recovery plan = Recovery.plan(answers, System.currentTimeMillis());
+      problem = plan.problem();
+      Optional<Proposal> offered =
+          answers.stream()
+              .map(Standing::accepted)
+              .filter(one -> one != null && one.voters().contains(current.self()))
+              .findAny()
+              .or(
+                  () ->
+                      Optional.ofNullable(plan.proposal())
+                          .filter(own -> own.proposer().equals(current.self())));
+      if (offered.isPresent()) {
+        folder.promise(offered.get().generation());
+        promised = folder.promised();
+        accepted = offered.get();
+        calmAtNanos = System.nanoTime();
+      }
+    }
+  }
+
+  private void join(Life current, Standing leader) throws IOException {
+    if (replica.clusterId() != 0 && replica.clusterId() != leader.clusterId()) {
+      problem = config.dir() + " holds another cluster's data; empty it to join this cluster";
+      return;
+    }
+    if (!leader.admitted().contains(current.self().name())) {
+      problem =
+          "this monitor is not one of the cluster's; to admit it, run `causeline monitors add %s`"
+              .formatted(current.self().name());
+      return;
+    }
+    committed = true;
+    problem = "this monitor is catching up";
+    if (replica.applied().generation() != leader.position().generation()) {
+      transfer.copyFrom(leader.self().address());
+    }
+    folder.promise(replica.applied().generation());
+    enter(current, List.of());
+  }
+
+  /** Waits for the accepted group to be founded, and enters it. */
+  private void honour(Life current, Proposal proposal, List<Standing> answers) throws IOException {
+    List<Standing> bound = answers.stream().filter(one -> proposal.equals(one.accepted())).toList();
+    Optional<Standing> founded =
+        bound.stream()
+            .filter(one -> one.position().generation() == proposal.generation())
+            .findAny();
+    boolean own = proposal.proposer().equals(current.self());
+    if (founded.isPresent()) {
+      committed = true;
+      transfer.copyFrom(founded.get().self().address());
+      // Entries that the copy covers are never replayed, so it must not hide a change of voters.
+      if (!Set.copyOf(replica.membership().voters()).equals(Set.copyOf(proposal.voters()))) {
+        throw new IOException("the cluster's voters have changed");
+      }
+      enter(current, proposal.voters());
+    } else if (own && bound.size() == proposal.voters().size() - proposal.emptySeats()) {
+      replica.found(
+          proposal, Objects.requireNonNull(reach), config.founders(), config.clock().getAsLong());
+      committed = true;
+      enter(current, proposal.voters());
+    } else if (isBroken(proposal, answers) || (own && calmMillis() > PATIENCE_MILLIS)) {
+      throw new IOException("a monitor left while the cluster was starting");
+    } else if (!own && bound.stream().anyMatch(one -> one.self().equals(proposal.proposer()))) {
+      calmAtNanos = System.nanoTime();
+    } else if (calmMillis() > PATIENCE_MILLIS) {
+      throw new IOException(proposal.proposer().name() + " left while the cluster was starting");
+    }
+  }
+
+  private static boolean isBroken(Proposal proposal, List<Standing> answers) {
+    Set<String> names = Membership.names(proposal.voters());
+    return answers.stream()
+        .filter(one -> names.contains(one.self().name()))
+        .anyMatch(
+            one ->
+                !proposal.voters().contains(one.self())
+                    || (!proposal.equals(one.accepted())
+                        && (one.accepted() != null || !one.idle())));
+  }
+
+  private void enter(Life current, List<Voter> voters) throws IOException {
+    current.enter(replica.group(), voters, new RaftMachine(replica, this::copyInBackground));
+    folder.syncLogOf(current.self(), replica.group());
+    promised = folder.promised();
+    consent = null;
+    calmAtNanos = System.nanoTime();
+    waitedAtNanos = calmAtNanos;
+  }
+
+  private void serve(Life current) throws IOException {
+    String ending = current.ending();
+    if (ending != null) {
+      throw new IOException(ending);
+    }
+    folder.requireSpace();
+    boolean votes = replica.membership().voters().contains(current.self());
+    if (votes && current.leader() != null) {
+      if (!voted && replica.applied().index() >= 0) {
+        replica.sync();
+        folder.forgetAllBut(current.self());
+        voted = true;
+      }
+      if (current.leading()) {
+        leadership.reconcile(current, replica.membership());
+      }
+      problem = null;
+      consent = null;
+      calmAtNanos = System.nanoTime();
+      waitedAtNanos = calmAtNanos;
+    } else if (votes && calmMillis() < LEADERLESS_MILLIS) {
+      problem = "the monitors are electing a leader";
+    } else {
+      regroup(current, votes);
+    }
+  }
+
+  /** In a group, but with no leader or no vote. */
+  private void regroup(Life current, boolean votes) throws IOException {
+    List<Standing> answers = survey();
+    Standing leader = leaderAmong(answers).orElse(null);
+    if (leader == null) {
+      Recovery plan = Recovery.plan(answers, 0);
+      problem = plan.problem();
+      long inGroup = answers.stream().filter(one -> !one.idle()).count();
+      boolean hopeless = inGroup <= Membership.names(replica.membership().voters()).size() / 2;
+      boolean copying = answers.stream().anyMatch(one -> one.phase() == Phase.COPYING);
+      boolean invited = answers.stream().anyMatch(one -> one.idle() && isOwn(one.accepted()));
+      if (!plan.possible() || copying || invited) {
+        waitedAtNanos = System.nanoTime();
+      } else if (hopeless || millisSince(waitedAtNanos) > PATIENCE_MILLIS) {
+        throw new IOException("the monitors are regrouping");
+      }
+      return;
+    }
+    waitedAtNanos = System.nanoTime();
+    boolean sameGroup = leader.position().generation() == replica.applied().generation();
+    if (!sameGroup
+        || !leader.admitted().contains(current.self().name())
+        || (voted && !leader.voters().contains(current.self()))) {
+      throw new IOException("this monitor has lost its vote");
+    }
+    problem =
+        votes
+            ? "this monitor does not hear from the leader, " + leader.self().name()
+            : "this monitor is catching up";
+    if (!votes) {
+      var unused = peers.call(leader.self().address(), Call.JOIN, Codec.write(current.self()));
+    }
+  }
+
+  private boolean isOwn(@Nullable Proposal proposal) {
+    return proposal != null && proposal.equals(accepted);
+  }
+
+  private void end(@Nullable String reason) {
+    Life ended = life;
+    if (reason != null && !reason.equals(problem)) {
+      LOG.warn("{}", reason);
+    }
+    problem = reason == null ? "this monitor is stopping" : reason;
+    life = null;
+    try {
+      if (ended != null) {
+        ended.close();
+      }
+    } catch (IOException e) {
+      LOG.warn("the ledger's Raft server did not close cleanly", e);
+    }
+  }
+
+  private CompletableFuture<?> copyInBackground(String address) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            transfer.copyFrom(address);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        task -> new Thread(task, "ledger-copy").start());
+  }
+
+  private Standing standing() {
+    Life current = life;
+    Replica.Reach still = reach;
+    if (current == null || still == null) {
+      throw new UnavailableException(Objects.requireNonNullElse(problem, "between two lives"));
+    }
+    Phase phase = Phase.IDLE;
+    if (current.entered()) {
+      phase = current.leading() ? Phase.LEADING : Phase.MEMBER;
+    } else if (committed) {
+      phase = Phase.COPYING;
+    }
+    List<Voter> voters = phase == Phase.IDLE ? still.voters() : replica.membership().voters();
+    if (voters.isEmpty()) {
+      voters =
+          config.founders().stream().map(m -> new Voter(m.name(), "", m.ledgerAddress())).toList();
+    }
+    return new Standing(
+        current.self(),
+        phase,
+        replica.clusterId(),
+        phase == Phase.IDLE ? still.position() : replica.applied(),
+        voters,
+        replica.membership().members().stream().map(Member::name).toList(),
+        promised,
+        folder.damaged(),
+        accepted,
+        consent);
+  }
+
+  /** This monitor's standing, and that of each other one that answers. */
+  private List<Standing> survey() {
+    List<Standing> answers = new ArrayList<>(List.of(standing()));
+    answers.get(0).voters().forEach(voter -> addresses.add(voter.address()));
+    Set<String> others = new HashSet<>(addresses);
+    others.remove(config.self().ledgerAddress());
+    answers.addAll(peers.poll(others));
+    answers.forEach(one -> one.voters().forEach(voter -> addresses.add(voter.address())));
+    return answers;
+  }
+
+  /** A leader of an earlier generation has yet to notice that it is alone. */
+  private Optional<Standing> leaderAmong(List<Standing> answers) {
+    return answers.stream()
+        .filter(one -> one.phase() == Phase.LEADING)
+        .filter(
+            one ->
+                one.clusterId() != replica.clusterId()
+                    || one.position().generation() >= replica.applied().generation())
+        .max(Comparator.comparing(Standing::position));
+  }
+
+  private long calmMillis() {
+    return millisSince(calmAtNanos);
+  }
+
+  private static long millisSince(long nanos) {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
+  }
+}

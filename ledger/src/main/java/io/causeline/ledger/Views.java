@@ -1,0 +1,99 @@
+package io.causeline.ledger;
+
+import io.causeline.wire.Keys;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins the store's state with the monitor's health, and tells listeners. One thread updates. */
+final class Views {
+  private static final Logger LOG = LoggerFactory.getLogger(Views.class);
+
+  static final View.Health STARTING =
+      new View.Health(null, List.of(), "this monitor is starting", null);
+
+  private final List<Consumer<View>> listeners = new CopyOnWriteArrayList<>();
+  private volatile View shown;
+  private @Nullable View stored;
+
+  Views(List<Member> founders) {
+    shown =
+        new View(
+            0,
+            0,
+            RuleSet.NONE,
+            List.of(),
+            List.of(),
+            Map.of(),
+            Collections.nCopies(Keys.PARTITIONS, 0L),
+            Map.of(),
+            false,
+            Set.of(),
+            0,
+            0,
+            0,
+            0,
+            Map.of(),
+            founders,
+            STARTING);
+  }
+
+  View current() {
+    return shown;
+  }
+
+  Runnable listen(Consumer<View> listener) {
+    listeners.add(listener);
+    return () -> listeners.remove(listener);
+  }
+
+  void onStored(View state) {
+    stored = state;
+    onHealth(shown.health());
+  }
+
+  /** What an old disk holds stays hidden until the monitor has caught up once. */
+  void onHealth(View.Health health) {
+    View old = shown;
+    boolean visible = health.ready() || old.clusterId() != 0;
+    View state =
+        visible && stored != null && stored.rosterTime() >= old.rosterTime() ? stored : old;
+    if (state.rosterTime() == old.rosterTime()
+        && state.members().equals(old.members())
+        && health.equals(old.health())) {
+      return;
+    }
+    shown =
+        new View(
+            state.clusterId(),
+            state.rosterTime(),
+            state.rules(),
+            state.earlierRules(),
+            state.roster(),
+            state.nodeByRun(),
+            state.checkedThrough(),
+            state.counts(),
+            state.fleetOff(),
+            state.nodesOff(),
+            state.sequence(),
+            state.reports(),
+            state.gaps(),
+            state.openGaps(),
+            state.cursors(),
+            state.members().equals(old.members()) ? old.members() : state.members(),
+            health);
+    for (Consumer<View> listener : listeners) {
+      try {
+        listener.accept(shown);
+      } catch (RuntimeException e) {
+        LOG.error("a listener to the ledger failed", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.causeline.ledger;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.util.ProtoUtils;
+
+/**
+ * One life of a monitor in Raft. Its id is never used again, so a vote or an acknowledgement is
+ * never given by a process that may have forgotten an earlier one.
+ *
+ * @param life random
+ */
+record Voter(String name, String life, String address) {
+
+  static Voter of(RaftPeer peer) {
+    String id = peer.getId().toString();
+    int split = id.indexOf('@');
+    return new Voter(id.substring(split + 1), id.substring(0, split), peer.getAddress());
+  }
+
+  /** Everyone with a say: during a change, both the new and the old voters. */
+  static List<Voter> allOf(RaftConfigurationProto configuration) {
+    return Stream.concat(
+            configuration.getPeersList().stream(), configuration.getOldPeersList().stream())
+        .map(peer -> of(ProtoUtils.toRaftPeer(peer)))
+        .distinct()
+        .toList();
+  }
+
+  RaftPeerId id() {
+    return RaftPeerId.valueOf(life + "@" + name);
+  }
+
+  RaftPeer peer() {
+    return RaftPeer.newBuilder().setId(id()).setAddress(address).build();
+  }
+}

@@ -1,0 +1,169 @@
+package io.causeline.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Five monitors that come back with empty, old or damaged disks. */
+@Timeout(150)
+@Execution(ExecutionMode.CONCURRENT)
+class RecoveryTest {
+  @TempDir Path dir;
+
+  @Test
+  void theLeaderAndAnotherReturnAtOnceWithAnEmptyAndADamagedDisk() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 5).startAll()) {
+      int leader = cluster.leader();
+      int other = (leader + 1) % 5;
+      int survivor = (leader + 2) % 5;
+      cluster.get(leader).submit(Samples.reports(0, 50)).get();
+      cluster.stop(leader, other);
+      cluster.get(survivor).submit(Samples.reports(50, 100)).get();
+      cluster.wipe(leader);
+      damage(cluster.dir(other));
+
+      cluster.startAll().assertAllServe(100);
+
+      // The two are now needed for a majority.
+      cluster.stop(survivor, (leader + 3) % 5);
+      cluster.get(leader).submit(Samples.reports(100, 101)).get();
+      cluster.awaitReady();
+      cluster.assertAllServe(101);
+    }
+  }
+
+  /** Ratis alone elects a leader among C, D and E here, and loses the last 101 entries. */
+  @Test
+  void anOldDiskAndTwoThatMissedTheWritesDoNotMakeAMajority() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 5).startAll()) {
+      cluster.get(0).submit(Samples.reports(0, 102)).get();
+      cluster.stop(2);
+      cluster.backUp(2);
+      cluster.startAll().stop(3, 4);
+      for (int i = 102; i < 203; i++) {
+        cluster.get(0).submit(Samples.reports(i, i + 1)).get();
+      }
+      cluster.stop(0, 1, 2);
+      cluster.restore(2);
+      cluster.wipe(1);
+
+      cluster.start(2, 3, 4);
+      cluster.awaitProblem(2, "waiting for m0, m1");
+      var held = cluster.get(3).submit(Samples.reports(203, 204));
+      cluster.start(1);
+      cluster.awaitProblem(1, "recover --without m0`");
+      Thread.sleep(2_500);
+      assertThat(held).isNotDone();
+      assertThatThrownBy(() -> cluster.get(2).archive().report(Samples.id(202)))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("no majority");
+
+      cluster.startAll();
+      held.get();
+      cluster.assertAllServe(204);
+    }
+  }
+
+  @Test
+  void survivorsOfALostMajorityRegroupWithThoseThatReturn() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 5).startAll()) {
+      long clusterId = cluster.get(0).view().clusterId();
+      cluster.get(0).submit(Samples.reports(0, 10)).get();
+      cluster.stop(0, 1, 2);
+      cluster.awaitProblem(3, "waiting for m0, m1, m2");
+      cluster.wipe(0);
+      cluster.wipe(1);
+      var held = cluster.get(3).submit(Samples.reports(10, 20));
+
+      cluster.startAll();
+
+      held.get();
+      cluster.assertAllServe(20);
+      assertThat(cluster.get(0).view().clusterId()).isEqualTo(clusterId);
+    }
+  }
+
+  @Test
+  void goingOnWithoutLostMonitorsTakesTheOperatorsWord() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 5).startAll()) {
+      assertThatThrownBy(() -> cluster.get(0).recoverWithout(List.of("m1")).get())
+          .hasMessageContaining("needs no recovery");
+      int before = cluster.get(0).registerNode("run-a", "a").get().id();
+      cluster.get(0).submit(Samples.reports(0, 10)).get();
+      cluster.assertAllServe(10);
+      cluster.stop(0, 1, 2, 3, 4);
+      cluster.wipe(0);
+      cluster.wipe(1);
+      cluster.start(0, 1);
+      cluster.awaitProblem(0, "a new cluster needs all of its monitors");
+      cluster.start(2);
+      cluster.awaitProblem(0, "recover --without m3,m4");
+      assertThatThrownBy(() -> cluster.get(0).recoverWithout(List.of("m3")).get())
+          .hasMessageContaining("start m4 first");
+      assertThatThrownBy(() -> cluster.get(0).recoverWithout(List.of("m2", "m3", "m4")).get())
+          .hasMessageContaining("m2 is up");
+
+      cluster.get(0).recoverWithout(List.of("m3", "m4")).get();
+
+      cluster.awaitReady();
+      assertThat(cluster.get(0).view().health().voters()).hasSize(5);
+      assertThat(cluster.get(0).registerNode("run-b", "b").get().id()).isGreaterThan(before + 1000);
+      cluster.get(1).submit(Samples.reports(10, 20)).get();
+      cluster.startAll().assertAllServe(20);
+    }
+  }
+
+  @Test
+  void monitorsAreAddedReplacedAndRemovedWhileItRuns() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 5).startAll()) {
+      cluster.get(0).submit(Samples.reports(0, 10)).get();
+      cluster.start(5);
+      cluster.awaitProblem(5, "causeline monitors add m5");
+      cluster.get(0).addMonitor(cluster.member(5)).get();
+      cluster.awaitReady();
+      assertThat(cluster.get(5).view().health().voters()).hasSize(6);
+
+      int leader = cluster.leader();
+      cluster.get(5).replaceMonitor("m" + leader, cluster.member(6)).get();
+      cluster.start(6);
+      cluster.awaitProblem(leader, "not one of the cluster's");
+      cluster.stop(leader);
+      cluster.awaitReady();
+      assertThat(cluster.get(6).view().members()).hasSize(6).doesNotContain(cluster.member(leader));
+
+      for (int step = 1; step <= 2; step++) {
+        int gone = (leader + step) % 5;
+        cluster.get(6).removeMonitor("m" + gone).get();
+        cluster.awaitProblem(gone, "not one of the cluster's");
+        cluster.stop(gone);
+      }
+      assertThatThrownBy(() -> cluster.get(6).removeMonitor("m6").get())
+          .hasMessageContaining("only two disks");
+      cluster.get(6).submit(Samples.reports(10, 20)).get();
+      cluster.awaitReady();
+      cluster.assertAllServe(20);
+      assertThat(cluster.get(6).view().health().warning()).contains("with 4 monitors");
+    }
+  }
+
+  /** Overwrites the middle of every file. */
+  private static void damage(Path monitor) throws Exception {
+    try (var files = Files.walk(monitor)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        for (int i = bytes.length / 3; i < bytes.length / 2; i++) {
+          bytes[i] = 0x55;
+        }
+        Files.write(file, bytes);
+      }
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package io.causeline.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.report.Times;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Ledgers in this process, on real sockets and disks. Monitor {@code i} is named "mi". */
+final class TestCluster implements AutoCloseable {
+  /** Small, so that tests reach log compaction. */
+  static final int ENTRIES_KEPT = 32;
+
+  private final Path root;
+  private final int size;
+  private final Map<Integer, Member> members = new ConcurrentHashMap<>();
+  private final Map<Integer, Ledger> running = new ConcurrentHashMap<>();
+  @Nullable Path credentials;
+
+  TestCluster(Path root, int size) {
+    this.root = root;
+    this.size = size;
+  }
+
+  static long now() {
+    return Times.micros(Instant.now());
+  }
+
+  static Member member(int i, int port) {
+    return new Member("m" + i, "127.0.0.1:" + port, "", "", "");
+  }
+
+  /** Below the range that outgoing connections use, so that it stays free across restarts. */
+  static int freePort() {
+    int port = ThreadLocalRandom.current().nextInt(21_000, 32_000);
+    try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return probe.getLocalPort();
+    } catch (IOException taken) {
+      return freePort();
+    }
+  }
+
+  Member member(int i) {
+    return members.computeIfAbsent(i, key -> member(i, freePort()));
+  }
+
+  Path dir(int i) {
+    return root.resolve("m" + i);
+  }
+
+  Ledger get(int i) {
+    return Objects.requireNonNull(running.get(i));
+  }
+
+  TestCluster startAll() throws Exception {
+    start(IntStream.range(0, size).filter(i -> !running.containsKey(i)).toArray());
+    awaitReady();
+    return this;
+  }
+
+  void start(int... monitors) throws IOException {
+    List<Member> founders = IntStream.range(0, size).mapToObj(this::member).toList();
+    for (int i : monitors) {
+      LedgerConfig config =
+          new LedgerConfig(dir(i), member(i), founders, credentials, TestCluster::now);
+      running.put(i, RaftLedger.open(config, ENTRIES_KEPT));
+    }
+  }
+
+  void stop(int... monitors) {
+    List<Thread> closing =
+        Arrays.stream(monitors)
+            .mapToObj(i -> new Thread(Objects.requireNonNull(running.remove(i))::close))
+            .toList();
+    closing.forEach(Thread::start);
+    await("monitors stop", () -> closing.stream().noneMatch(Thread::isAlive));
+  }
+
+  void wipe(int i) throws IOException {
+    FileUtils.deleteFully(dir(i));
+  }
+
+  void backUp(int i) throws IOException {
+    copy(dir(i), root.resolve("backup" + i));
+  }
+
+  void restore(int i) throws IOException {
+    wipe(i);
+    copy(root.resolve("backup" + i), dir(i));
+  }
+
+  int leader() {
+    return Integer.parseInt(
+        running.values().stream()
+            .map(ledger -> ledger.view().health().leader())
+            .filter(Objects::nonNull)
+            .findAny()
+            .orElseThrow()
+            .substring(1));
+  }
+
+  void awaitReady() {
+    await(
+        "all are ready", () -> running.values().stream().allMatch(l -> l.view().health().ready()));
+  }
+
+  void awaitProblem(int i, String words) {
+    await(words, () -> String.valueOf(get(i).view().health().problem()).contains(words));
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new AssertionError(
+            "timed out until "
+                + what
+                + ": "
+                + running.entrySet().stream()
+                    .map(e -> e.getKey() + "=" + e.getValue().view().health())
+                    .toList());
+      }
+      LockSupport.parkNanos(10_000_000);
+    }
+  }
+
+  /** Every running monitor serves exactly these reports, alike to the last field. */
+  void assertAllServe(int count) {
+    var first = running.values().iterator().next().archive().reportsAfter(0, count + 1);
+    assertThat(first.stream().map(change -> change.value().id()))
+        .containsExactlyElementsOf(IntStream.range(0, count).mapToObj(Samples::id).toList());
+    running
+        .values()
+        .forEach(
+            ledger -> assertThat(ledger.archive().reportsAfter(0, count + 1)).isEqualTo(first));
+  }
+
+  @Override
+  public void close() {
+    stop(running.keySet().stream().mapToInt(i -> i).toArray());
+  }
+
+  static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file).toString()));
+      }
+    }
+  }
+}
