@@ -56,6 +56,11 @@ public final class NodeLog {
     return number;
   }
 
+  /** In bytes, counting the empty tail that a killed node leaves. */
+  public long size() {
+    return size;
+  }
+
   public String name() {
     return name;
   }

@@ -1,0 +1,205 @@
+package io.causeline.verifier;
+
+import io.causeline.report.Report;
+import io.causeline.rules.Clause;
+import io.causeline.rules.Relation;
+import io.causeline.truth.EventKind;
+import io.causeline.verifier.Inquiry.Breach;
+import io.causeline.verifier.Matcher.Match;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.LongPredicate;
+
+/** Works out what a true report's chain must hold, and says what it lacks. */
+final class ChainDuties {
+  private static final int EVENTS_MAX = 1_000;
+
+  /** A chain may stop at a cause that is this much older than its trigger. */
+  private static final long KEPT_MICROS = 10_000_000;
+
+  /** A report grows by the matching events that turn up this long after it was settled. */
+  private static final long GROWTH_MICROS = 10_000_000;
+
+  private final Report report;
+  private final Chain chain;
+  private final Inquiry inquiry;
+  private final Desk desk;
+  private final Run run;
+  private final LongPredicate mayBeLost;
+  private final int trigger;
+  private final List<String> lacking = new ArrayList<>();
+
+  /** {@code mayBeLost} says whether records of a time may never have reached the monitors. */
+  ChainDuties(Report report, Chain chain, Inquiry inquiry, Desk desk, LongPredicate mayBeLost) {
+    this.report = report;
+    this.chain = chain;
+    this.inquiry = inquiry;
+    this.desk = desk;
+    this.mayBeLost = mayBeLost;
+    run = desk.run();
+    trigger = inquiry.trigger.event();
+  }
+
+  List<String> lacking(Breach breach) {
+    Clause clause = inquiry.plan.clause();
+    requireCauses(trigger, run.time(trigger));
+    if (clause.relation() == Relation.CONCURRENT_WITH) {
+      requireCauses(breach.partner(), breach.settledAt());
+    } else if (breach.certain() && clause.negated()) {
+      requireForbiddenPaths(clause, breach.settledAt());
+    } else if (breach.certain() && clause.relation().backward()) {
+      requireUnordered();
+    } else if (breach.certain()) {
+      requireWayToActor(breach.settledAt());
+      requireLate(breach.settledAt());
+    }
+    return lacking;
+  }
+
+  /** An aside, and a start that nothing spawned, are passed through but need not be shown. */
+  private void requireCauses(int anchor, long asOf) {
+    IntSet linked = chain.leadingTo(anchor);
+    var seen = new IntOpenHashSet();
+    var pending = IntArrayList.of(anchor);
+    IntConsumer visit =
+        cause -> {
+          boolean optional =
+              run.kind(cause) == EventKind.ASIDE
+                  || (run.kind(cause) == EventKind.START && run.link[cause] == Run.NONE);
+          if (!optional && !linked.contains(cause)) {
+            lackUnlessCut(cause, asOf, "a cause of " + desk.fields().describe(anchor));
+          } else if (seen.add(cause)) {
+            pending.push(cause);
+          }
+        };
+    while (!pending.isEmpty()) {
+      run.forEachCause(pending.popInt(), visit);
+    }
+  }
+
+  private void requireUnordered() {
+    long from = inquiry.window.earliest + 2 * desk.tolerance();
+    long to = run.time(trigger) + GROWTH_MICROS - desk.tolerance();
+    for (int event : matching(from, to)) {
+      if (inquiry.matches(event).stream().anyMatch(match -> inquiry.related(event, match))) {
+        continue;
+      }
+      if (chain.holds(event)) {
+        requireCauses(event, Math.max(run.time(event), run.time(trigger)));
+      } else if (!isFull() && !mayBeLost.test(run.time(event))) {
+        lack(event, "a matching event that is not ordered before the trigger");
+      }
+    }
+  }
+
+  private void requireLate(long settledAt) {
+    for (int event : matching(settledAt, settledAt + GROWTH_MICROS - desk.tolerance())) {
+      if (inquiry.window.contains(event) == Answer.NO
+          && !chain.holds(event)
+          && !isFull()
+          && !mayBeLost.test(run.time(event))) {
+        lack(event, "a matching event that came late");
+      }
+    }
+  }
+
+  private void requireWayToActor(long settledAt) {
+    IntSet reached = chain.reachedFrom(trigger);
+    StepWindow window = inquiry.window.steps;
+    if (window == null) {
+      IntArrayList lives = Window.named(inquiry.plan, inquiry.trigger, desk);
+      boolean arrives =
+          lives.contains(run.life(trigger))
+              || reached.intStream().anyMatch(event -> lives.contains(run.life(event)));
+      int step = arrives ? Run.NONE : firstStepCaused(lives, settledAt - desk.tolerance());
+      if (step != Run.NONE) {
+        lackUnlessCut(step, settledAt, "the path from the trigger to the actor");
+      }
+      return;
+    }
+    int[] steps = window.steps().intStream().limit(inquiry.plan.clause().withinSteps()).toArray();
+    for (int i = 0; i < steps.length && run.time(steps[i]) + desk.tolerance() < settledAt; i++) {
+      if (!chain.holds(steps[i])) {
+        lackUnlessCut(steps[i], settledAt, "step " + (i + 1) + " after the trigger");
+      } else if (i == 0 && !reached.contains(steps[0])) {
+        lackUnlessCut(trigger, settledAt, "the path to step 1 from the trigger");
+      }
+    }
+  }
+
+  private int firstStepCaused(IntArrayList lives, long until) {
+    var seen = new IntOpenHashSet();
+    var queue = lives.isEmpty() ? new IntArrayList() : IntArrayList.of(trigger);
+    IntConsumer visit =
+        effect -> {
+          if (run.time(effect) < until && seen.add(effect)) {
+            queue.add(effect);
+          }
+        };
+    for (int i = 0; i < queue.size() && i < EVENTS_MAX; i++) {
+      int event = queue.getInt(i);
+      if (run.kind(event) == EventKind.RECEIVE && lives.contains(run.life(event))) {
+        return event;
+      }
+      run.forEachEffect(event, visit);
+    }
+    return Run.NONE;
+  }
+
+  private void requireForbiddenPaths(Clause clause, long settledAt) {
+    boolean backward = clause.relation().backward();
+    IntSet linked = backward ? chain.leadingTo(trigger) : chain.reachedFrom(trigger);
+    Set<Object> shown = new HashSet<>();
+    Set<Object> joined = new HashSet<>();
+    int unjoined = trigger;
+    for (String id : report.matches()) {
+      int event = chain.event(id);
+      for (Match match : event == Run.NONE ? List.<Match>of() : inquiry.matches(event)) {
+        if (inquiry.counts(event, match) != Answer.NO) {
+          shown.add(inquiry.unit(event, match));
+          if (linked.contains(event)) {
+            joined.add(inquiry.unit(event, match));
+          } else if (run.time(event) <= run.time(unjoined)) {
+            unjoined = event;
+          }
+        }
+      }
+    }
+    if (shown.size() < clause.count() && !isFull()) {
+      lacking.add("it shows " + shown.size() + " of " + clause.count() + " forbidden events");
+    } else if (joined.size() < clause.count()) {
+      lackUnlessCut(unjoined, settledAt, "the path of the forbidden order from");
+    }
+  }
+
+  private int[] matching(long from, long to) {
+    return inquiry
+        .plan
+        .targets()
+        .matching(inquiry.trigger.bindings(), from, to, desk.fields())
+        .intStream()
+        .filter(event -> event != trigger)
+        .toArray();
+  }
+
+  private boolean isFull() {
+    return !report.complete() && report.events().size() >= EVENTS_MAX;
+  }
+
+  private void lackUnlessCut(int event, long asOf, String what) {
+    boolean expired = run.time(event) < asOf - KEPT_MICROS + desk.tolerance();
+    if (report.complete() || !(expired || isFull() || mayBeLost.test(run.time(event)))) {
+      lack(event, what);
+    }
+  }
+
+  private void lack(int event, String what) {
+    lacking.add("it lacks " + what + ": " + desk.fields().describe(event));
+  }
+}

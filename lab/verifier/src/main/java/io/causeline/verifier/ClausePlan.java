@@ -1,0 +1,44 @@
+package io.causeline.verifier;
+
+import io.causeline.rules.Clause;
+import io.causeline.rules.Rule;
+import io.causeline.rules.Selector;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The indexes that judging one clause needs. All threads share it.
+ *
+ * @param ends the events of the history's {@code until}, where they close this clause's windows
+ * @param actors the actor of each of the target's alternatives
+ */
+record ClausePlan(
+    Rule rule,
+    Clause clause,
+    Candidates targets,
+    @Nullable Candidates excuses,
+    @Nullable HistoryEvents ends,
+    List<ActorFilter> actors,
+    List<ActorFilter> through) {
+
+  static ClausePlan of(Kinds kinds, Rule rule, Clause clause, @Nullable HistoryEvents ends) {
+    int variables = rule.variables().size();
+    Set<Integer> known = new HashSet<>();
+    rule.when().forEach(selector -> known.addAll(selector.alwaysBound()));
+    var targets = new Candidates(kinds, clause.target(), variables, known);
+    known.addAll(clause.target().alwaysBound());
+    Selector unless = clause.unless();
+    return new ClausePlan(
+        rule,
+        clause,
+        targets,
+        unless == null ? null : new Candidates(kinds, unless, variables, known),
+        clause.relation().backward() ? null : ends,
+        clause.target().alternatives().stream()
+            .map(pattern -> new ActorFilter(kinds, pattern.actor()))
+            .toList(),
+        clause.through().stream().map(actor -> new ActorFilter(kinds, actor)).toList());
+  }
+}

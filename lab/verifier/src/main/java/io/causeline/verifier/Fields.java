@@ -1,0 +1,75 @@
+package io.causeline.verifier;
+
+import io.causeline.truth.Cursor;
+import io.causeline.truth.MessageType;
+import java.math.BigInteger;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Reads messages' fields from the log's files. For one thread. */
+final class Fields {
+  private static final Pattern WHOLE = Pattern.compile("0|-?[1-9][0-9]*");
+
+  private final Run run;
+  private final Cursor[] cursors;
+  private int lastSend = Run.NONE;
+  private int lastNode;
+
+  Fields(Run run) {
+    this.run = run;
+    cursors = new Cursor[run.nodes.size()];
+  }
+
+  /** The number 42 and the text "42" are one value. */
+  static Object normal(Object value) {
+    if (value instanceof String text
+        && !text.isEmpty()
+        && text.charAt(0) <= '9'
+        && WHOLE.matcher(text).matches()
+        && new BigInteger(text).bitLength() < Long.SIZE) {
+      return Long.valueOf(text);
+    }
+    return value;
+  }
+
+  /** A field of the message that the event sends or receives. */
+  Object value(int event, int field) {
+    int send = run.message(event);
+    if (send != lastSend) {
+      lastSend = send;
+      lastNode = run.node(send);
+      if (cursors[lastNode] == null) {
+        cursors[lastNode] = run.nodes.get(lastNode).cursor();
+      }
+      cursors[lastNode].reread(Integer.toUnsignedLong(run.position[send]));
+    }
+    return normal(typeOf(send).fields().get(field).value(cursors[lastNode].value(field)));
+  }
+
+  MessageType typeOf(int send) {
+    return run.schema.messages().get(run.type(send));
+  }
+
+  Map<String, Object> all(int send) {
+    Map<String, Object> values = new LinkedHashMap<>();
+    typeOf(send).fields().forEach(field -> values.put(field.name(), value(send, values.size())));
+    return values;
+  }
+
+  /** The event in words, for a failure's details. */
+  String describe(int event) {
+    int life = run.life(event);
+    int send = run.message(event);
+    return String.format(
+        Locale.ROOT,
+        "[%s%s %s%s on %s at +%.6f s]",
+        life == Run.NONE ? "no actor" : run.actorKind(life).name() + "/" + run.actorId(life),
+        run.onStrand(event) ? " continuation" : life == Run.NONE ? "" : " step " + run.step(event),
+        run.kind(event).name().toLowerCase(Locale.ROOT),
+        send == Run.NONE ? "" : " " + typeOf(send).simpleName() + all(send),
+        run.nodeName(event),
+        (run.time(event) - run.startMicros) / 1e6);
+  }
+}

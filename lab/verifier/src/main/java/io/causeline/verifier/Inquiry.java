@@ -1,0 +1,190 @@
+package io.causeline.verifier;
+
+import io.causeline.rules.Clause;
+import io.causeline.rules.Relation;
+import io.causeline.verifier.KeyIndex.Slice;
+import io.causeline.verifier.Matcher.Match;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Judges one clause for one trigger. */
+final class Inquiry {
+  final ClausePlan plan;
+  final Trigger trigger;
+  final Window window;
+  private final Desk desk;
+  private final Run run;
+  private final Clause clause;
+
+  /**
+   * A way in which the clause is, or may be, broken.
+   *
+   * @param certain false if a report of it is neither required nor false
+   * @param partner the other event of a concurrent pair, else {@link Run#NONE}
+   */
+  record Breach(boolean certain, long settledAt, int partner) {}
+
+  Inquiry(ClausePlan plan, Trigger trigger, Desk desk) {
+    this.plan = plan;
+    this.trigger = trigger;
+    this.desk = desk;
+    run = desk.run();
+    clause = plan.clause();
+    window = new Window(plan, trigger, desk);
+  }
+
+  /** Empty if the clause holds or stays open for good. Only concurrency has more than one. */
+  List<Breach> breaches() {
+    if (window.steps != null && window.steps.ambiguous()) {
+      return List.of(new Breach(false, Window.NEVER, Run.NONE));
+    }
+    Slice slice = plan.targets().between(trigger.bindings(), window.earliest, window.latest);
+    if (clause.relation() == Relation.CONCURRENT_WITH) {
+      return concurrentPairs(slice);
+    }
+    boolean backward = clause.relation().backward();
+    Set<Object> certain = new HashSet<>();
+    Set<Object> possible = new HashSet<>();
+    long settledAt = run.time(trigger.event());
+    for (int i = 0; i < slice.to() - slice.from() && certain.size() < clause.count(); i++) {
+      int event = plan.targets().event(backward ? slice.to() - 1 - i : slice.from() + i);
+      if (window.steps != null && isBeyondSteps(window.steps, event)) {
+        break;
+      }
+      for (Match match : matches(event)) {
+        Object unit = unit(event, match);
+        Answer counts = certain.contains(unit) ? Answer.NO : counts(event, match);
+        if (counts != Answer.NO) {
+          possible.add(unit);
+        }
+        if (counts == Answer.YES) {
+          certain.add(unit);
+          settledAt = Math.max(settledAt, run.time(event));
+        }
+      }
+    }
+    Answer enough =
+        certain.size() >= clause.count()
+            ? Answer.YES
+            : possible.size() >= clause.count() ? Answer.MAYBE : Answer.NO;
+    Answer broken = clause.negated() ? enough : enough.not();
+    if (broken != Answer.NO && !clause.negated() && !backward) {
+      settledAt = window.closedAt();
+      if (settledAt == Window.NEVER) {
+        broken = window.mayClose() ? Answer.MAYBE : Answer.NO;
+      }
+    }
+    return broken == Answer.NO ? List.of() : List.of(breach(broken, settledAt, Run.NONE));
+  }
+
+  /** The ways in which an event fits the clause's pattern. No event matches against itself. */
+  List<Match> matches(int event) {
+    return event == trigger.event()
+        ? List.of()
+        : plan.targets().matcher.matches(event, trigger.bindings(), desk.fields());
+  }
+
+  /** What a match adds to the count: its event, or its value of the distinct variable. */
+  Object unit(int event, Match match) {
+    Object value =
+        clause.distinctVariable() == Clause.NONE
+            ? null
+            : match.bindings()[clause.distinctVariable()];
+    return value == null ? Integer.valueOf(event) : value;
+  }
+
+  Answer counts(int event, Match match) {
+    Answer counts = match.condition();
+    counts = counts == Answer.NO ? counts : counts.and(window.contains(event));
+    counts = counts == Answer.NO ? counts : counts.and(excused(event, match).not());
+    return counts == Answer.NO || !related(event, match) ? Answer.NO : counts;
+  }
+
+  /** Whether the event stands to the trigger as the clause's relation says. */
+  boolean related(int event, Match match) {
+    Order order = desk.order();
+    IntPredicate lanes = passable(event, match.bindings());
+    return switch (clause.relation()) {
+      case PRECEDED_BY -> order.before(event, trigger.event(), lanes);
+      case CAUSED_BY -> order.causes(event, trigger.event(), lanes);
+      case FOLLOWED_BY -> order.before(trigger.event(), event, lanes);
+      case CAUSES -> order.causes(trigger.event(), event, lanes);
+      case CONCURRENT_WITH ->
+          !order.before(event, trigger.event()) && !order.before(trigger.event(), event);
+    };
+  }
+
+  private boolean isBeyondSteps(StepWindow steps, int event) {
+    return !matches(event).isEmpty()
+        && steps.contains(event) == Answer.NO
+        && run.time(event) > run.time(steps.closingStep()) + desk.tolerance();
+  }
+
+  private List<Breach> concurrentPairs(Slice slice) {
+    List<Breach> pairs = new ArrayList<>();
+    for (int i = slice.from(); i < slice.to(); i++) {
+      int event = plan.targets().event(i);
+      Answer counts = Answer.NO;
+      for (Match match : matches(event)) {
+        counts = counts.or(counts(event, match));
+      }
+      if (counts != Answer.NO) {
+        pairs.add(breach(counts, Math.max(run.time(event), run.time(trigger.event())), event));
+      }
+    }
+    return pairs;
+  }
+
+  private Breach breach(Answer broken, long settledAt, int partner) {
+    return new Breach(broken.and(trigger.real()) == Answer.YES, settledAt, partner);
+  }
+
+  /** Whether an event of {@code unless} lies between this one and the trigger. */
+  private Answer excused(int event, Match match) {
+    Candidates excuses = plan.excuses();
+    if (excuses == null) {
+      return Answer.NO;
+    }
+    int first = clause.relation().backward() ? event : trigger.event();
+    int second = clause.relation().backward() ? trigger.event() : event;
+    Slice slice = excuses.between(match.bindings(), run.time(first), run.time(second));
+    Answer excused = Answer.NO;
+    for (int i = slice.from(); i < slice.to() && excused != Answer.YES; i++) {
+      int between = excuses.event(i);
+      Answer matches = excuses.matcher.test(between, match.bindings(), desk.fields());
+      if (matches != Answer.NO
+          && desk.order().before(first, between)
+          && desk.order().before(between, second)) {
+        excused = excused.or(matches);
+      }
+    }
+    return excused;
+  }
+
+  private IntPredicate passable(int event, @Nullable Object[] bindings) {
+    if (plan.through().isEmpty()) {
+      return Order.ANY_LANE;
+    }
+    int eventLane = run.lane(event);
+    int triggerLane = run.lane(trigger.event());
+    return lane -> {
+      int life = run.laneOwner[lane];
+      if (lane == eventLane
+          || lane == triggerLane
+          || run.sameActor(life, run.laneOwner[eventLane])
+          || run.sameActor(life, run.laneOwner[triggerLane])) {
+        return true;
+      }
+      for (ActorFilter actor : plan.through()) {
+        if (actor.admits(life, bindings)) {
+          return true;
+        }
+      }
+      return false;
+    };
+  }
+}

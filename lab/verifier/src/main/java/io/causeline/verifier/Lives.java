@@ -1,0 +1,116 @@
+package io.causeline.verifier;
+
+import io.causeline.truth.EventKind;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/** Finds actors by id, and completes the run's order with the hand-overs between incarnations. */
+final class Lives {
+  private final Run run;
+  private final KeyIndex starts;
+
+  Lives(Run run) {
+    this.run = run;
+    List<LongArrayList> entries = Ranges.map(run.laneOwner.length, this::startEntries);
+    alignTimes();
+    starts = new KeyIndex(run, entries);
+    run.handOvers = Pairs.sorted(Ranges.map(starts.size(), this::findHandOvers));
+    var reversed = new LongArrayList();
+    var late = new IntArrayList();
+    for (long pair : run.handOvers.packed()) {
+      run.traits[Pairs.left(pair)] |= Run.HAND_OVER;
+      run.traits[(int) pair] |= Run.HAND_OVER;
+      reversed.add(Pairs.pack((int) pair, Pairs.left(pair)));
+      late.add(Pairs.left(pair));
+    }
+    run.takeOvers = Pairs.sorted(List.of(reversed));
+    pushTimesForward(late);
+  }
+
+  /** The lanes of all incarnations, of any kind, that have this id, in the order of their starts. */
+  IntArrayList withId(Object id) {
+    var lives = new IntArrayList(2);
+    KeyIndex.Slice slice = starts.slice(KeyIndex.hash(0, id));
+    for (int i = slice.from(); i < slice.to(); i++) {
+      int life = run.lane(starts.event(i));
+      if (run.actorId(life).equals(id)) {
+        lives.add(life);
+      }
+    }
+    return lives;
+  }
+
+  private LongArrayList startEntries(int fromLane, int toLane) {
+    var entries = new LongArrayList();
+    for (int lane = fromLane; lane < toLane; lane++) {
+      if (run.kind(run.laneFirst[lane]) == EventKind.START) {
+        entries.add(KeyIndex.entry(KeyIndex.hash(0, run.actorId(lane)), run.laneFirst[lane]));
+      }
+    }
+    return entries;
+  }
+
+  /** Incarnations that overlap by more than the clocks' error stay unordered. */
+  private LongArrayList findHandOvers(int from, int to) {
+    var edges = new LongArrayList();
+    for (int i = from; i < to; i++) {
+      int start = starts.event(i);
+      int life = run.lane(start);
+      long coveredThrough = Long.MIN_VALUE;
+      for (int j = i - 1; j >= 0 && run.actorKind(life).entity() && starts.sameHash(i, j); j--) {
+        int earlier = run.lane(starts.event(j));
+        int last = run.laneEnd(earlier) - 1;
+        if (!run.sameActor(life, earlier)) {
+          continue;
+        }
+        if (run.time(last) < coveredThrough) {
+          break;
+        }
+        if (run.time(last) <= run.time(start) + 2 * run.clockErrorMicros) {
+          edges.add(Pairs.pack(last, start));
+          coveredThrough = Math.max(coveredThrough, run.time(starts.event(j)));
+        }
+      }
+    }
+    return edges;
+  }
+
+  /**
+   * Across machines a receive can be timed before its send. Moving it, and what follows it, up to
+   * the send's time lets searches stop at a time without missing a path.
+   */
+  private void alignTimes() {
+    Ranges.map(
+            run.size,
+            (from, to) -> {
+              var late = new IntArrayList();
+              for (int event = from; event < to; event++) {
+                int cause = run.opens(event) ? run.link[event] : Run.NONE;
+                if (cause != Run.NONE && run.time(cause) > run.time(event)) {
+                  late.add(cause);
+                }
+              }
+              return late;
+            })
+        .forEach(this::pushTimesForward);
+  }
+
+  private void pushTimesForward(IntArrayList pending) {
+    while (!pending.isEmpty()) {
+      int event = pending.popInt();
+      IntConsumer raise =
+          later -> {
+            if (run.time(later) < run.time(event)) {
+              run.setTime(later, run.time(event));
+              pending.push(later);
+            }
+          };
+      run.forEachSuccessor(event, raise);
+      if (event + 1 < run.laneEnd(run.lane(event))) {
+        raise.accept(event + 1);
+      }
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.causeline.verifier;
+
+import io.causeline.rules.Condition;
+import io.causeline.rules.FieldPattern;
+import io.causeline.rules.Pattern;
+import io.causeline.rules.Selector;
+import io.causeline.rules.Term;
+import io.causeline.truth.EventKind;
+import io.causeline.truth.Field;
+import io.causeline.truth.MessageType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Matches events against a selector. In bindings, null is a variable that has no value yet. */
+final class Matcher {
+  private final Run run;
+  private final List<Alternative> alternatives = new ArrayList<>();
+
+  /** By an event's kind and type, whether any alternative could match it. */
+  private final boolean[][] possible = new boolean[EventKind.values().length][];
+
+  /** One way in which an event fits a pattern's shape. Its {@code where} is not yet applied. */
+  record Match(Pattern pattern, @Nullable Object[] bindings) {
+    Answer condition() {
+      return condition(bindings);
+    }
+
+    Answer condition(@Nullable Object[] values) {
+      Condition where = pattern.where();
+      return switch (where == null ? Condition.Result.TRUE : where.test(values)) {
+        case TRUE -> Answer.YES;
+        case FALSE -> Answer.NO;
+        case ERROR -> Answer.MAYBE;
+      };
+    }
+  }
+
+  /** {@code fieldsByType} says where each type keeps the pattern's fields; null for other types. */
+  private record Alternative(
+      Pattern pattern, List<EventKind> kinds, ActorFilter actor, int[][] fieldsByType) {}
+
+  Matcher(Kinds actorKinds, Selector selector) {
+    run = actorKinds.run();
+    int types = Math.max(run.schema.messages().size(), run.schema.kinds().size());
+    Arrays.setAll(possible, kind -> new boolean[types + 1]);
+    for (Pattern pattern : selector.alternatives()) {
+      int[][] fieldsByType = new int[types + 1][];
+      List<EventKind> kinds = kindsOf(pattern);
+      for (int type = 0; type <= types; type++) {
+        if (pattern.type() == null || isOfType(type, pattern.type())) {
+          fieldsByType[type] = locateFields(pattern, type);
+          for (EventKind kind : kinds) {
+            possible[kind.ordinal()][type] = true;
+          }
+        }
+      }
+      var actor = new ActorFilter(actorKinds, pattern.actor());
+      alternatives.add(new Alternative(pattern, kinds, actor, fieldsByType));
+    }
+  }
+
+  /** A quick test that every matching event passes. */
+  boolean mayMatch(int event) {
+    return possible[run.kind(event).ordinal()][typeSlot(event)];
+  }
+
+  /** Each way in which the event fits, with its variables added to a copy of {@code given}. */
+  List<Match> matches(int event, @Nullable Object[] given, Fields fields) {
+    List<Match> matches = new ArrayList<>(alternatives.size());
+    int life = run.life(event);
+    for (Alternative alternative : alternatives) {
+      int[] places = alternative.fieldsByType[typeSlot(event)];
+      if (places == null
+          || !alternative.kinds.contains(run.kind(event))
+          || !alternative.actor.admitsKind(life)) {
+        continue;
+      }
+      Pattern pattern = alternative.pattern;
+      @Nullable Object[] bindings = given.clone();
+      Term id = pattern.actor().id();
+      boolean fits = id == null || unify(id, run.actorId(life), bindings);
+      for (int i = 0; fits && i < places.length; i++) {
+        fits = unify(pattern.fields().get(i).term(), fields.value(event, places[i]), bindings);
+      }
+      if (fits) {
+        matches.add(new Match(pattern, bindings));
+      }
+    }
+    return matches;
+  }
+
+  /** Whether the event matches in any way, conditions included. */
+  Answer test(int event, @Nullable Object[] given, Fields fields) {
+    Answer answer = Answer.NO;
+    for (Match match : matches(event, given, fields)) {
+      answer = answer.or(match.condition());
+    }
+    return answer;
+  }
+
+  /** Events with no type share the last slot. */
+  private int typeSlot(int event) {
+    return Math.min(run.type(event), possible[0].length - 1);
+  }
+
+  private static boolean unify(Term term, Object value, @Nullable Object[] bindings) {
+    if (term instanceof Term.Literal literal) {
+      return value.equals(literal.value());
+    }
+    int variable = ((Term.Variable) term).index();
+    if (bindings[variable] == null) {
+      bindings[variable] = value;
+    }
+    return value.equals(bindings[variable]);
+  }
+
+  private static List<EventKind> kindsOf(Pattern pattern) {
+    return switch (pattern.kind()) {
+      case SEND -> List.of(EventKind.SEND, EventKind.ROOT);
+      case RECEIVE -> List.of(EventKind.RECEIVE, EventKind.JOIN);
+      case START -> List.of(EventKind.START);
+      case STOP -> List.of(EventKind.STOP);
+      case FAIL -> List.of(EventKind.FAIL);
+      case DEAD_LETTER -> List.of(EventKind.DEAD_LETTER);
+    };
+  }
+
+  private boolean isOfType(int index, String written) {
+    if (index >= run.schema.messages().size()) {
+      return false;
+    }
+    MessageType type = run.schema.messages().get(index);
+    return Kinds.names(written, type.className())
+        || type.supertypes().stream().anyMatch(name -> Kinds.names(written, name));
+  }
+
+  private int[] locateFields(Pattern pattern, int type) {
+    return pattern.fields().stream().mapToInt(field -> locate(field, type)).toArray();
+  }
+
+  private int locate(FieldPattern field, int index) {
+    MessageType type = run.schema.messages().get(index);
+    int place = type.fields().stream().map(Field::name).toList().indexOf(field.path());
+    if (place < 0) {
+      throw new CannotVerify(
+          "A rule names " + type.simpleName() + "." + field.path() + ", which the log lacks");
+    }
+    return place;
+  }
+}

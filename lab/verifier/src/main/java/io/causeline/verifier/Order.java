@@ -1,0 +1,188 @@
+package io.causeline.verifier;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+
+/**
+ * Decides happened-before and causes exactly, with no budget. For one thread.
+ *
+ * <p>Happened-before grows the first event's future and the second's past in turn. Each is a set of
+ * lanes with one event each, since a lane is in order. They are related if the two meet in a lane,
+ * and unrelated if either runs out between the events' times.
+ */
+final class Order {
+  static final IntPredicate ANY_LANE = lane -> true;
+
+  private final Run run;
+  private final Future future = new Future();
+  private final Past past = new Past();
+  private IntPredicate passable = ANY_LANE;
+  private long earliest;
+  private long latest;
+  private boolean met;
+
+  Order(Run run) {
+    this.run = run;
+  }
+
+  boolean before(int first, int second) {
+    return before(first, second, ANY_LANE);
+  }
+
+  /** Whether a path through {@code lanes}, which must admit both events' own, joins them. */
+  boolean before(int first, int second, IntPredicate lanes) {
+    earliest = run.time(first);
+    latest = run.time(second);
+    if (earliest > latest) {
+      return false;
+    }
+    if (run.lane(first) == run.lane(second)) {
+      return first < second;
+    }
+    passable = lanes;
+    met = false;
+    future.reset();
+    past.reset();
+    future.accept(first);
+    past.accept(second);
+    boolean both = true;
+    while (both && !met) {
+      both = future.grow() && past.grow();
+    }
+    return met;
+  }
+
+  boolean causes(int cause, int effect, IntPredicate lanes) {
+    var pending = IntArrayList.of(effect);
+    var seen = new IntOpenHashSet();
+    IntConsumer visit =
+        event -> {
+          if (run.time(event) >= run.time(cause)
+              && lanes.test(run.lane(event))
+              && seen.add(event)) {
+            pending.push(event);
+          }
+        };
+    while (!pending.isEmpty() && !seen.contains(cause)) {
+      run.forEachCause(pending.popInt(), visit);
+    }
+    return seen.contains(cause);
+  }
+
+  /** Stretches of lanes that are still to be scanned, first in, first out. */
+  private static final class Stretches {
+    private final LongArrayList items = new LongArrayList();
+    private int head;
+
+    void add(int from, int limit) {
+      items.add(Pairs.pack(from, limit));
+    }
+
+    boolean isEmpty() {
+      return head == items.size();
+    }
+
+    long take() {
+      return items.getLong(head++);
+    }
+
+    void clear() {
+      items.clear();
+      head = 0;
+    }
+  }
+
+  /** One side of a search. It follows messages before it goes on to an actor's other steps. */
+  private abstract static class Side implements IntConsumer {
+    private static final int SMALL = 24;
+    private static final int MESSAGES_IN_A_ROW = 16;
+
+    final Stretches byMessage = new Stretches();
+    final Stretches byActor = new Stretches();
+    Int2IntOpenHashMap reached = new Int2IntOpenHashMap(SMALL);
+    private int turn;
+
+    void reset() {
+      if (reached.size() > SMALL) {
+        reached = new Int2IntOpenHashMap(SMALL);
+      }
+      reached.clear();
+      byMessage.clear();
+      byActor.clear();
+      turn = 0;
+    }
+
+    boolean grow() {
+      boolean actorsTurn = ++turn % MESSAGES_IN_A_ROW == 0 && !byActor.isEmpty();
+      Stretches next = actorsTurn || byMessage.isEmpty() ? byActor : byMessage;
+      if (next.isEmpty()) {
+        return false;
+      }
+      long stretch = next.take();
+      scanStep(Pairs.left(stretch), (int) stretch);
+      return true;
+    }
+
+    abstract void scanStep(int from, int limit);
+  }
+
+  private final class Future extends Side {
+    @Override
+    public void accept(int event) {
+      int lane = run.lane(event);
+      if (run.time(event) > latest || !passable.test(lane)) {
+        return;
+      }
+      met |= past.reached.getOrDefault(lane, Run.NONE) >= event;
+      int limit = reached.getOrDefault(lane, run.laneEnd(lane));
+      if (event < limit) {
+        reached.put(lane, event);
+        byMessage.add(event, limit);
+      }
+    }
+
+    @Override
+    void scanStep(int from, int limit) {
+      for (int event = from; event < limit && run.time(event) <= latest; event++) {
+        if (event > from && run.opens(event)) {
+          byActor.add(event, limit);
+          return;
+        }
+        run.forEachSuccessor(event, this);
+      }
+    }
+  }
+
+  private final class Past extends Side {
+    @Override
+    public void accept(int event) {
+      int lane = run.lane(event);
+      if (run.time(event) < earliest || !passable.test(lane)) {
+        return;
+      }
+      met |= future.reached.getOrDefault(lane, Integer.MAX_VALUE) <= event;
+      int lowest = reached.getOrDefault(lane, run.laneFirst[lane] - 1) + 1;
+      if (event >= lowest) {
+        reached.put(lane, event);
+        byMessage.add(event, lowest);
+      }
+    }
+
+    @Override
+    void scanStep(int from, int lowest) {
+      for (int event = from; event >= lowest && run.time(event) >= earliest; event--) {
+        if (run.opens(event)) {
+          run.forEachPredecessor(event, this);
+          if (event > lowest) {
+            byActor.add(event - 1, lowest);
+          }
+          return;
+        }
+      }
+    }
+  }
+}

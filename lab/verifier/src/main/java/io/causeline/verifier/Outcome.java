@@ -1,0 +1,44 @@
+package io.causeline.verifier;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+
+/**
+ * What the log says of the monitors' work.
+ *
+ * @param violations each is reported, under a gap or missed
+ * @param doubtful reports that the log can neither confirm nor refute
+ * @param uncheckedShare of all triggers, counted once for each clause, those under a gap
+ * @param watched false if no watcher ran, so that delays end when reports were acknowledged
+ * @param details the first few failures of each kind, in words
+ */
+public record Outcome(
+    long messages,
+    long triggers,
+    long violations,
+    long reported,
+    long underGap,
+    long missed,
+    @JsonProperty("false") long falseReports,
+    long falseLinks,
+    long shortChains,
+    long late,
+    long changed,
+    long doubtful,
+    long gaps,
+    double uncheckedShare,
+    long delayP99Ms,
+    long delayMaxMs,
+    boolean watched,
+    List<RuleOutcome> rules,
+    List<String> details) {
+
+  /** One rule's share. */
+  public record RuleOutcome(String name, long triggers, long violations, long reported) {}
+
+  @JsonIgnore
+  public boolean passed() {
+    return missed + falseReports + falseLinks + shortChains + late + changed == 0;
+  }
+}

@@ -1,0 +1,227 @@
+package io.causeline.verifier;
+
+import io.causeline.report.Event;
+import io.causeline.report.Link;
+import io.causeline.report.Report;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+
+/**
+ * Lays a report's chain over the log. Event ids are opaque, so each event starts with every logged
+ * event that fits its description, and links narrow that down. A link that no choice makes true is
+ * false. For one thread at a time.
+ */
+final class Placement {
+  private final Descriptions descriptions;
+  private final Run run;
+  private final Map<String, Slot> slots = new LinkedHashMap<>();
+  private final Set<Link> standing = new LinkedHashSet<>();
+  private final List<String> falsehoods = new ArrayList<>();
+
+  private static final class Slot {
+    final Event described;
+    final List<Link> links = new ArrayList<>();
+    IntArrayList options = new IntArrayList();
+
+    Slot(Event described) {
+      this.described = described;
+    }
+  }
+
+  Placement(Report report, Descriptions descriptions) {
+    this.descriptions = descriptions;
+    run = descriptions.desk().run();
+    report.events().forEach(event -> slots.put(event.id(), new Slot(event)));
+    for (Link link : report.links()) {
+      if (!slots.containsKey(link.from()) || !slots.containsKey(link.to())) {
+        falsehoods.add(link + " names an event that the chain lacks");
+      } else if (standing.add(link)) {
+        slot(link.from()).links.add(link);
+        slot(link.to()).links.add(link);
+      }
+    }
+    findOptions();
+    narrow(standing);
+  }
+
+  /** The logged events that this one could still be, the nearest in time first. */
+  int[] options(String id) {
+    Slot slot = slots.get(id);
+    if (slot == null) {
+      return new int[0];
+    }
+    long time = descriptions.time(slot.described);
+    return slot.options
+        .intStream()
+        .boxed()
+        .sorted(Comparator.comparingLong(event -> Math.abs(run.time(event) - time)))
+        .mapToInt(event -> event)
+        .toArray();
+  }
+
+  void choose(String id, int event) {
+    Slot slot = slot(id);
+    if (slot.options.size() > 1) {
+      slot.options = IntArrayList.of(event);
+      narrow(slot.links);
+    }
+  }
+
+  /** Settles what is still open, and returns the chain in the log's terms. */
+  Chain finish() {
+    var taken = new IntOpenHashSet();
+    slots.values().stream()
+        .filter(slot -> slot.options.size() == 1)
+        .forEach(slot -> taken.add(slot.options.getInt(0)));
+    Map<String, Integer> events = new HashMap<>();
+    var placed = new IntOpenHashSet();
+    for (String id : slots.keySet()) {
+      int[] options = options(id);
+      if (options.length == 0) {
+        falsehoods.add("the log has no such event as " + slot(id).described);
+        continue;
+      }
+      int event =
+          Arrays.stream(options).filter(e -> !taken.contains(e)).findFirst().orElse(options[0]);
+      choose(id, event);
+      taken.add(event);
+      events.put(id, event);
+      if (!placed.add(event)) {
+        falsehoods.add("the chain has two ids for " + descriptions.desk().fields().describe(event));
+      }
+    }
+    var chain = new Chain(events, falsehoods);
+    standing.forEach(link -> chain.addLink(link.from(), link.to()));
+    return chain;
+  }
+
+  private Slot slot(String id) {
+    return Objects.requireNonNull(slots.get(id));
+  }
+
+  /** Roots and continuations have no step to look up, so they are found through their links. */
+  private void findOptions() {
+    Deque<Slot> found = new ArrayDeque<>();
+    for (Slot slot : slots.values()) {
+      if (Descriptions.inActorsOrder(slot.described)) {
+        slot.options = descriptions.search(slot.described);
+        found.add(slot);
+      }
+    }
+    spread(found);
+    for (Slot slot : slots.values()) {
+      if (slot.options.isEmpty() && !Descriptions.inActorsOrder(slot.described)) {
+        slot.options = descriptions.search(slot.described);
+        spread(new ArrayDeque<>(List.of(slot)));
+      }
+    }
+  }
+
+  private void spread(Deque<Slot> found) {
+    while (!found.isEmpty()) {
+      Slot known = found.remove();
+      for (Link link : known.links) {
+        boolean forward = link.from().equals(known.described.id());
+        Slot next = slot(forward ? link.to() : link.from());
+        if (!next.options.isEmpty() || Descriptions.inActorsOrder(next.described)) {
+          continue;
+        }
+        IntConsumer offer =
+            event -> {
+              if (descriptions.fits(next.described, event) && !next.options.contains(event)) {
+                next.options.add(event);
+              }
+            };
+        for (int event : known.options.toIntArray()) {
+          forEachNeighbour(event, link.kind(), forward, offer);
+        }
+        if (!next.options.isEmpty()) {
+          found.add(next);
+        }
+      }
+    }
+  }
+
+  private void forEachNeighbour(int event, Link.Kind kind, boolean forward, IntConsumer offer) {
+    if (kind == Link.Kind.SAME_ACTOR) {
+      int lane = run.lane(event);
+      for (int each = run.laneFirst[lane]; run.onStrand(event) && each < run.laneEnd(lane); each++) {
+        offer.accept(each);
+      }
+    } else if (forward) {
+      run.forEachLinkedFrom(event, offer);
+    } else if (run.message(event) != Run.NONE) {
+      offer.accept(run.message(event));
+    }
+  }
+
+  /** Drops each option that leaves a link with no true reading, until none is left to drop. */
+  private void narrow(Collection<Link> changed) {
+    Deque<Link> pending = new ArrayDeque<>(changed);
+    while (!pending.isEmpty()) {
+      Link link = pending.remove();
+      Slot from = slot(link.from());
+      Slot to = slot(link.to());
+      if (!standing.contains(link) || from.options.isEmpty() || to.options.isEmpty()) {
+        continue;
+      }
+      IntArrayList sources =
+          keep(from, source -> to.options.intStream().anyMatch(t -> holds(link, source, t)));
+      IntArrayList targets =
+          keep(to, target -> sources.intStream().anyMatch(s -> holds(link, s, target)));
+      if (sources.isEmpty()) {
+        Fields fields = descriptions.desk().fields();
+        standing.remove(link);
+        falsehoods.add(
+            "no %s link joins %s to %s"
+                .formatted(
+                    link.kind(),
+                    fields.describe(from.options.getInt(0)),
+                    fields.describe(to.options.getInt(0))));
+      } else {
+        update(from, sources, pending);
+        update(to, targets, pending);
+      }
+    }
+  }
+
+  private static IntArrayList keep(Slot slot, IntPredicate test) {
+    return IntArrayList.toList(slot.options.intStream().filter(test));
+  }
+
+  private static void update(Slot slot, IntArrayList options, Deque<Link> pending) {
+    if (options.size() < slot.options.size()) {
+      slot.options = options;
+      pending.addAll(slot.links);
+    }
+  }
+
+  private boolean holds(Link link, int from, int to) {
+    if (link.kind() == Link.Kind.MESSAGE) {
+      return from != to && run.message(to) == from;
+    }
+    if (run.lane(from) == run.lane(to)) {
+      return from < to;
+    }
+    int life = run.life(from);
+    return !run.onStrand(from)
+        && !run.onStrand(to)
+        && run.sameActor(life, run.life(to))
+        && descriptions.desk().order().before(run.laneEnd(life) - 1, run.laneFirst[run.life(to)]);
+  }
+}

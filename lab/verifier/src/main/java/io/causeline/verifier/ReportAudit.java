@@ -1,0 +1,135 @@
+package io.causeline.verifier;
+
+import io.causeline.report.Report;
+import io.causeline.rules.Rule;
+import io.causeline.verifier.Inquiry.Breach;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Checks one report: which violation it is, if any, and whether its chain is true and whole. */
+final class ReportAudit {
+  final Report report;
+  private final Desk desk;
+  private final Timeline timeline;
+  private final Placement placement;
+
+  /** Twins, such as two equal sends of one step, give a report several readings. */
+  private final List<Reading> readings = new ArrayList<>();
+
+  /** The inquiries that found the report's trigger, but no breach that fits it. */
+  private final List<Inquiry> refuting = new ArrayList<>();
+
+  private @Nullable Reading chosen;
+
+  /** A violation that the report could be about. */
+  record Reading(Inquiry inquiry, Breach breach, @Nullable String partnerId) {
+    Violation violation() {
+      return Violation.of(inquiry.trigger, breach);
+    }
+  }
+
+  ReportAudit(Report report, Triggers triggers, ClausePlan plan, Desk desk, Timeline timeline) {
+    this.report = report;
+    this.desk = desk;
+    this.timeline = timeline;
+    placement = new Placement(report, new Descriptions(desk, timeline.clusterAhead));
+    for (int event : placement.options(report.trigger())) {
+      for (Trigger trigger : triggers.at(event, desk)) {
+        if (hasBindingsOf(plan.rule(), trigger)) {
+          addReadings(new Inquiry(plan, trigger, desk));
+        }
+      }
+    }
+  }
+
+  /** Takes the first reading whose violation has no report yet. Null if there is none. */
+  @Nullable Reading claim(Map<Violation, Report> claimed, Tally tally) {
+    for (Reading reading : readings) {
+      if (claimed.putIfAbsent(reading.violation(), report) == null) {
+        chosen = reading;
+        return reading;
+      }
+    }
+    Report first = readings.isEmpty() ? null : claimed.get(readings.get(0).violation());
+    if (first != null) {
+      fail(tally, Failure.FALSE_REPORT, "its violation already has the id " + first.id());
+    } else if (refuting.isEmpty()) {
+      fail(tally, Failure.FALSE_REPORT, "the log has no such trigger, with " + report.bindings());
+    } else {
+      String trigger = desk.fields().describe(refuting.get(0).trigger.event());
+      fail(tally, Failure.FALSE_REPORT, "the clause is not broken for " + trigger);
+    }
+    return null;
+  }
+
+  /** True if the report is wrong only in that it trusts a history statement which is untrue. */
+  boolean isMisledBy(Predicate<Inquiry> historyIsUntrue) {
+    return readings.isEmpty()
+        && "history".equals(report.assumes())
+        && refuting.stream().anyMatch(historyIsUntrue);
+  }
+
+  void checkChain(Tally tally) {
+    if (chosen != null) {
+      placement.choose(report.trigger(), chosen.inquiry.trigger.event());
+      if (chosen.partnerId != null) {
+        placement.choose(chosen.partnerId, chosen.breach.partner());
+      }
+    }
+    Chain chain = placement.finish();
+    chain.falsehoods.forEach(falsehood -> fail(tally, Failure.FALSE_LINK, falsehood));
+    if (chosen == null) {
+      return;
+    }
+    Inquiry inquiry = chosen.inquiry;
+    for (String id : report.matches()) {
+      int event = chain.event(id);
+      if (event == Run.NONE
+          || inquiry.matches(event).stream().allMatch(match -> match.condition() == Answer.NO)) {
+        fail(tally, Failure.FALSE_LINK, "it lists " + id + " as a match, which it is not");
+      }
+    }
+    new ChainDuties(report, chain, inquiry, desk, timeline::mayBeLost)
+        .lacking(chosen.breach).stream()
+            .findFirst()
+            .ifPresent(lack -> fail(tally, Failure.SHORT_CHAIN, lack));
+  }
+
+  private void addReadings(Inquiry inquiry) {
+    int before = readings.size();
+    List<Breach> breaches = inquiry.breaches();
+    breaches.stream()
+        .filter(breach -> breach.partner() == Run.NONE)
+        .forEach(breach -> readings.add(new Reading(inquiry, breach, null)));
+    for (String id : report.matches()) {
+      for (int partner : placement.options(id)) {
+        breaches.stream()
+            .filter(breach -> breach.partner() == partner)
+            .forEach(breach -> readings.add(new Reading(inquiry, breach, id)));
+      }
+    }
+    if (readings.size() == before) {
+      refuting.add(inquiry);
+    }
+  }
+
+  private boolean hasBindingsOf(Rule rule, Trigger trigger) {
+    for (int variable = 0; variable < rule.whenVariableCount(); variable++) {
+      Object stated = report.bindings().get(rule.variables().get(variable));
+      Object value = trigger.bindings()[variable];
+      if (stated == null ? value != null : !Fields.normal(stated).equals(value)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void fail(Tally tally, Failure kind, String why) {
+    tally.fail(
+        kind,
+        () -> "report %s (%s, clause %d): %s".formatted(report.id(), report.rule(), report.clause(), why));
+  }
+}

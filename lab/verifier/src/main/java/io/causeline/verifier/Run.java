@@ -1,0 +1,230 @@
+package io.causeline.verifier;
+
+import io.causeline.truth.ActorKind;
+import io.causeline.truth.EventKind;
+import io.causeline.truth.NodeLog;
+import io.causeline.truth.Schema;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * A whole run as a graph, in columns of 14 bytes an event. Fields stay in the mapped files.
+ *
+ * <p>Events are numbered node by node and lane by lane, where a lane is an incarnation, a
+ * continuation, or a lone root or dead letter. So an actor's own order is the order of the numbers,
+ * and needs no edges. Times never decrease along an edge. {@link RunLoader} fills the columns.
+ */
+final class Run {
+  static final int NONE = -1;
+  static final int NO_TYPE = (1 << 10) - 1;
+  static final int MORE_EFFECTS = 1 << 10;
+  static final int HAND_OVER = 1 << 11;
+  static final int KIND_SHIFT = 12;
+  private static final EventKind[] KINDS = EventKind.values();
+
+  final Schema schema;
+  final List<NodeLog> nodes;
+  final int size;
+
+  /** Each node's first event, and the first of its roots and dead letters, which come last. */
+  final int[] nodeFirst;
+
+  final int[] nodeFirstLone;
+  final long startMicros;
+  final long endMicros;
+  final long clockErrorMicros;
+
+  /** Kind, flags, and the message's type or a start's actor kind. */
+  final char[] traits;
+
+  /** For a send, one of its receives. For anything else, the event that it receives or resumes. */
+  final int[] link;
+
+  /** Unsigned, in the node's file. */
+  final int[] position;
+
+  final int[] laneFirst;
+
+  /** The incarnation that the lane is, or that set it up. */
+  final int[] laneOwner;
+
+  final long[] laneId;
+  private final int[] timeLow;
+  private final int[] timeHigh;
+
+  Marks laneStarts = new Marks(0, event -> false);
+  Marks steps = laneStarts;
+  Pairs moreEffects = Pairs.NONE;
+
+  /** From an incarnation's last event to the next one's start, and the reverse. */
+  Pairs handOvers = Pairs.NONE;
+
+  Pairs takeOvers = Pairs.NONE;
+  long messages;
+
+  Run(List<NodeLog> nodes, int[] nodeFirst, int lanes, long start, long end, long clockError) {
+    this.nodes = nodes;
+    this.nodeFirst = nodeFirst;
+    schema = nodes.get(0).schema();
+    size = nodeFirst[nodes.size()];
+    nodeFirstLone = new int[nodes.size()];
+    startMicros = start;
+    endMicros = end;
+    clockErrorMicros = clockError;
+    traits = new char[size];
+    link = new int[size];
+    position = new int[size];
+    timeLow = new int[size];
+    timeHigh = new int[(end - start) >>> Integer.SIZE == 0 ? 0 : size];
+    laneFirst = new int[lanes + 1];
+    laneOwner = new int[lanes];
+    laneId = new long[lanes];
+    laneFirst[lanes] = size;
+  }
+
+  long time(int event) {
+    long high = timeHigh.length == 0 ? 0 : (long) timeHigh[event] << Integer.SIZE;
+    return startMicros + high + Integer.toUnsignedLong(timeLow[event]);
+  }
+
+  void setTime(int event, long micros) {
+    timeLow[event] = (int) (micros - startMicros);
+    if (timeHigh.length > 0) {
+      timeHigh[event] = (int) ((micros - startMicros) >>> Integer.SIZE);
+    }
+  }
+
+  EventKind kind(int event) {
+    return KINDS[traits[event] >>> KIND_SHIFT];
+  }
+
+  int type(int event) {
+    return traits[event] & NO_TYPE;
+  }
+
+  boolean isSend(int event) {
+    return kind(event) == EventKind.SEND || kind(event) == EventKind.ROOT;
+  }
+
+  /** Whether the event begins a stretch of activity, and so causes the sends that follow it. */
+  boolean opens(int event) {
+    return switch (kind(event)) {
+      case SEND, ROOT, FAIL, STOP -> false;
+      default -> true;
+    };
+  }
+
+  int node(int event) {
+    return Ranges.first(0, nodes.size(), node -> nodeFirst[node + 1] > event);
+  }
+
+  String nodeName(int event) {
+    return nodes.get(node(event)).name();
+  }
+
+  int lane(int event) {
+    return laneStarts.countThrough(event) - 1;
+  }
+
+  int laneEnd(int lane) {
+    return laneFirst[lane + 1];
+  }
+
+  /** The lane of the incarnation that acts in this event, or {@link #NONE}. */
+  int life(int event) {
+    return laneOwner[lane(event)];
+  }
+
+  boolean onStrand(int event) {
+    return kind(laneFirst[lane(event)]) == EventKind.STRAND;
+  }
+
+  ActorKind actorKind(int life) {
+    return schema.kinds().get(type(laneFirst[life]));
+  }
+
+  Object actorId(int life) {
+    return Fields.normal(actorKind(life).id().value(laneId[life]));
+  }
+
+  boolean sameActor(int life, int other) {
+    if (life == NONE || other == NONE) {
+      return false;
+    }
+    return life == other
+        || (laneId[life] == laneId[other]
+            && type(laneFirst[life]) == type(laneFirst[other])
+            && actorKind(life).entity());
+  }
+
+  /** The step that an event in an incarnation's own order belongs to. */
+  int step(int event) {
+    return steps.countThrough(event) - steps.countThrough(laneFirst[lane(event)]);
+  }
+
+  /** The lane's first event at or after a time, or its end. */
+  int firstAt(int lane, long micros) {
+    return Ranges.first(laneFirst[lane], laneEnd(lane), event -> time(event) >= micros);
+  }
+
+  /** The send of the message that the event sends or receives, or {@link #NONE}. */
+  int message(int event) {
+    return isSend(event) ? event : kind(event) == EventKind.ASIDE ? NONE : link[event];
+  }
+
+  /** A send's receives, or the asides that resume a receive. */
+  void forEachLinkedFrom(int event, IntConsumer consumer) {
+    if (isSend(event) && link[event] != NONE) {
+      consumer.accept(link[event]);
+    }
+    if ((traits[event] & MORE_EFFECTS) != 0) {
+      moreEffects.forEachRight(event, consumer);
+    }
+  }
+
+  /** What follows the event directly, outside its lane's own order. */
+  void forEachSuccessor(int event, IntConsumer consumer) {
+    forEachLinkedFrom(event, consumer);
+    if ((traits[event] & HAND_OVER) != 0) {
+      handOvers.forEachRight(event, consumer);
+    }
+  }
+
+  void forEachPredecessor(int event, IntConsumer consumer) {
+    if (opens(event) && link[event] != NONE) {
+      consumer.accept(link[event]);
+    }
+    if ((traits[event] & HAND_OVER) != 0) {
+      takeOvers.forEachRight(event, consumer);
+    }
+  }
+
+  /** The direct causes. A continuation's send has several: its set-up and what it joined. */
+  void forEachCause(int event, IntConsumer consumer) {
+    if (opens(event)) {
+      if (link[event] != NONE) {
+        consumer.accept(link[event]);
+      }
+    } else if (kind(event) != EventKind.ROOT) {
+      int earlier = event;
+      do {
+        do {
+          earlier--;
+        } while (!opens(earlier));
+        consumer.accept(earlier);
+      } while (kind(earlier) == EventKind.JOIN);
+    }
+  }
+
+  void forEachEffect(int event, IntConsumer consumer) {
+    forEachLinkedFrom(event, consumer);
+    int end = opens(event) ? laneEnd(lane(event)) : event;
+    for (int later = event + 1; later < end; later++) {
+      if (!opens(later)) {
+        consumer.accept(later);
+      } else if (kind(later) != EventKind.JOIN) {
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package io.causeline.verifier;
+
+import io.causeline.truth.Cursor;
+import io.causeline.truth.EventIds;
+import io.causeline.truth.EventKind;
+import io.causeline.truth.NodeLog;
+import io.causeline.truth.Truth;
+import io.causeline.truth.TruthLog;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Builds a {@link Run}. Reading a log again is cheaper than memory, so it reads each four times: to
+ * size the lanes, to number the events, to fill the columns, and to note the records' positions.
+ */
+final class RunLoader {
+  private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
+  private static final int EVENTS_MAX = Integer.MAX_VALUE - 64;
+
+  /** In bytes or events: below this, other threads cost more than they give. */
+  private static final int SMALL_RUN = 100_000;
+
+  private final Run run;
+  private final List<Survey> surveys;
+  private final int[] nodeFirstLane;
+  private final Int2IntOpenHashMap nodeByNumber = new Int2IntOpenHashMap();
+
+  /** What a first reading of one log shows. */
+  private static final class Survey {
+    final IntArrayList laneSizes = new IntArrayList();
+    final long end;
+    final long clockError;
+    long start = Long.MAX_VALUE;
+    long events;
+    int lone;
+
+    Survey(NodeLog log) {
+      Cursor cursor = log.cursor();
+      while (cursor.next()) {
+        start = Math.min(start, cursor.micros());
+        events++;
+        if (cursor.lane() == TruthLog.NO_LANE) {
+          lone++;
+        } else if (cursor.lane() == laneSizes.size()) {
+          laneSizes.add(1);
+        } else {
+          laneSizes.elements()[cursor.lane()]++;
+        }
+      }
+      end = cursor.micros();
+      clockError = cursor.errorMicros();
+      if (cursor.position() >>> Integer.SIZE != 0) {
+        throw new CannotVerify("The log of " + log.name() + " is over the limit of 4 GiB");
+      }
+    }
+  }
+
+  private RunLoader(Truth truth) {
+    List<NodeLog> nodes = truth.nodes();
+    Stream<NodeLog> logs =
+        nodes.stream().mapToLong(NodeLog::size).sum() < SMALL_RUN
+            ? nodes.stream()
+            : nodes.parallelStream();
+    surveys = logs.map(Survey::new).toList();
+    if (surveys.stream().mapToLong(survey -> survey.events).sum() > EVENTS_MAX) {
+      throw new CannotVerify("The logs are over the limit of " + EVENTS_MAX + " events");
+    }
+    if (Math.max(truth.schema().messages().size(), truth.schema().kinds().size()) > Run.NO_TYPE) {
+      throw new CannotVerify("The logs are over the limit of " + Run.NO_TYPE + " types or kinds");
+    }
+    int[] nodeFirst = new int[nodes.size() + 1];
+    nodeFirstLane = new int[nodes.size() + 1];
+    for (int node = 0; node < nodes.size(); node++) {
+      Survey survey = surveys.get(node);
+      nodeByNumber.put(nodes.get(node).number(), node);
+      nodeFirst[node + 1] = nodeFirst[node] + (int) survey.events;
+      nodeFirstLane[node + 1] = nodeFirstLane[node] + survey.laneSizes.size() + survey.lone;
+    }
+    long end = surveys.stream().mapToLong(survey -> survey.end).max().orElseThrow();
+    long start = surveys.stream().mapToLong(survey -> survey.start).reduce(end, Math::min);
+    long error = surveys.stream().mapToLong(survey -> survey.clockError).max().orElseThrow();
+    run = new Run(nodes, nodeFirst, nodeFirstLane[nodes.size()], start, end, error);
+  }
+
+  /** The run is ready for use once {@link Lives} has ordered its incarnations. */
+  static Run load(Truth truth) {
+    return new RunLoader(truth).load();
+  }
+
+  private Run load() {
+    forEachNode(this::layOutLanes);
+    // Until the last reading, this column maps an event's place in its file to its number.
+    int[] numbers = run.position;
+    forEachNode(node -> read(node, (at, event) -> numbers[place(node, at.id())] = event));
+    forEachNode(node -> read(node, (at, event) -> fill(node, at, event, numbers)));
+    forEachNode(node -> read(node, (at, event) -> run.position[event] = (int) at.position()));
+    run.laneStarts = new Marks(run.size, this::beginsLane);
+    run.steps = new Marks(run.size, event -> run.kind(event) == EventKind.RECEIVE);
+    run.moreEffects = Pairs.sorted(Ranges.map(run.size, this::linkBack));
+    for (long pair : run.moreEffects.packed()) {
+      run.traits[Pairs.left(pair)] |= Run.MORE_EFFECTS;
+    }
+    run.messages =
+        Ranges.map(run.size, (from, to) -> IntStream.range(from, to).filter(run::isSend).count())
+            .stream()
+            .reduce(0L, Long::sum);
+    return run;
+  }
+
+  private void forEachNode(IntConsumer action) {
+    IntStream nodes = IntStream.range(0, run.nodes.size());
+    (run.size < SMALL_RUN ? nodes : nodes.parallel()).forEach(action);
+  }
+
+  private void layOutLanes(int node) {
+    IntArrayList sizes = surveys.get(node).laneSizes;
+    int lane = nodeFirstLane[node];
+    int event = run.nodeFirst[node];
+    for (int i = 0; i < sizes.size(); i++) {
+      run.laneFirst[lane++] = event;
+      event += sizes.getInt(i);
+    }
+    run.nodeFirstLone[node] = event;
+    for (; lane < nodeFirstLane[node + 1]; lane++) {
+      run.laneFirst[lane] = event++;
+      run.laneOwner[lane] = Run.NONE;
+    }
+  }
+
+  private void read(int node, ObjIntConsumer<Cursor> consumer) {
+    int[] next = new int[surveys.get(node).laneSizes.size()];
+    System.arraycopy(run.laneFirst, nodeFirstLane[node], next, 0, next.length);
+    int nextLone = run.nodeFirstLone[node];
+    Cursor cursor = run.nodes.get(node).cursor();
+    // Counted, since a log that is still being written grows between readings.
+    for (long left = surveys.get(node).events; left > 0 && cursor.next(); left--) {
+      int lane = cursor.lane();
+      consumer.accept(cursor, lane == TruthLog.NO_LANE ? nextLone++ : next[lane]++);
+    }
+  }
+
+  private int place(int node, long id) {
+    return run.nodeFirst[node] + (int) EventIds.index(id) - 1;
+  }
+
+  private void fill(int node, Cursor at, int event, int[] numbers) {
+    EventKind kind = at.kind();
+    boolean typed = kind == EventKind.SEND || kind == EventKind.ROOT || kind == EventKind.START;
+    run.traits[event] =
+        (char) (kind.ordinal() << Run.KIND_SHIFT | (typed ? at.type() : Run.NO_TYPE));
+    run.setTime(event, at.micros());
+    run.link[event] = Run.NONE;
+    if (at.cause() != EventIds.NONE) {
+      int sender = nodeByNumber.getOrDefault(EventIds.node(at.cause()), Run.NONE);
+      if (sender != Run.NONE && EventIds.index(at.cause()) <= surveys.get(sender).events) {
+        run.link[event] = numbers[place(sender, at.cause())];
+      }
+    }
+    int firstLane = nodeFirstLane[node];
+    int lane = firstLane + at.lane();
+    if (kind == EventKind.START) {
+      run.laneOwner[lane] = lane;
+      run.laneId[lane] = at.value(0);
+    } else if (kind == EventKind.STRAND) {
+      run.laneOwner[lane] =
+          at.owner() == TruthLog.NO_LANE ? Run.NONE : run.laneOwner[firstLane + at.owner()];
+    }
+  }
+
+  private boolean beginsLane(int event) {
+    return switch (run.kind(event)) {
+      case START, STRAND, ROOT, DEAD_LETTER -> true;
+      default -> false;
+    };
+  }
+
+  /** Gives receives their sends' types, and sends a receive. Returns the links that do not fit. */
+  private LongArrayList linkBack(int from, int to) {
+    var more = new LongArrayList();
+    for (int event = from; event < to; event++) {
+      int cause = run.opens(event) ? run.link[event] : Run.NONE;
+      if (cause == Run.NONE) {
+        continue;
+      }
+      EventKind kind = run.kind(event);
+      if (run.isSend(cause) == (kind == EventKind.ASIDE)) {
+        throw new CannotVerify(
+            "The log of " + run.nodeName(event) + " has a " + kind + " of a " + run.kind(cause));
+      }
+      if (kind != EventKind.ASIDE && kind != EventKind.START) {
+        run.traits[event] = (char) (kind.ordinal() << Run.KIND_SHIFT | run.type(cause));
+      }
+      if (kind == EventKind.ASIDE || !INTS.compareAndSet(run.link, cause, Run.NONE, event)) {
+        more.add(Pairs.pack(cause, event));
+      }
+    }
+    return more;
+  }
+}

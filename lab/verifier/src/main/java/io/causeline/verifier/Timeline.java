@@ -1,0 +1,89 @@
+package io.causeline.verifier;
+
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import io.causeline.verifier.Coverage.Span;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The monitors' claims on the log's clock: which concern this run, and when each was first seen. */
+final class Timeline {
+  /** Claims further than this from the log are about another run on the same cluster. */
+  private static final long MARGIN_MICROS = 1_000_000;
+
+  /** A loss shows as a gap for the triggers that come up to this long after it. */
+  private static final long LOSS_REACH_MICROS = 10_000_000;
+
+  final long clusterAhead;
+  final boolean watched;
+  final List<Report> reports;
+
+  /** The gaps as they stand. */
+  final List<Span> gaps = new ArrayList<>();
+
+  /** Every version of a gap that was seen, and those that stand. */
+  final List<Span> gapVersions = new ArrayList<>();
+
+  private final Run run;
+  private final boolean recordsLost;
+  private final long watchedUntil;
+  private final Map<String, Long> firstSeen = new HashMap<>();
+
+  Timeline(Run run, Claims claims) {
+    this.run = run;
+    recordsLost = claims.recordsLost();
+    List<Sighting> sightings = claims.sightings();
+    long[] measured =
+        sightings.stream()
+            .map(Sighting::clusterAhead)
+            .filter(Objects::nonNull)
+            .mapToLong(ahead -> ahead)
+            .sorted()
+            .toArray();
+    clusterAhead = measured.length == 0 ? 0 : measured[measured.length / 2];
+    watched = !sightings.isEmpty();
+    watchedUntil = sightings.stream().mapToLong(Sighting::at).max().orElse(-Window.NEVER);
+    for (Sighting seen : sightings) {
+      if (seen.report() != null) {
+        firstSeen.merge(seen.report().id(), seen.at(), Math::min);
+      } else if (seen.gap() != null) {
+        gapVersions.add(Span.of(seen.gap(), clusterAhead, seen.at()));
+      }
+    }
+    reports = claims.reports().stream().filter(this::concernsRun).toList();
+    claims.gaps().stream()
+        .map(gap -> Span.of(gap, clusterAhead, watchedUntil))
+        .filter(span -> overlapsRun(span.from(), span.to()))
+        .forEach(gaps::add);
+    gapVersions.addAll(gaps);
+  }
+
+  /** What no watcher saw was seen no sooner than it was acknowledged, or than the watching ended. */
+  long seenAt(Report report) {
+    var acknowledged = report.acknowledgedAt() == null ? report.settledAt() : report.acknowledgedAt();
+    long unseen = Math.max(watchedUntil, Times.micros(acknowledged) - clusterAhead);
+    return firstSeen.getOrDefault(report.id(), unseen);
+  }
+
+  boolean mayBeLost(long micros) {
+    return recordsLost
+        || gaps.stream()
+            .anyMatch(
+                gap ->
+                    gap.from() <= micros + LOSS_REACH_MICROS && gap.to() >= micros - MARGIN_MICROS);
+  }
+
+  private boolean concernsRun(Report report) {
+    return report.events().stream()
+        .filter(event -> event.id().equals(report.trigger()))
+        .mapToLong(event -> Times.micros(event.time()) - clusterAhead)
+        .allMatch(time -> overlapsRun(time, time));
+  }
+
+  private boolean overlapsRun(long from, long to) {
+    return to >= run.startMicros - MARGIN_MICROS && from <= run.endMicros + MARGIN_MICROS;
+  }
+}

@@ -1,0 +1,101 @@
+package io.causeline.verifier;
+
+import io.causeline.report.Report;
+import io.causeline.rules.Hashing;
+import io.causeline.rules.Rule;
+import io.causeline.rules.RuleSet;
+import io.causeline.truth.Truth;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+
+/** Works out every violation from a ground-truth log alone, and holds the monitors to it. */
+public final class Verifier {
+  /**
+   * The application and the agent read their clocks at different moments, and a thread can be
+   * descheduled in between.
+   */
+  public static final Duration DEFAULT_TOLERANCE = Duration.ofMillis(100);
+
+  private final Desk desk;
+
+  /** Loads the log. {@code tolerance} is added to the error that the log's clocks state. */
+  public Verifier(Truth truth, Duration tolerance) {
+    Run run = RunLoader.load(truth);
+    desk = new Desk(run, new Lives(run), tolerance.toNanos() / 1_000 + 2 * run.clockErrorMicros);
+  }
+
+  /** The last moment at which any node ran, in microseconds on the log's clock. */
+  public long endMicros() {
+    return desk.run().endMicros;
+  }
+
+  public Outcome check(RuleSet rules, Claims claims) {
+    if (!rules.hashing().equals(Hashing.NONE)) {
+      throw new CannotVerify("The rules hash some values, so reports cannot be set against the log");
+    }
+    var tally = new Tally();
+    var timeline = new Timeline(desk.run(), claims);
+    checkStillServed(claims, tally);
+    checkClausesExist(rules, timeline.reports, tally);
+    var kinds = new Kinds(desk.run(), rules.kinds());
+    for (Rule rule : rules.rules()) {
+      new RuleAudit(rule, kinds, desk, timeline, tally).run();
+    }
+    return tally.outcome(desk.run().messages, timeline.gaps.size(), timeline.watched);
+  }
+
+  private static void checkClausesExist(RuleSet rules, List<Report> reports, Tally tally) {
+    Map<String, Integer> clauses = new HashMap<>();
+    rules.rules().forEach(rule -> clauses.put(rule.name(), rule.clauses().size()));
+    for (Report report : reports) {
+      if (report.clause() < 1 || report.clause() > clauses.getOrDefault(report.rule(), 0)) {
+        tally.fail(
+            Failure.FALSE_REPORT,
+            () -> "report " + report.id() + " names an unknown rule or clause: " + report.rule());
+      }
+    }
+  }
+
+  private static void checkStillServed(Claims claims, Tally tally) {
+    Map<String, Report> served = new HashMap<>();
+    for (Report report : claims.reports()) {
+      if (served.put(report.id(), report) != null) {
+        tally.fail(Failure.FALSE_REPORT, () -> "two reports have the id " + report.id());
+      }
+    }
+    var blamed = new HashSet<String>();
+    for (Sighting sighting : claims.sightings()) {
+      Report seen = sighting.report();
+      Report now = seen == null ? null : served.get(seen.id());
+      if (seen != null && (now == null || !hasOnlyGrown(seen, now)) && blamed.add(seen.id())) {
+        String fate = now == null ? " is no longer served" : " has changed other than by growth";
+        tally.fail(Failure.CHANGED, () -> "report " + seen.id() + fate);
+      }
+    }
+  }
+
+  private static boolean hasOnlyGrown(Report seen, Report now) {
+    return fixedPart(seen).equals(fixedPart(now))
+        && now.matches().containsAll(seen.matches())
+        && new HashSet<>(now.events()).containsAll(seen.events())
+        && new HashSet<>(now.links()).containsAll(seen.links());
+  }
+
+  /** Growth may cut a chain short, so {@code complete} is not fixed. */
+  private static List<?> fixedPart(Report report) {
+    return Arrays.asList(
+        report.rule(),
+        report.clause(),
+        report.summary(),
+        report.bindings(),
+        report.trigger(),
+        report.missing(),
+        report.assumes(),
+        report.settledAt(),
+        report.acknowledgedAt());
+  }
+}
