@@ -1,6 +1,6 @@
 package io.causeline.verifier;
 
-import io.causeline.rules.ActorKind;
+import io.causeline.wire.CapturePlan.Kind;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Says which actors a kind's name stands for: those born with it, and those declared so. */
-record Kinds(Run run, List<ActorKind> declared) {
+record Kinds(Run run, List<Kind> declared) {
 
   /** Tests the lanes of incarnations. A null name is {@code any}. */
   IntPredicate named(@Nullable String name) {
@@ -17,7 +17,7 @@ record Kinds(Run run, List<ActorKind> declared) {
       return life -> true;
     }
     IntPredicate test = life -> run.actorKind(life).name().equals(name);
-    for (ActorKind kind : declared) {
+    for (Kind kind : declared) {
       if (kind.name().equals(name)) {
         test = test.or(fitting(kind));
       }
@@ -30,7 +30,7 @@ record Kinds(Run run, List<ActorKind> declared) {
     return ("." + className.replaceFirst("\\$$", "").replace('$', '.')).endsWith("." + written);
   }
 
-  private IntPredicate fitting(ActorKind kind) {
+  private IntPredicate fitting(Kind kind) {
     Pattern glob =
         Pattern.compile(
             Arrays.stream(kind.pattern().split("\\*", -1))

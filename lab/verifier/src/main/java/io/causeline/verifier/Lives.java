@@ -29,7 +29,9 @@ final class Lives {
     pushTimesForward(late);
   }
 
-  /** The lanes of all incarnations, of any kind, that have this id, in the order of their starts. */
+  /**
+   * The lanes of all incarnations, of any kind, that have this id, in the order of their starts.
+   */
   IntArrayList withId(Object id) {
     var lives = new IntArrayList(2);
     KeyIndex.Slice slice = starts.slice(KeyIndex.hash(0, id));

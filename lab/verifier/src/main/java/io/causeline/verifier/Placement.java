@@ -160,7 +160,9 @@ final class Placement {
   private void forEachNeighbour(int event, Link.Kind kind, boolean forward, IntConsumer offer) {
     if (kind == Link.Kind.SAME_ACTOR) {
       int lane = run.lane(event);
-      for (int each = run.laneFirst[lane]; run.onStrand(event) && each < run.laneEnd(lane); each++) {
+      for (int each = run.laneFirst[lane];
+          run.onStrand(event) && each < run.laneEnd(lane);
+          each++) {
         offer.accept(each);
       }
     } else if (forward) {

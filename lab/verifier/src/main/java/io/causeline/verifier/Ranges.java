@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Spreads work on a range of numbers over all cores. A small range stays on the caller's thread. */
+/**
+ * Spreads work on a range of numbers over all cores. A small range stays on the caller's thread.
+ */
 final class Ranges {
   private static final int SIZE = 1 << 18;
 

@@ -130,6 +130,8 @@ final class ReportAudit {
   private void fail(Tally tally, Failure kind, String why) {
     tally.fail(
         kind,
-        () -> "report %s (%s, clause %d): %s".formatted(report.id(), report.rule(), report.clause(), why));
+        () ->
+            "report %s (%s, clause %d): %s"
+                .formatted(report.id(), report.rule(), report.clause(), why));
   }
 }

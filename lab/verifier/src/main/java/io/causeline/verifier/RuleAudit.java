@@ -15,7 +15,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Works out one rule's violations, a clause at a time, and sets its reports and gaps against them. */
+/**
+ * Works out one rule's violations, a clause at a time, and sets its reports and gaps against them.
+ */
 final class RuleAudit {
   private static final long PROMISED_MICROS = 10_000_000;
   private static final int FEW_REPORTS = 500;

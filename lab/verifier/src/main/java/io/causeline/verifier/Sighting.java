@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,13 @@ public record Sighting(
 
   public static Sighting of(long at, Gap gap) {
     return new Sighting(at, null, gap, null);
+  }
+
+  /** The median of the measurements. Without any, the two clocks are taken to agree. */
+  public static long medianClusterAhead(List<Sighting> sightings) {
+    List<Long> measured =
+        sightings.stream().map(Sighting::clusterAhead).filter(Objects::nonNull).sorted().toList();
+    return measured.isEmpty() ? 0 : measured.get(measured.size() / 2);
   }
 
   /** Reads the files of all watchers. A last line that a kill cut short is left out. */

@@ -7,9 +7,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
-/** The monitors' claims on the log's clock: which concern this run, and when each was first seen. */
+/**
+ * The monitors' claims on the log's clock: which concern this run, and when each was first seen.
+ */
 final class Timeline {
   /** Claims further than this from the log are about another run on the same cluster. */
   private static final long MARGIN_MICROS = 1_000_000;
@@ -36,14 +37,7 @@ final class Timeline {
     this.run = run;
     recordsLost = claims.recordsLost();
     List<Sighting> sightings = claims.sightings();
-    long[] measured =
-        sightings.stream()
-            .map(Sighting::clusterAhead)
-            .filter(Objects::nonNull)
-            .mapToLong(ahead -> ahead)
-            .sorted()
-            .toArray();
-    clusterAhead = measured.length == 0 ? 0 : measured[measured.length / 2];
+    clusterAhead = Sighting.medianClusterAhead(sightings);
     watched = !sightings.isEmpty();
     watchedUntil = sightings.stream().mapToLong(Sighting::at).max().orElse(-Window.NEVER);
     for (Sighting seen : sightings) {
@@ -61,9 +55,12 @@ final class Timeline {
     gapVersions.addAll(gaps);
   }
 
-  /** What no watcher saw was seen no sooner than it was acknowledged, or than the watching ended. */
+  /**
+   * What no watcher saw was seen no sooner than it was acknowledged, or than the watching ended.
+   */
   long seenAt(Report report) {
-    var acknowledged = report.acknowledgedAt() == null ? report.settledAt() : report.acknowledgedAt();
+    var acknowledged =
+        report.acknowledgedAt() == null ? report.settledAt() : report.acknowledgedAt();
     long unseen = Math.max(watchedUntil, Times.micros(acknowledged) - clusterAhead);
     return firstSeen.getOrDefault(report.id(), unseen);
   }

@@ -35,7 +35,8 @@ public final class Verifier {
 
   public Outcome check(RuleSet rules, Claims claims) {
     if (!rules.hashing().equals(Hashing.NONE)) {
-      throw new CannotVerify("The rules hash some values, so reports cannot be set against the log");
+      throw new CannotVerify(
+          "The rules hash some values, so reports cannot be set against the log");
     }
     var tally = new Tally();
     var timeline = new Timeline(desk.run(), claims);

@@ -56,7 +56,8 @@ final class Window {
   }
 
   Answer contains(int event) {
-    Answer inside = Answer.atMost(Math.abs(run.time(event) - triggerTime), within, desk.tolerance());
+    Answer inside =
+        Answer.atMost(Math.abs(run.time(event) - triggerTime), within, desk.tolerance());
     if (possibleEnd != Run.NONE && notAfter(event, possibleEnd) != Answer.YES) {
       boolean outside = certainEnd != Run.NONE && notAfter(event, certainEnd) == Answer.NO;
       inside = inside.and(outside ? Answer.NO : Answer.MAYBE);

@@ -1,0 +1,121 @@
+package io.causeline.cli;
+
+import io.causeline.api.ApiClient;
+import io.causeline.api.Refusal;
+import io.causeline.report.Gap;
+import io.causeline.report.Times;
+import io.causeline.rules.RuleCompiler;
+import io.causeline.rules.RuleException;
+import io.causeline.rules.RuleSet;
+import io.causeline.truth.Truth;
+import io.causeline.verifier.CannotVerify;
+import io.causeline.verifier.Claims;
+import io.causeline.verifier.Outcome;
+import io.causeline.verifier.Sighting;
+import io.causeline.verifier.Verifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "verify",
+    description = "Check the cluster's reports and gaps against a ground-truth log.")
+final class VerifyCommand implements Callable<Integer> {
+  @Mixin ClusterOptions cluster;
+
+  @Option(names = "--truth", paramLabel = "T", required = true, description = "The log's folder.")
+  Path truth;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "How long to wait for checking to pass the log's end. Default: 30.")
+  long waitSeconds = 30;
+
+  @Option(
+      names = "--tolerance",
+      paramLabel = "MS",
+      description = "How far the log and the agents may disagree on a time. Default: 100.")
+  long toleranceMillis = Verifier.DEFAULT_TOLERANCE.toMillis();
+
+  @Option(names = "--json", description = "Print the result as one JSON object.")
+  boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, RuleException {
+    if (toleranceMillis < 0) {
+      throw Refusal.badInput("--tolerance cannot be negative");
+    }
+    ApiClient client = cluster.client();
+    Truth logs = Truth.open(truth);
+    RuleSet rules = RuleCompiler.compile("the cluster's rules", client.rules().text());
+    if (rules.rules().isEmpty()) {
+      throw Refusal.badInput("the cluster has no rules, so there is nothing to verify");
+    }
+    Outcome outcome;
+    try {
+      var verifier = new Verifier(logs, Duration.ofMillis(toleranceMillis));
+      outcome = verifier.check(rules, claims(client, verifier.endMicros()));
+    } catch (CannotVerify e) {
+      throw Refusal.badInput(String.valueOf(e.getMessage()));
+    }
+    if (json) {
+      Out.json(outcome);
+    } else {
+      Out.paragraph(Text.safeLines(describe(outcome)));
+    }
+    return outcome.passed() ? Exit.OK : Exit.FAILED;
+  }
+
+  private Claims claims(ApiClient client, long logEnd) throws IOException, InterruptedException {
+    List<Sighting> sightings = Sighting.readAll(truth);
+    Instant end = Times.instant(logEnd + Sighting.medianClusterAhead(sightings));
+    if (!Watcher.awaitChecked(client, end, Duration.ofSeconds(waitSeconds))) {
+      System.err.println("Checking has not reached the log's end after " + waitSeconds + " s.");
+    }
+    // Gaps first: a gap can narrow in favour of a report, but a report never gives way to a gap.
+    List<Gap> gaps = client.gaps();
+    return new Claims(client.reports(), gaps, sightings, false);
+  }
+
+  private static String describe(Outcome outcome) {
+    var text = new StringBuilder();
+    outcome.details().forEach(detail -> text.append(detail).append('\n'));
+    return text
+        + String.format(
+            Locale.ROOT,
+            """
+            %,d messages, %,d triggers, %,d violations
+            %,d reported, %,d under a gap, %,d missed
+            %,d false, %,d false links, %,d short chains, %,d late, %,d changed or lost
+            %,d gaps leave %.4f%% of triggers unchecked; %,d reports are too close to call
+            Delay until %s: p99 %,d ms, at most %,d ms
+            %s\
+            """,
+            outcome.messages(),
+            outcome.triggers(),
+            outcome.violations(),
+            outcome.reported(),
+            outcome.underGap(),
+            outcome.missed(),
+            outcome.falseReports(),
+            outcome.falseLinks(),
+            outcome.shortChains(),
+            outcome.late(),
+            outcome.changed(),
+            outcome.gaps(),
+            100 * outcome.uncheckedShare(),
+            outcome.doubtful(),
+            outcome.watched() ? "a client saw it" : "acknowledged (no watcher ran)",
+            outcome.delayP99Ms(),
+            outcome.delayMaxMs(),
+            outcome.passed() ? "PASSED" : "FAILED");
+  }
+}

@@ -1,0 +1,81 @@
+package io.causeline.cli;
+
+import io.causeline.api.ApiClient;
+import io.causeline.api.Change;
+import io.causeline.api.Refusal;
+import io.causeline.verifier.SightingLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A client of the monitors that notes, beside the ground-truth log, when it first saw each report
+ * and gap. Start it before the application, and close it after.
+ */
+final class Watcher implements AutoCloseable {
+  private static final Duration LINGER = Duration.ofSeconds(12);
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private final ApiClient client;
+  private final SightingLog log;
+  private final Thread follower;
+  private final AtomicLong position = new AtomicLong();
+
+  private Watcher(ApiClient client, SightingLog log) {
+    this.client = client;
+    this.log = log;
+    follower = new Thread(() -> client.follow(0, this::note, outage -> {}), "watcher");
+    follower.setDaemon(true);
+  }
+
+  static Watcher start(ApiClient client, Path truth) throws IOException {
+    var watcher = new Watcher(client, new SightingLog(truth));
+    watcher.log.compareClocks(() -> client.status().now());
+    watcher.follower.start();
+    return watcher;
+  }
+
+  /** Returns false if the monitors have not checked through {@code time} within the limit. */
+  static boolean awaitChecked(ApiClient client, Instant time, Duration limit)
+      throws InterruptedException {
+    long giveUp = System.nanoTime() + limit.toNanos();
+    while (true) {
+      Instant checked = client.status().checkedThrough();
+      if (checked != null && !checked.isBefore(time)) {
+        return true;
+      } else if (System.nanoTime() - giveUp >= 0) {
+        return false;
+      }
+      Thread.sleep(POLL.toMillis());
+    }
+  }
+
+  /** Goes on watching until all that has happened so far is checked, or would be late anyway. */
+  @Override
+  public void close() throws IOException {
+    try (log) {
+      try {
+        awaitChecked(client, client.status().now(), LINGER);
+        client.readChanges(position.get(), this::note);
+      } catch (Refusal down) {
+        System.err.println("The watcher stops early: " + Text.safe(String.valueOf(down.getMessage())));
+      } finally {
+        follower.interrupt();
+        follower.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void note(Change change) {
+    if (change.report() != null) {
+      log.saw(change.report());
+    } else if (change.gap() != null) {
+      log.saw(change.gap());
+    }
+    position.accumulateAndGet(change.position(), Math::max);
+  }
+}

@@ -1,0 +1,68 @@
+package io.causeline.verifier;
+
+import io.causeline.report.Gap;
+import io.causeline.report.Json;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import io.causeline.truth.TruthClock;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+
+/** Writes what one watcher sees into a ground-truth folder, timed by the log's clock. */
+public final class SightingLog implements AutoCloseable {
+  private static final int CLOCK_PROBES = 8;
+
+  private final TruthClock clock;
+  private final OutputStream out;
+
+  public SightingLog(Path folder) throws IOException {
+    clock = TruthClock.of(folder);
+    out = Files.newOutputStream(folder.resolve(Sighting.PREFIX + UUID.randomUUID() + Sighting.SUFFIX));
+  }
+
+  public void saw(Report report) {
+    write(Sighting.of(clock.micros(), report));
+  }
+
+  public void saw(Gap gap) {
+    write(Sighting.of(clock.micros(), gap.withSuspects(List.of())));
+  }
+
+  /** Notes how far cluster time is from the log's, by the quickest of a few readings. */
+  public void compareClocks(Supplier<Instant> clusterTime) {
+    long quickest = Long.MAX_VALUE;
+    long ahead = 0;
+    for (int i = 0; i < CLOCK_PROBES; i++) {
+      long asked = clock.micros();
+      long cluster = Times.micros(clusterTime.get());
+      long took = clock.micros() - asked;
+      if (took < quickest) {
+        quickest = took;
+        ahead = cluster - (asked + took / 2);
+      }
+    }
+    write(new Sighting(clock.micros(), null, null, ahead));
+  }
+
+  @Override
+  public void close() throws IOException {
+    write(new Sighting(clock.micros(), null, null, null));
+    out.close();
+  }
+
+  private synchronized void write(Sighting sighting) {
+    try {
+      out.write((Json.MAPPER.writeValueAsString(sighting) + "\n").getBytes(StandardCharsets.UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
