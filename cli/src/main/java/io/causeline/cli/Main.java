@@ -38,6 +38,10 @@ import picocli.CommandLine.TypeConversionException;
       MonitorCommand.class,
       MonitorsCommand.class,
       CredentialsCommand.class,
+      VerifyCommand.class,
+      WatchCommand.class,
+      CollectCommand.class,
+      ShipCommand.class,
     })
 public final class Main {
   private Main() {}

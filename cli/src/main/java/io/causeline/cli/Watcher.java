@@ -60,7 +60,8 @@ final class Watcher implements AutoCloseable {
         awaitChecked(client, client.status().now(), LINGER);
         client.readChanges(position.get(), this::note);
       } catch (Refusal down) {
-        System.err.println("The watcher stops early: " + Text.safe(String.valueOf(down.getMessage())));
+        System.err.println(
+            "The watcher stops early: " + Text.safe(String.valueOf(down.getMessage())));
       } finally {
         follower.interrupt();
         follower.join();

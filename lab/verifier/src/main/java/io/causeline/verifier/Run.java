@@ -17,8 +17,8 @@ import java.util.function.IntConsumer;
 final class Run {
   static final int NONE = -1;
   static final int NO_TYPE = (1 << 10) - 1;
-  static final int MORE_EFFECTS = 1 << 10;
-  static final int HAND_OVER = 1 << 11;
+  static final char MORE_EFFECTS = 1 << 10;
+  static final char HAND_OVER = 1 << 11;
   static final int KIND_SHIFT = 12;
   private static final EventKind[] KINDS = EventKind.values();
 

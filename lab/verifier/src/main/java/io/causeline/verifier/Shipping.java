@@ -46,7 +46,8 @@ public final class Shipping {
     try (var socket = new Socket()) {
       socket.connect(collector, TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
-      var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES));
+      var out =
+          new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES));
       out.writeInt(VERSION);
       out.writeInt(files.size());
       var zip = new ZipOutputStream(out);

@@ -25,7 +25,9 @@ public final class SightingLog implements AutoCloseable {
 
   public SightingLog(Path folder) throws IOException {
     clock = TruthClock.of(folder);
-    out = Files.newOutputStream(folder.resolve(Sighting.PREFIX + UUID.randomUUID() + Sighting.SUFFIX));
+    out =
+        Files.newOutputStream(
+            folder.resolve(Sighting.PREFIX + UUID.randomUUID() + Sighting.SUFFIX));
   }
 
   public void saw(Report report) {

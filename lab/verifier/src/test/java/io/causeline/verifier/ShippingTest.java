@@ -1,0 +1,69 @@
+package io.causeline.verifier;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShippingTest {
+  @TempDir Path machine;
+  @TempDir Path collector;
+
+  @Test
+  void movesOnlyTruthFilesAndNeverReplacesOne() throws IOException {
+    Files.writeString(machine.resolve("node-3.truth"), "three");
+    Files.writeString(machine.resolve("notes.txt"), "private");
+    new SightingLog(machine).close();
+
+    assertThat(ship()).isEqualTo(2);
+    assertThat(ship()).isEqualTo(2);
+    assertThat(Sighting.readAll(collector)).hasSize(1);
+    try (Stream<Path> files = Files.list(collector)) {
+      assertThat(files).hasSize(2);
+    }
+
+    Files.writeString(machine.resolve("node-3.truth"), "another three");
+    assertThatThrownBy(this::ship).hasMessageContaining("its own number");
+    assertThat(collector.resolve("node-3.truth")).hasContent("three");
+  }
+
+  @Test
+  void readsTheSightingsOfAWatcherThatWasKilled() throws IOException {
+    try (var log = new SightingLog(machine)) {
+      log.compareClocks(() -> Instant.now().plusSeconds(3_600));
+    }
+    try (Stream<Path> files = Files.list(machine)) {
+      Path seen = files.filter(f -> f.toString().endsWith(".jsonl")).findAny().orElseThrow();
+      Files.writeString(seen, "{\"at\":12,\"rep", StandardOpenOption.APPEND);
+    }
+    assertThat(Sighting.readAll(machine)).hasSize(2);
+    assertThat(Sighting.medianClusterAhead(Sighting.readAll(machine)) / 1e6)
+        .isBetween(3590., 3610.);
+  }
+
+  private int ship() throws IOException {
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      new Thread(
+              new FutureTask<>(
+                  () -> {
+                    try (Socket sender = server.accept()) {
+                      return Shipping.receive(sender, collector);
+                    }
+                  }))
+          .start();
+      return Shipping.send(machine, (InetSocketAddress) server.getLocalSocketAddress());
+    }
+  }
+}
