@@ -1,5 +1,8 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.Shape;
+import java.util.Locale;
+
 /** Messages that the application does not write. Pass one wherever a message is expected. */
 public enum BuiltIn {
   SPAWN,
@@ -8,5 +11,9 @@ public enum BuiltIn {
   COMPLETION,
   SIGNAL,
   PERSISTED,
-  DEATH_NOTICE
+  DEATH_NOTICE;
+
+  Shape newShape() {
+    return Shape.builtIn(name().toLowerCase(Locale.ROOT).replace('_', ' '));
+  }
 }

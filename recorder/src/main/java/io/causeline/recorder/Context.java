@@ -1,27 +1,84 @@
 package io.causeline.recorder;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** What one thread is doing. Belongs to that thread, and serves any number of recorders. */
 public final class Context {
+  private Activity[] stack = {new Activity(), new Activity()};
+  private int depth;
+  private long stampId;
+  private long stampBits;
+
+  /** Holds a message's fields on their way to the ring. */
+  private ValueSlots scratch = new ValueSlots(8);
+
+  /** Set while a rule's method runs, which might itself send. */
+  boolean scratchInUse;
+
   /** Saves what the thread is doing and leaves it doing nothing. Calls nest. */
-  public void push() {}
+  public void push() {
+    if (depth + 1 == stack.length) {
+      Activity[] deeper = Arrays.copyOf(stack, depth + 2);
+      deeper[depth + 1] = new Activity();
+      stack = deeper;
+    }
+    depth++;
+  }
 
   /** Goes back to what the matching {@link #push} saved. */
-  public void pop() {}
+  public void pop() {
+    stack[depth].clear();
+    depth = Math.max(0, depth - 1);
+  }
 
-  /** The actor that is running, or that owns the running continuation; null on a root thread. */
+  /**
+   * The actor that is running, or that owns the running continuation; null on a root thread. For a
+   * continuation that no actor set up, it stands for the thread.
+   */
   public @Nullable ActorState actor() {
-    return null;
+    return current().actor;
+  }
+
+  /** Whether the thread is running a continuation. */
+  public boolean onStrand() {
+    return current().actor != null && current().onStrand;
   }
 
   /** The first long of the stamp that the last send or mark left. */
   public long stampId() {
-    return 0;
+    return stampId;
   }
 
   /** The second long of that stamp. */
   public long stampBits() {
-    return 0;
+    return stampBits;
+  }
+
+  Activity current() {
+    return stack[depth];
+  }
+
+  int depth() {
+    return depth;
+  }
+
+  Activity at(int level) {
+    return stack[level];
+  }
+
+  void leaveStamp(long id, long bits) {
+    stampId = id;
+    stampBits = bits;
+  }
+
+  ValueSlots scratch(int size) {
+    if (scratchInUse) {
+      return new ValueSlots(size);
+    }
+    if (scratch.size() < size) {
+      scratch = new ValueSlots(size);
+    }
+    return scratch;
   }
 }

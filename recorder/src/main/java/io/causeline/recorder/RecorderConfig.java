@@ -1,10 +1,22 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.protocol.Credentials;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A recorder's settings. */
+/**
+ * A recorder's settings.
+ *
+ * @param monitors the {@code host:port} of at least one monitor, which names the rest
+ * @param spoolFolder where batches that no monitor has acknowledged outlive a killed JVM
+ * @param ringRecords how many records may wait for the sender: a power of two, 74 bytes each
+ * @param spoolBytes how much is kept, off the heap, to be sent again
+ * @param clockSkewMicros added to the local clock, for simulations; the recorder measures it away
+ */
 public record RecorderConfig(
     String name,
     List<String> monitors,
@@ -15,24 +27,99 @@ public record RecorderConfig(
     int spoolBytes,
     long clockSkewMicros) {
 
-  public static RecorderConfig of(String name, List<String> monitors) {
-    return new RecorderConfig(name, monitors, null, null, null, 1 << 17, 16 << 20, 0);
+  private static final int NAME_MAX = 200;
+  private static final int SPOOL_BYTES_MIN = 256 << 10;
+  private static final long ROOMY_HEAP_BYTES = 240L << 20;
+  private static final List<String> OPTIONS =
+      List.of("monitors", "name", "credentials", "hash-key", "spool", "spool-mb");
+
+  public RecorderConfig {
+    monitors = List.copyOf(monitors);
+    require(!monitors.isEmpty(), "the agent needs monitors=HOST:PORT");
+    monitors.forEach(MonitorList::address);
+    require(
+        !name.isEmpty() && name.length() <= NAME_MAX,
+        "a node's name must have 1 to " + NAME_MAX + " characters");
+    require(
+        Integer.bitCount(ringRecords) == 1
+            && ringRecords >= Ring.RECORDS_MIN
+            && ringRecords <= Ring.RECORDS_MAX,
+        "a ring holds a power of two from " + Ring.RECORDS_MIN + " to " + Ring.RECORDS_MAX);
+    require(spoolBytes >= SPOOL_BYTES_MIN, "a spool needs at least " + SPOOL_BYTES_MIN + " bytes");
   }
 
-  /** Reads the agent's options. Throws IllegalArgumentException with a message for the user. */
+  /** With buffers that suit this JVM's heap. */
+  public static RecorderConfig of(String name, List<String> monitors) {
+    int share = Runtime.getRuntime().maxMemory() >= ROOMY_HEAP_BYTES ? 4 : 1;
+    return new RecorderConfig(name, monitors, null, null, null, share << 15, share << 23, 0);
+  }
+
+  /**
+   * Reads the agent's options, such as {@code monitors=a:7400+b:7400,name=dispatch-1}.
+   *
+   * @throws IllegalArgumentException with a message for the user
+   */
   public static RecorderConfig parse(String options) {
-    return of(options, List.of());
+    Map<String, String> given = new HashMap<>();
+    for (String option : options.isBlank() ? new String[0] : options.split(",")) {
+      String[] parts = option.split("=", 2);
+      require(
+          parts.length == 2 && OPTIONS.contains(parts[0].strip()),
+          "unknown agent option '" + option + "': write NAME=VALUE with a name from " + OPTIONS
+              + ", and join monitors with +");
+      given.put(parts[0].strip(), parts[1].strip());
+    }
+    String monitors = given.getOrDefault("monitors", "");
+    String name = given.get("name");
+    RecorderConfig defaults =
+        of(
+            name != null ? name : defaultName(),
+            monitors.isEmpty() ? List.of() : List.of(monitors.split("\\s*\\+\\s*")));
+    String megabytes = given.get("spool-mb");
+    require(
+        megabytes == null || megabytes.matches("[1-9][0-9]{0,2}"), "spool-mb must be 1 to 999");
+    return new RecorderConfig(
+            defaults.name,
+            defaults.monitors,
+            null,
+            path(given.get("hash-key")),
+            path(given.get("spool")),
+            defaults.ringRecords,
+            megabytes == null ? defaults.spoolBytes : Integer.parseInt(megabytes) << 20,
+            0)
+        .withCredentials(path(given.get("credentials")));
   }
 
   public RecorderConfig withSizes(int ringRecords, int spoolBytes) {
-    return this;
+    return new RecorderConfig(
+        name, monitors, credentials, hashKey, spoolFolder, ringRecords, spoolBytes, clockSkewMicros);
   }
 
-  public RecorderConfig withCredentials(@Nullable Path credentials) {
-    return this;
+  /** Also takes the folder's hash key, unless one is set. */
+  public RecorderConfig withCredentials(@Nullable Path folder) {
+    Path inFolder = folder == null ? null : folder.resolve(Credentials.HASH_KEY_FILE);
+    Path key = hashKey == null && inFolder != null && Files.exists(inFolder) ? inFolder : hashKey;
+    return new RecorderConfig(
+        name, monitors, folder, key, spoolFolder, ringRecords, spoolBytes, clockSkewMicros);
   }
 
   public RecorderConfig withClockSkew(long micros) {
-    return this;
+    return new RecorderConfig(
+        name, monitors, credentials, hashKey, spoolFolder, ringRecords, spoolBytes, micros);
+  }
+
+  /** Asking the network for this host's name could hold up the application's start. */
+  private static String defaultName() {
+    return System.getenv().getOrDefault("HOSTNAME", "jvm") + "-" + ProcessHandle.current().pid();
+  }
+
+  private static @Nullable Path path(@Nullable String text) {
+    return text == null ? null : Path.of(text);
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new IllegalArgumentException(otherwise);
+    }
   }
 }

@@ -1,19 +1,122 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
+import java.nio.channels.Selector;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A background thread that drains and ships for any number of recorders. */
 public final class Sender implements AutoCloseable {
+  private static final long IDLE_NANOS = 1_000_000_000;
+  private static final int LOOK_UP_THREADS = 3;
+  private static final int LOOK_UPS_MAX = 4096;
+
+  private final Selector selector;
+  private final ThreadPoolExecutor lookUps;
+  private final List<LiveNode> nodes = new CopyOnWriteArrayList<>();
+  private final Map<Path, Credentials> credentialsByFolder = new HashMap<>();
+  private volatile boolean closed;
+
+  private Sender() throws IOException {
+    selector = Selector.open();
+    lookUps =
+        new ThreadPoolExecutor(
+            LOOK_UP_THREADS,
+            LOOK_UP_THREADS,
+            2,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(LOOK_UPS_MAX),
+            task -> daemon(task, "causeline-look-up"),
+            new ThreadPoolExecutor.DiscardPolicy());
+    lookUps.allowCoreThreadTimeOut(true);
+  }
+
   public static Sender start() throws IOException {
-    return new Sender();
+    Sender sender = new Sender();
+    daemon(sender::run, "causeline-sender").start();
+    return sender;
   }
 
   /** Returns at once, and connects in the background. */
   public Recorder open(RecorderConfig config) throws IOException {
-    return new Recorder();
+    Dialer dialer = new Dialer(selector, lookUps, credentials(config.credentials()));
+    LiveNode node = new LiveNode(config, dialer);
+    nodes.add(node);
+    selector.wakeup();
+    return new Recorder(node.scribe, node);
   }
 
   /** Closes every recorder, within half a second in all, and ends the thread. */
   @Override
-  public void close() {}
+  public void close() {
+    close(LiveNode.CLOSE_LIMIT);
+  }
+
+  /** Closes with more patience, for a process that is not an application's. */
+  public void close(Duration limit) {
+    long deadline = System.nanoTime() + limit.toNanos();
+    nodes.forEach(node -> node.beginClosing(deadline));
+    nodes.forEach(node -> node.awaitEnd(deadline));
+    closed = true;
+    selector.wakeup();
+  }
+
+  private synchronized @Nullable Credentials credentials(@Nullable Path folder) throws IOException {
+    if (folder != null && !credentialsByFolder.containsKey(folder)) {
+      credentialsByFolder.put(folder, Credentials.load(folder));
+    }
+    return credentialsByFolder.get(folder);
+  }
+
+  private void run() {
+    try (selector) {
+      while (!closed || !nodes.isEmpty()) {
+        long wakeAt = System.nanoTime() + IDLE_NANOS;
+        for (LiveNode node : nodes) {
+          long due = work(node);
+          wakeAt = due - wakeAt < 0 ? due : wakeAt;
+        }
+        // The application may interrupt every thread, which would close the spool file.
+        Thread.interrupted();
+        long millis = Math.max(1, (wakeAt - System.nanoTime() + 999_999) / 1_000_000);
+        selector.select(key -> ((Uplink) key.attachment()).socketReady(), millis);
+      }
+    } catch (IOException e) {
+      Log.warn("the agent has stopped: " + e);
+      nodes.forEach(LiveNode::end);
+    } finally {
+      lookUps.shutdown();
+    }
+  }
+
+  private long work(LiveNode node) {
+    long now = System.nanoTime();
+    long due = now;
+    try {
+      due = node.work(now);
+    } catch (RuntimeException | Error e) {
+      // A half-written batch cannot be trusted. Silence makes the monitors open a gap.
+      node.end();
+      Log.warn("the agent has stopped recording " + node.identity().name() + ": " + e);
+    }
+    if (node.hasEnded()) {
+      nodes.remove(node);
+    }
+    return due;
+  }
+
+  private static Thread daemon(Runnable task, String name) {
+    Thread thread = new Thread(null, task, name, 0, false);
+    thread.setDaemon(true);
+    return thread;
+  }
 }

@@ -9,4 +9,10 @@ public class Actor {
   long lastSeq = -1;
   long lastStep;
   int lastRole;
+
+  /** Forgets what one writer knew, before another takes over. */
+  protected final void forgetWriter() {
+    firstSeq = -1;
+    lastSeq = -1;
+  }
 }

@@ -50,16 +50,21 @@ public final class Frames {
 
   /** Reads one frame, blocking until it is complete. */
   public static Frame read(DataInputStream in) throws IOException {
-    int length = in.readInt();
-    if (length < 1 || length > MAX_BODY_BYTES) {
-      throw new ProtocolException(
-          "a frame of " + length + " bytes is outside the limits of 1 to " + MAX_BODY_BYTES);
-    }
+    int length = checkLength(in.readInt());
     byte[] body = in.readNBytes(length);
     if (body.length < length) {
       throw new EOFException("the stream ended inside a frame");
     }
     return decode(body);
+  }
+
+  /** Returns a body's length, if it is within the limits. */
+  public static int checkLength(int length) throws ProtocolException {
+    if (length < 1 || length > MAX_BODY_BYTES) {
+      throw new ProtocolException(
+          "a frame of " + length + " bytes is outside the limits of 1 to " + MAX_BODY_BYTES);
+    }
+    return length;
   }
 
   /** Decodes a frame's body: what follows its length. */

@@ -1,0 +1,154 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.TypeNames;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of the plan, applied to the actors and message classes that turn up. Each is worked
+ * out when it is first seen and cached, so a new plan starts from an empty catalog.
+ */
+final class Catalog {
+  /** The class of the stand-in actors that roots and dead letters have. */
+  static final Class<?> THREAD = Thread.class;
+
+  final CapturePlan plan;
+
+  private final Map<BuiltIn, Shape> builtIns = new EnumMap<>(BuiltIn.class);
+  private final Map<RoleKey, RoleReader> roles = new ConcurrentHashMap<>();
+  private final ClassTable<Reading> plain = new ClassTable<>();
+  private final ClassTable<Reading> watched = new ClassTable<>();
+
+  /**
+   * What decides a role. Its methods are written out because a record's own are linked at their
+   * first call, which would hold up an application thread.
+   */
+  private record RoleKey(
+      @Nullable String entityType, Class<?> type, boolean opaque, List<String> kindsByGlob) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof RoleKey key
+          && Objects.equals(entityType, key.entityType)
+          && type == key.type
+          && opaque == key.opaque
+          && kindsByGlob.equals(key.kindsByGlob);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * type.hashCode() + Objects.hashCode(entityType) + kindsByGlob.hashCode();
+    }
+  }
+
+  Catalog(CapturePlan plan) {
+    this.plan = plan;
+    for (BuiltIn builtIn : BuiltIn.values()) {
+      builtIns.put(builtIn, builtIn.newShape());
+    }
+  }
+
+  RoleReader readerOf(ActorState actor) {
+    RoleReader known = actor.reader;
+    return known != null && known.catalog == this ? known : resolve(actor);
+  }
+
+  private RoleReader resolve(ActorState actor) {
+    Class<?> type = actor.type == null ? Object.class : actor.type;
+    List<String> byGlob = type == THREAD ? List.of() : kindsByGlob(actor);
+    RoleKey key = new RoleKey(actor.entityType, type, actor.opaque, byGlob);
+    RoleReader reader = roles.get(key);
+    if (reader == null) {
+      RoleReader made = new RoleReader(this, type == THREAD ? Role.THREAD : role(key));
+      RoleReader earlier = roles.putIfAbsent(key, made);
+      reader = earlier == null ? made : earlier;
+    }
+    actor.reader = reader;
+    return reader;
+  }
+
+  private List<String> kindsByGlob(ActorState actor) {
+    List<String> kinds = new ArrayList<>();
+    for (CapturePlan.Kind kind : plan.kinds()) {
+      if ((kind.by() == CapturePlan.By.NAME && Glob.matches(kind.pattern(), actor.id))
+          || (kind.by() == CapturePlan.By.PATH && Glob.matches(kind.pattern(), actor.path.get()))) {
+        kinds.add(kind.name());
+      }
+    }
+    return kinds;
+  }
+
+  private Role role(RoleKey key) {
+    boolean typeKnown = key.type() != Object.class;
+    String className = typeKnown ? key.type().getName() : "";
+    String simpleName = typeKnown ? TypeNames.simpleName(className) : "Actor";
+    String ownKind = key.entityType() != null ? key.entityType() : simpleName;
+    Set<String> kinds = new LinkedHashSet<>(List.of(ownKind));
+    kinds.addAll(key.kindsByGlob());
+    for (CapturePlan.Kind kind : plan.kinds()) {
+      if (kind.by() == CapturePlan.By.CLASS && Supertypes.include(key.type(), kind.pattern())) {
+        kinds.add(kind.name());
+      }
+    }
+    Role.Nature unsharded = key.opaque() ? Role.Nature.OPAQUE : Role.Nature.PLAIN;
+    Role.Nature nature = key.entityType() != null ? Role.Nature.ENTITY : unsharded;
+    return new Role(ownKind, List.copyOf(kinds), className, nature, plan.version());
+  }
+
+  Shape shapeOf(BuiltIn builtIn) {
+    return Objects.requireNonNull(builtIns.get(builtIn));
+  }
+
+  Shape nameOnly(Class<?> type) {
+    return new Shape(nameOf(type), List.of(), List.of(), plan.version());
+  }
+
+  /** Roles share a class's shape, so that each epoch spells it out once. */
+  Reading reading(RoleReader role, Class<?> type, boolean isWatched) {
+    ClassTable<Reading> table = isWatched ? watched : plain;
+    Reading known = table.get(type);
+    return known == null
+        ? table.put(type, newReading(role, type, isWatched))
+        : new Reading(role, isWatched, known.shape(), known.fields(), known.hashed());
+  }
+
+  private Reading newReading(RoleReader role, Class<?> type, boolean isWatched) {
+    Set<String> types = new LinkedHashSet<>();
+    Set<String> paths = new LinkedHashSet<>();
+    for (CapturePlan.Capture capture : plan.captures()) {
+      if (isWatched && capture.type() != null && Supertypes.include(type, capture.type())) {
+        types.add(capture.type());
+        paths.addAll(capture.fields());
+      }
+    }
+    for (String shown : plan.shown()) {
+      if (!new FieldPath(type, shown).isAbsent()) {
+        paths.add(shown);
+      }
+    }
+    List<String> names = List.copyOf(paths);
+    FieldPath[] fields = new FieldPath[names.size()];
+    boolean[] hashed = new boolean[names.size()];
+    for (int i = 0; i < fields.length; i++) {
+      fields[i] = new FieldPath(type, names.get(i));
+      hashed[i] = plan.hashedFields().contains(names.get(i));
+    }
+    Shape shape = new Shape(nameOf(type), List.copyOf(types), names, plan.version());
+    return new Reading(role, isWatched, shape, fields, hashed);
+  }
+
+  /** An enum constant with a body has a class of its own, which has no name. */
+  private static String nameOf(Class<?> type) {
+    Class<?> parent = type.getSuperclass();
+    return TypeNames.simpleName((parent != null && parent.isEnum() ? parent : type).getName());
+  }
+}

@@ -1,0 +1,104 @@
+package io.causeline.recorder;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Cluster time in microseconds: this machine's monotonic clock plus a measured offset. The wall
+ * clock is never read. Any thread may read the time; only the sender may do anything else.
+ *
+ * <p>A round trip shows that the offset lies in an interval. The clock keeps the intersection of
+ * all such intervals, widens it for drift as time passes, and uses its middle.
+ */
+final class ClusterClock {
+  /** One part in 2,000, the fastest that the kernel slews a monotonic clock. */
+  private static final long DRIFT_DIVISOR = 2_000;
+
+  private final LongSupplier localNanos;
+  private volatile long offsetNanos;
+
+  /** When the offset falls, time stands at this value until it has caught up. */
+  private volatile long floor;
+
+  private long lowestOffset;
+  private long highestOffset;
+  private long measuredAt;
+  private int samples;
+  private boolean started;
+
+  /** The largest error since {@link #takeError} was last called. */
+  private long worstErrorNanos;
+
+  ClusterClock(LongSupplier localNanos, long notBefore) {
+    this.localNanos = localNanos;
+    floor = notBefore;
+  }
+
+  long now() {
+    // The offset is read before the floor, and written after it.
+    long offset = offsetNanos;
+    return Math.max((localNanos.getAsLong() + offset) / 1000, floor);
+  }
+
+  /** A recent time, which costs no reading of the clock. */
+  long notEarlierThan() {
+    return floor;
+  }
+
+  long localNanos() {
+    return localNanos.getAsLong();
+  }
+
+  int samples() {
+    return samples;
+  }
+
+  /** Takes in a monitor's time and error bound, read between two readings of the local clock. */
+  void sample(long sentNanos, long receivedNanos, long time, long error) {
+    long lowest = (time - error) * 1000 - receivedNanos;
+    long highest = (time + error + 1) * 1000 - sentNanos;
+    if (samples++ > 0) {
+      long drift = (receivedNanos - measuredAt) / DRIFT_DIVISOR;
+      worstErrorNanos = Math.max(worstErrorNanos, errorNanos(receivedNanos));
+      if (lowest <= highestOffset + drift && highest >= lowestOffset - drift) {
+        lowest = Math.max(lowest, lowestOffset - drift);
+        highest = Math.min(highest, highestOffset + drift);
+      } else {
+        // This machine was suspended, or cluster time jumped: recent times were off by this much.
+        long jump = Math.max(Math.abs(lowest - offsetNanos), Math.abs(highest - offsetNanos));
+        worstErrorNanos = Math.max(worstErrorNanos, jump);
+      }
+    }
+    lowestOffset = lowest;
+    highestOffset = highest;
+    measuredAt = receivedNanos;
+    if (started) {
+      floor = now();
+    }
+    offsetNanos = lowest + (highest - lowest) / 2;
+    worstErrorNanos = Math.max(worstErrorNanos, errorNanos(receivedNanos));
+  }
+
+  /** From here on the time is in use, and never falls. Earlier samples may move it freely. */
+  void start() {
+    started = true;
+    worstErrorNanos = 0;
+  }
+
+  /** A time that is certainly not in the past. */
+  long latestPossible() {
+    return now() + errorNanos(localNanos()) / 1000 + 1;
+  }
+
+  /** A bound in microseconds on the error of every time read since the last call. */
+  int takeError() {
+    long current = errorNanos(localNanos());
+    long worst = Math.max(worstErrorNanos, current);
+    worstErrorNanos = current;
+    return (int) Math.min(Integer.MAX_VALUE, worst / 1000 + 1);
+  }
+
+  private long errorNanos(long local) {
+    long heldAhead = Math.max(0, floor * 1000 - (local + offsetNanos));
+    return (highestOffset - lowestOffset) / 2 + (local - measuredAt) / DRIFT_DIVISOR + heldAhead;
+  }
+}

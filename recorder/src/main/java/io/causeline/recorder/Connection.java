@@ -1,0 +1,127 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.protocol.Credentials;
+import io.causeline.wire.protocol.Frame;
+import io.causeline.wire.protocol.Frames;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.StandardSocketOptions;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Frames to and from one monitor, over a socket that never blocks. */
+final class Connection implements AutoCloseable {
+  /** Small, so that a ping does not queue behind seconds of batches in the kernel. */
+  private static final int SEND_BUFFER_BYTES = 1 << 20;
+
+  private final SocketChannel socket;
+  private final SelectionKey key;
+  private final @Nullable TlsLayer tls;
+  private final Deque<ByteBuffer> outgoing = new ArrayDeque<>();
+  private ByteBuffer incoming;
+  private boolean ended;
+
+  Connection(
+      InetSocketAddress address, @Nullable Credentials credentials, Selector selector, Object owner)
+      throws IOException {
+    if (address.isUnresolved()) {
+      throw new UnknownHostException("the host is unknown");
+    }
+    if (credentials == null && !address.getAddress().isLoopbackAddress()) {
+      throw new ProtocolException("off loopback, the agent needs the option credentials=DIR");
+    }
+    socket = SocketChannel.open();
+    try {
+      socket.configureBlocking(false);
+      socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      socket.setOption(StandardSocketOptions.SO_SNDBUF, SEND_BUFFER_BYTES);
+      socket.connect(address);
+      key = socket.register(selector, SelectionKey.OP_CONNECT, owner);
+      tls = credentials == null ? null : new TlsLayer(socket, credentials);
+    } catch (IOException | RuntimeException e) {
+      socket.close();
+      throw e;
+    }
+    incoming = ByteBuffer.allocate(tls == null ? 1 << 10 : 2 * tls.plainBytesMax());
+  }
+
+  void send(Frame frame) {
+    outgoing.addLast(ByteBuffer.wrap(Frames.encode(frame)));
+  }
+
+  /** Writes what the socket will take, and returns whether that was everything. */
+  boolean flush() throws IOException {
+    if (!socket.finishConnect()) {
+      return false;
+    }
+    boolean ready = tls == null || tls.prepareToWrite();
+    while (ready && !outgoing.isEmpty()) {
+      ByteBuffer first = outgoing.getFirst();
+      if (tls == null) {
+        socket.write(first);
+        ready = !first.hasRemaining();
+      } else {
+        ready = tls.write(first);
+      }
+      if (!first.hasRemaining()) {
+        outgoing.removeFirst();
+      }
+    }
+    boolean socketFull = tls == null ? !ready : tls.hasUnwritten();
+    key.interestOps(SelectionKey.OP_READ | (socketFull ? SelectionKey.OP_WRITE : 0));
+    return ready;
+  }
+
+  /** Returns the frames that have arrived. Frames that came before the stream's end are kept. */
+  List<Frame> receive() throws IOException {
+    List<Frame> frames = new ArrayList<>();
+    boolean more = socket.finishConnect();
+    while (more && !ended) {
+      int room = incoming.remaining();
+      int count = tls == null ? socket.read(incoming) : tls.read(incoming);
+      ended = count < 0;
+      more = tls == null ? count == room : count > 0;
+      decodeInto(frames);
+    }
+    if (ended && frames.isEmpty()) {
+      throw new EOFException("it closed the connection");
+    }
+    return frames;
+  }
+
+  private void decodeInto(List<Frame> frames) throws ProtocolException {
+    incoming.flip();
+    while (incoming.remaining() >= Frames.LENGTH_BYTES) {
+      int length = Frames.checkLength(incoming.getInt(incoming.position()));
+      if (incoming.remaining() < Frames.LENGTH_BYTES + length) {
+        break;
+      }
+      byte[] body = new byte[length];
+      incoming.position(incoming.position() + Frames.LENGTH_BYTES).get(body);
+      frames.add(Frames.decode(body));
+    }
+    incoming.compact();
+    if (incoming.position() > incoming.capacity() / 2) {
+      incoming = ByteBuffer.allocate(2 * incoming.capacity()).put(incoming.flip());
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      Log.warn("cannot close a socket: " + e);
+    }
+  }
+}

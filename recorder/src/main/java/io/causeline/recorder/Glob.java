@@ -1,0 +1,33 @@
+package io.causeline.recorder;
+
+/** Matches names and paths: {@code *} is any run of characters, and {@code ?} is any one. */
+final class Glob {
+  private Glob() {}
+
+  /** Backtracks only to the latest star, so no pattern can hold up an application thread. */
+  static boolean matches(String glob, String text) {
+    int inGlob = 0;
+    int inText = 0;
+    int afterStar = -1;
+    int retryAt = 0;
+    while (inText < text.length()) {
+      int wanted = inGlob < glob.length() ? glob.charAt(inGlob) : -1;
+      if (wanted == '*') {
+        afterStar = ++inGlob;
+        retryAt = inText;
+      } else if (wanted == '?' || wanted == text.charAt(inText)) {
+        inGlob++;
+        inText++;
+      } else if (afterStar >= 0) {
+        inGlob = afterStar;
+        inText = ++retryAt;
+      } else {
+        return false;
+      }
+    }
+    while (inGlob < glob.length() && glob.charAt(inGlob) == '*') {
+      inGlob++;
+    }
+    return inGlob == glob.length();
+  }
+}

@@ -1,0 +1,67 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Values;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.HexFormat;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/** Hides a value behind a key that only agents hold. Equal values still have equal hashes. */
+final class KeyedHash {
+  private static final String ALGORITHM = "HmacSHA256";
+  private static final int KEY_BYTES_MIN = 16;
+  private static final int HASH_BYTES = 10;
+
+  private final byte @Nullable [] key;
+  private final ByteWriter canonical = new ByteWriter();
+  private @Nullable Mac mac;
+
+  KeyedHash(byte @Nullable [] key) {
+    this.key = key;
+  }
+
+  static KeyedHash load(@Nullable Path keyFile) throws IOException {
+    byte[] key = keyFile == null ? null : Files.readAllBytes(keyFile);
+    if (key != null && key.length < KEY_BYTES_MIN) {
+      throw new IOException(keyFile + " must hold at least " + KEY_BYTES_MIN + " random bytes");
+    }
+    return new KeyedHash(key);
+  }
+
+  boolean hasKey() {
+    return key != null;
+  }
+
+  /** With no key, a value is unreadable: a hash that anyone can repeat would hide nothing. */
+  @Nullable Object of(@Nullable Object raw) {
+    Object value = Values.normalize(raw);
+    if (value == null || value == Values.UNREADABLE) {
+      return value;
+    }
+    if (key == null) {
+      return Values.UNREADABLE;
+    }
+    canonical.clear();
+    Values.write(canonical, value);
+    return "#" + HexFormat.of().formatHex(mac(key).doFinal(canonical.toArray()), 0, HASH_BYTES);
+  }
+
+  /** Made at first use, since most applications hash nothing and the providers load slowly. */
+  private Mac mac(byte[] secret) {
+    if (mac == null) {
+      try {
+        Mac made = Mac.getInstance(ALGORITHM);
+        made.init(new SecretKeySpec(secret, ALGORITHM));
+        mac = made;
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException("this JVM has no " + ALGORITHM, e);
+      }
+    }
+    return mac;
+  }
+}

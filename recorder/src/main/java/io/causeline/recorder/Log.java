@@ -1,0 +1,22 @@
+package io.causeline.recorder;
+
+import org.jspecify.annotations.Nullable;
+
+/** Writes to standard error, since touching a logging framework could change how it is set up. */
+final class Log {
+  private static final long REPEAT_AFTER_NANOS = 60_000_000_000L;
+
+  private static @Nullable String last;
+  private static long lastAt;
+
+  private Log() {}
+
+  static synchronized void warn(String message) {
+    long now = System.nanoTime();
+    if (!message.equals(last) || now - lastAt > REPEAT_AFTER_NANOS) {
+      last = message;
+      lastAt = now;
+      System.err.println("causeline: " + message);
+    }
+  }
+}

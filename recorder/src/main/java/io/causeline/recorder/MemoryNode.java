@@ -1,0 +1,68 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.CapturePlan;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** A recorder with no thread and no socket, for tests: it makes a batch whenever it is asked to. */
+public final class MemoryNode {
+  private static final byte[] HASH_KEY = "for tests, and no secret".getBytes(StandardCharsets.UTF_8);
+
+  private final Scribe scribe = new Scribe();
+  private final Encoder encoder;
+  private final Recorder recorder;
+  private boolean closed;
+
+  /** Uses the machine's monotonic clock as cluster time. */
+  public MemoryNode(int node, CapturePlan plan, Consumer<byte[]> batches) {
+    this(node, plan, 1 << 17, System::nanoTime, batches);
+  }
+
+  /** Uses the given clock, which must be positive and never fall, as cluster time. */
+  public MemoryNode(
+      int node, CapturePlan plan, int ringRecords, LongSupplier nanos, Consumer<byte[]> batches) {
+    ClusterClock clock = new ClusterClock(nanos, 0);
+    long micros = nanos.getAsLong() / 1000;
+    clock.sample(micros * 1000, micros * 1000, micros, 0);
+    Registration registration = new Registration(1, 1, node, 0, clock, new Ring(ringRecords));
+    encoder = new Encoder(scribe, registration, new KeyedHash(HASH_KEY), 1 << 30, batches);
+    encoder.use(plan, false);
+    recorder =
+        new Recorder(
+            scribe,
+            new Recorder.Lifecycle() {
+              @Override
+              public boolean awaitPlan(Duration limit) {
+                return true;
+              }
+
+              @Override
+              public void close() {
+                finish(true);
+              }
+            });
+  }
+
+  public Recorder recorder() {
+    return recorder;
+  }
+
+  public synchronized void use(CapturePlan plan, boolean off) {
+    encoder.use(plan, off);
+  }
+
+  /** Makes a batch of all that has been recorded since the last. */
+  public void flush() {
+    finish(false);
+  }
+
+  private synchronized void finish(boolean last) {
+    if (!closed) {
+      closed = last;
+      encoder.drain();
+      encoder.finishBatch(last);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.Role;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+
+/** What one version of the plan says about the events of all actors of one role. */
+final class RoleReader {
+  final Catalog catalog;
+  final Role role;
+  final boolean hashedId;
+
+  /** For a record that has no message and that no rule can name. */
+  final Reading bare;
+
+  private final ClassTable<Reading> sends = new ClassTable<>();
+  private final ClassTable<Reading> receives = new ClassTable<>();
+  private final ClassTable<Reading> deadLetters = new ClassTable<>();
+  private final ClassTable<Reading> failures = new ClassTable<>();
+  private final Reading[] builtIns = new Reading[BuiltIn.values().length];
+  private final Reading spawned;
+  private final Reading started;
+  private final Reading stopped;
+
+  @SuppressWarnings("NullAway") // The readings only keep a reference to this.
+  RoleReader(Catalog catalog, Role role) {
+    this.catalog = catalog;
+    this.role = role;
+    hashedId = !Collections.disjoint(role.kinds(), catalog.plan.hashedKinds());
+    bare = Reading.withoutFields(this, false, null);
+    for (BuiltIn builtIn : BuiltIn.values()) {
+      builtIns[builtIn.ordinal()] = Reading.withoutFields(this, false, catalog.shapeOf(builtIn));
+    }
+    boolean startWatched = watches(EventKind.START, null);
+    spawned = Reading.withoutFields(this, startWatched, catalog.shapeOf(BuiltIn.SPAWN));
+    started = Reading.withoutFields(this, startWatched, null);
+    stopped = Reading.withoutFields(this, watches(EventKind.STOP, null), null);
+  }
+
+  Reading send(Object message) {
+    return lookUp(sends, EventKind.SEND, message);
+  }
+
+  Reading receive(Object message) {
+    return lookUp(receives, EventKind.RECEIVE, message);
+  }
+
+  Reading deadLetter(Object message) {
+    return lookUp(deadLetters, EventKind.DEAD_LETTER, message);
+  }
+
+  Reading start(boolean bySpawn) {
+    return bySpawn ? spawned : started;
+  }
+
+  Reading stop() {
+    return stopped;
+  }
+
+  /** A failure is known by its class alone. */
+  Reading failure(Class<?> thrown) {
+    Reading known = failures.get(thrown);
+    if (known != null) {
+      return known;
+    }
+    boolean watched = watches(EventKind.FAIL, null);
+    return failures.put(thrown, Reading.withoutFields(this, watched, catalog.nameOnly(thrown)));
+  }
+
+  /** An aside is no event of a rule's, whatever its message. */
+  Reading aside(@Nullable Object message) {
+    return message instanceof BuiltIn builtIn ? builtIns[builtIn.ordinal()] : bare;
+  }
+
+  private Reading lookUp(ClassTable<Reading> table, EventKind event, Object message) {
+    if (message instanceof BuiltIn builtIn) {
+      return builtIns[builtIn.ordinal()];
+    }
+    Reading known = table.get(message.getClass());
+    return known != null ? known : learn(table, event, message.getClass());
+  }
+
+  private Reading learn(ClassTable<Reading> table, EventKind event, Class<?> type) {
+    return table.put(type, catalog.reading(this, type, watches(event, type)));
+  }
+
+  private boolean watches(EventKind event, @Nullable Class<?> type) {
+    for (CapturePlan.Capture capture : catalog.plan.captures()) {
+      String written = capture.type();
+      if (capture.event() == event
+          && (capture.actorKind() == null || role.kinds().contains(capture.actorKind()))
+          && (type == null || written == null || Supertypes.include(type, written))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

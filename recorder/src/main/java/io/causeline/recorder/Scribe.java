@@ -1,0 +1,198 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns an activity's events into records, on the application's thread: looks each up in the plan,
+ * reads its fields, links it to what came before, and owns up to what cannot be recorded.
+ */
+final class Scribe {
+  /** A stamp from further ahead than this is taken for garbage, lest it drag the fleet's clocks. */
+  private static final long AHEAD_MAX_MICROS = 10_000_000;
+
+  final Losses losses = new Losses();
+
+  /** Null while the node is not registered, is switched off, or has closed. */
+  private volatile @Nullable Recording recording;
+
+  private volatile @Nullable Registration registration;
+
+  @Nullable Registration registration() {
+    return registration;
+  }
+
+  void register(@Nullable Registration registration) {
+    this.registration = registration;
+  }
+
+  void use(@Nullable Recording recording) {
+    this.recording = recording;
+  }
+
+  /** Records an event that becomes the activity's head. */
+  void record(
+      Context context,
+      Activity activity,
+      RecordKind kind,
+      @Nullable Object message,
+      long cause,
+      long bits) {
+    ActorState actor = activity.actor;
+    if (actor == null) {
+      throw new IllegalStateException("nothing is entered");
+    }
+    Recording current = recordingOrMiss();
+    if (current == null) {
+      skip(activity, actor, Stamp.clock(bits));
+      return;
+    }
+    Registration node = current.registration();
+    follow(node, activity, actor);
+    long believed = cause;
+    long sentAt = Stamp.clock(bits);
+    if (sentAt < node.trustedFrom() || (sentAt > activity.clock && isFarAhead(node, sentAt))) {
+      believed = cause == Stamp.NONE ? Stamp.NONE : Stamp.UNKNOWN;
+    } else {
+      activity.clock = Math.max(activity.clock, sentAt);
+    }
+    Reading reading = reading(current.catalog().readerOf(actor), kind, message, cause);
+    write(node, context, activity, actor, kind, reading, message, believed, Stamp.index(bits));
+    activity.head = activity.latest;
+  }
+
+  /** Leaves a send's stamp in the context. Only a send that a rule names has a record. */
+  void send(Context context, Activity activity, ActorState actor, Object message) {
+    Recording current = recordingOrMiss();
+    if (current == null) {
+      context.leaveStamp(Stamp.UNKNOWN, Stamp.tick(activity.clock, 0));
+      return;
+    }
+    Registration node = current.registration();
+    Reading reading = current.catalog().readerOf(actor).send(message);
+    if (activity.generation != node.generation()) {
+      activity.head = Stamp.UNKNOWN;
+      resume(context, activity);
+    } else if ((!activity.onStrand && activity.latest != actor.latest)
+        || (!reading.watched() && activity.sends == Stamp.INDEX_MAX)) {
+      resume(context, activity);
+    }
+    if (reading.watched()) {
+      long head = activity.head;
+      write(node, context, activity, actor, RecordKind.SEND, reading, message, head, Stamp.OWN);
+    } else {
+      activity.sends++;
+    }
+    context.leaveStamp(activity.latest, Stamp.tick(activity.clock, activity.sends));
+  }
+
+  /** Goes on under a new record: after nested steps of the same actor, or when indexes run out. */
+  private void resume(Context context, Activity activity) {
+    long bits = Stamp.tick(activity.head == Stamp.UNKNOWN ? 0 : activity.clock, Stamp.OWN);
+    record(context, activity, RecordKind.ASIDE, null, activity.head, bits);
+  }
+
+  /** Looks again after raising the flag, so the sender either sees the flag or gets the record. */
+  private @Nullable Recording recordingOrMiss() {
+    Recording current = recording;
+    if (current == null) {
+      losses.missed();
+      return recording;
+    }
+    return current;
+  }
+
+  /** The clock still passes through an event that goes unrecorded. */
+  private static void skip(Activity activity, ActorState actor, long sentAt) {
+    activity.head = Stamp.UNKNOWN;
+    activity.latest = Stamp.UNKNOWN;
+    activity.sends = 0;
+    activity.clock = Math.max(sentAt, activity.onStrand ? activity.clock : actor.clock);
+    if (!activity.onStrand) {
+      actor.latest = Stamp.UNKNOWN;
+      actor.clock = activity.clock;
+    }
+  }
+
+  /** Puts the activity after whatever is before it in its order. */
+  private static void follow(Registration node, Activity activity, ActorState actor) {
+    if (!activity.onStrand) {
+      activity.latest = actor.latest;
+      activity.clock = actor.clock;
+      activity.generation = actor.generation;
+      actor.generation = node.generation();
+    }
+    if (activity.generation != node.generation()) {
+      activity.generation = node.generation();
+      activity.latest = activity.latest == Stamp.NONE ? Stamp.NONE : Stamp.UNKNOWN;
+      activity.clock = 0;
+    }
+  }
+
+  /** Reads the clock only for a stamp that is well beyond what the sender last saw. */
+  private static boolean isFarAhead(Registration node, long sentAt) {
+    return sentAt > node.clock().notEarlierThan() + AHEAD_MAX_MICROS
+        && sentAt > node.clock().now() + AHEAD_MAX_MICROS;
+  }
+
+  private static Reading reading(
+      RoleReader role, RecordKind kind, @Nullable Object message, long cause) {
+    if (message == null) {
+      return switch (kind) {
+        case START -> role.start(cause != Stamp.NONE);
+        case STOP -> role.stop();
+        default -> role.bare;
+      };
+    }
+    if (kind == RecordKind.STEP) {
+      return role.receive(message);
+    }
+    return switch (kind) {
+      case ROOT -> role.send(message);
+      case DEAD_LETTER -> role.deadLetter(message);
+      case FAIL -> role.failure(message.getClass());
+      case ASIDE -> role.aside(message);
+      default -> role.receive(message);
+    };
+  }
+
+  private void write(
+      Registration node,
+      Context context,
+      Activity activity,
+      ActorState actor,
+      RecordKind kind,
+      Reading reading,
+      @Nullable Object message,
+      long cause,
+      int causeIndex) {
+    // Fields are read before a slot is claimed, since a rule's method may take any time.
+    FieldPath[] fields = reading.fields();
+    ValueSlots values = context.scratch(fields.length);
+    if (message != null && fields.length > 0) {
+      boolean nested = context.scratchInUse;
+      context.scratchInUse = true;
+      try {
+        for (int field = 0; field < fields.length; field++) {
+          fields[field].read(message, values, field);
+        }
+      } finally {
+        context.scratchInUse = nested;
+      }
+    }
+    long seq =
+        node.ring().write(kind, activity, actor, reading, values, cause, causeIndex, node.clock());
+    if (seq == Ring.FULL) {
+      losses.dropped(reading.watched());
+      activity.latest = Stamp.UNKNOWN;
+    } else {
+      activity.latest = Stamp.record(node.node(), seq);
+    }
+    activity.sends = 0;
+    if (!activity.onStrand) {
+      actor.latest = activity.latest;
+      actor.clock = activity.clock;
+    }
+  }
+}

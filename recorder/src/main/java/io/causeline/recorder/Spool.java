@@ -1,0 +1,95 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.BatchHeader;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * A node's latest batches, kept off the heap to be sent again. When it is full it drops its oldest
+ * epoch. A monitor that then finds batches missing knows from the next header what time they held.
+ */
+final class Spool {
+  /** Idle nodes make tiny batches, so their number needs a limit too: about 13 minutes of them. */
+  private static final int BATCHES_MAX = 1 << 14;
+
+  private final ByteBuffer bytes;
+
+  /** Where each batch begins, counted from the first byte ever added. */
+  private final long[] starts = new long[BATCHES_MAX];
+
+  private final Deque<Long> epochs = new ArrayDeque<>();
+  private long oldest;
+  private long next;
+  private long end;
+
+  Spool(int capacity) {
+    bytes = ByteBuffer.allocateDirect(capacity);
+  }
+
+  int capacity() {
+    return bytes.capacity();
+  }
+
+  /** The first batch that is still here. */
+  long oldest() {
+    return oldest;
+  }
+
+  /** The number that follows the latest batch. */
+  long next() {
+    return next;
+  }
+
+  void clear() {
+    epochs.clear();
+    oldest = 0;
+    next = 0;
+  }
+
+  /** Takes batches in order. One that follows a hole is kept only if it starts an epoch. */
+  void add(byte[] batch) {
+    BatchHeader header = BatchHeader.read(batch);
+    if (header.number() != next) {
+      epochs.clear();
+    }
+    while (!epochs.isEmpty() && !fits(batch.length)) {
+      epochs.removeFirst();
+      oldest = epochs.isEmpty() ? next : epochs.getFirst();
+    }
+    next = header.number() + 1;
+    if (header.startsEpoch() && batch.length <= capacity()) {
+      epochs.addLast(header.number());
+    }
+    oldest = epochs.isEmpty() ? next : epochs.getFirst();
+    if (oldest < next) {
+      starts[index(header.number())] = end;
+      int at = (int) (end % capacity());
+      int beforeWrap = Math.min(batch.length, capacity() - at);
+      bytes.put(at, batch, 0, beforeWrap).put(0, batch, beforeWrap, batch.length - beforeWrap);
+      end += batch.length;
+    }
+  }
+
+  byte[] get(long number) {
+    long start = starts[index(number)];
+    byte[] batch = new byte[(int) ((number + 1 == next ? end : starts[index(number + 1)]) - start)];
+    int at = (int) (start % capacity());
+    int beforeWrap = Math.min(batch.length, capacity() - at);
+    bytes.get(at, batch, 0, beforeWrap).get(0, batch, beforeWrap, batch.length - beforeWrap);
+    return batch;
+  }
+
+  /** The first batch of the epoch that this batch is in, or the oldest if it has been dropped. */
+  long epochOf(long number) {
+    return epochs.stream().filter(first -> first <= number).max(Long::compare).orElse(oldest);
+  }
+
+  private boolean fits(int length) {
+    return next - oldest < BATCHES_MAX && end - starts[index(oldest)] + length <= capacity();
+  }
+
+  private static int index(long number) {
+    return (int) (number % BATCHES_MAX);
+  }
+}

@@ -1,0 +1,36 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.TypeNames;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A class's ancestry, which is what a rule's type name is compared with. */
+final class Supertypes {
+  private Supertypes() {}
+
+  /** The class itself, its superclasses, and then their interfaces. */
+  static Set<Class<?>> of(Class<?> type) {
+    Set<Class<?>> found = new LinkedHashSet<>();
+    collect(type, found);
+    return found;
+  }
+
+  static boolean include(Class<?> type, String written) {
+    for (Class<?> ancestor : of(type)) {
+      if (TypeNames.matches(written, ancestor.getName())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void collect(@Nullable Class<?> type, Set<Class<?>> found) {
+    if (type != null && found.add(type)) {
+      collect(type.getSuperclass(), found);
+      for (Class<?> parent : type.getInterfaces()) {
+        collect(parent, found);
+      }
+    }
+  }
+}

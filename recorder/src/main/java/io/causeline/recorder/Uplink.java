@@ -1,0 +1,305 @@
+package io.causeline.recorder;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.causeline.wire.protocol.Frame;
+import io.causeline.wire.WireException;
+import java.io.EOFException;
+import java.io.IOException;
+import javax.net.ssl.SSLException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets one node's spool to the monitors: connects, resumes, sends what is asked for, and moves on
+ * from a monitor that is dead, paused or not getting batches stored. It never blocks.
+ */
+final class Uplink {
+  private static final long SILENCE_MAX = MILLISECONDS.toNanos(1200);
+  private static final long UNACKED_MAX = MILLISECONDS.toNanos(1500);
+  private static final long PING_EVERY = MILLISECONDS.toNanos(250);
+  private static final long ROUND_PAUSE = MILLISECONDS.toNanos(100);
+  private static final long FIRST_HOMECOMING = MILLISECONDS.toNanos(20_000);
+  private static final long LAST_HOMECOMING = MILLISECONDS.toNanos(320_000);
+  private static final int SLOWDOWN_MAX = 5;
+  private static final int QUICK_PINGS = 4;
+
+  /** The node that is being sent. */
+  interface Source {
+    Identity identity();
+
+    void welcomed(Frame.Welcome welcome);
+
+    void planned(Frame.Plan plan);
+
+    /** Null until the node has been welcomed. */
+    @Nullable ClusterClock clock();
+
+    /** The monitors do not know the node, or no longer. */
+    void disowned();
+
+    /** Null until the spool has the node's last batch. */
+    Frame.@Nullable Goodbye goodbye();
+  }
+
+  private final Source source;
+  private final Spool spool;
+  private final Dialer dialer;
+  private final MonitorList monitors;
+
+  private @Nullable CompletableFuture<InetSocketAddress> lookUp;
+  private @Nullable Connection connection;
+  private boolean readable;
+  private boolean welcomed;
+  private boolean saidGoodbye;
+  private boolean finished;
+  private long cursor;
+  private long acked = -1;
+
+  /** Another monitor may need batches that are already acknowledged, and acknowledge them anew. */
+  private long ackedHere;
+
+  private int failuresInARow;
+  private boolean warned;
+  private long retryAt = System.nanoTime();
+  private long heardAt;
+  private long progressAt;
+  private long pingAt;
+  private long homecomingAt = retryAt;
+  private long homecomingDelay = FIRST_HOMECOMING;
+
+  Uplink(Source source, Spool spool, Dialer dialer, List<String> configured) {
+    this.source = source;
+    this.spool = spool;
+    this.dialer = dialer;
+    monitors = new MonitorList(configured, source.identity().token());
+  }
+
+  /** The last batch that three monitors hold; -1 if none. */
+  long acked() {
+    return acked;
+  }
+
+  /** Whether every monitor has been tried since one last worked. */
+  boolean allFailed() {
+    return failuresInARow >= monitors.size();
+  }
+
+  /** Whether a monitor has taken the goodbye. */
+  boolean finished() {
+    return finished;
+  }
+
+  boolean isConnected() {
+    return welcomed;
+  }
+
+  void socketReady() {
+    readable = true;
+  }
+
+  /** Does what can be done now. Reading comes first, so a pause of this JVM is not a timeout. */
+  void work(long now) {
+    try {
+      if (connection == null && !finished) {
+        connect(now);
+      }
+      if (readable && connection != null) {
+        readable = false;
+        for (Frame frame : connection.receive()) {
+          handle(frame, now);
+        }
+      }
+      if (connection != null) {
+        transmit(connection, now);
+      }
+      checkHealth(now);
+    } catch (IOException | IllegalArgumentException | WireException e) {
+      finished = saidGoodbye && e instanceof EOFException;
+      failOver(now, e);
+    }
+  }
+
+  private void connect(long now) throws IOException {
+    if (lookUp == null && now - retryAt >= 0) {
+      heardAt = now;
+      lookUp = dialer.lookUp(monitors.current());
+    }
+    if (lookUp != null && lookUp.isDone()) {
+      connection = dialer.connect(lookUp.join(), this);
+      lookUp = null;
+      Identity own = source.identity();
+      connection.send(
+          new Frame.Hello(own.name(), own.token(), own.cluster(), own.node(), spool.oldest()));
+    }
+  }
+
+  private void handle(Frame frame, long now) throws IOException {
+    heardAt = now;
+    ClusterClock clock = source.clock();
+    if (frame instanceof Frame.Refused refused) {
+      refused(refused);
+    } else if (frame instanceof Frame.Welcome welcome && !welcomed) {
+      welcome(welcome, now);
+    } else if (!welcomed || clock == null) {
+      throw new ProtocolException("it did not begin with a welcome");
+    } else if (frame instanceof Frame.Ack ack) {
+      acknowledge(Math.min(ack.batch(), spool.next() - 1), now);
+    } else if (frame instanceof Frame.Pong pong) {
+      clock.sample(pong.nonce(), clock.localNanos(), pong.time(), pong.error());
+      pingAt = clock.samples() < QUICK_PINGS ? now : pingAt;
+    } else if (frame instanceof Frame.Plan plan) {
+      source.planned(plan);
+    } else if (frame instanceof Frame.Resend resend) {
+      cursor = Math.min(cursor, resend.fromBatch());
+    }
+  }
+
+  /** Whether the first few round trips, which are slow while code is cold, are over. */
+  static boolean isSettled(ClusterClock clock) {
+    return clock.samples() >= QUICK_PINGS;
+  }
+
+  private void refused(Frame.Refused refused) throws IOException {
+    if (refused.reason() == Frame.Reason.UNKNOWN_NODE) {
+      acked = -1;
+      source.disowned();
+    }
+    if (refused.reason() == Frame.Reason.REJECTED) {
+      throw new ProtocolException(refused.detail());
+    }
+    throw new IOException(refused.detail());
+  }
+
+  private void welcome(Frame.Welcome welcome, long now) throws IOException {
+    Identity own = source.identity();
+    boolean same = welcome.cluster() == own.cluster() && welcome.node() == own.node();
+    if (welcome.node() < 1 || (own.node() != 0 && !same)) {
+      throw new ProtocolException("it took this node for another");
+    }
+    source.welcomed(welcome);
+    monitors.learn(welcome.monitors(), welcome.node());
+    welcomed = true;
+    cursor = Math.min(welcome.nextBatch(), spool.next());
+    ackedHere = -1;
+    progressAt = now;
+    pingAt = now;
+  }
+
+  private void acknowledge(long batch, long now) {
+    if (batch > ackedHere) {
+      ackedHere = batch;
+      progressAt = now;
+    }
+    if (batch > acked) {
+      acked = batch;
+      failuresInARow = 0;
+      if (warned) {
+        warned = false;
+        Log.warn("reached monitor " + monitors.current());
+      }
+    }
+  }
+
+  private void transmit(Connection to, long now) throws IOException {
+    ClusterClock clock = source.clock();
+    if (!to.flush() || !welcomed || clock == null || saidGoodbye) {
+      return;
+    }
+    if (now - pingAt >= 0) {
+      pingAt = now + PING_EVERY;
+      to.send(new Frame.Ping(clock.localNanos()));
+    }
+    cursor = Math.max(cursor, spool.oldest());
+    // A few at a time, so that a long resend does not keep the sender from the rings.
+    for (int left = 16; to.flush() && cursor < spool.next() && left > 0; left--) {
+      to.send(new Frame.Batch(spool.get(cursor++)));
+    }
+    Frame.Goodbye goodbye = source.goodbye();
+    if (goodbye != null && !hasBacklog() && (acked >= goodbye.lastBatch() || isEmpty())) {
+      to.send(goodbye);
+      to.flush();
+      saidGoodbye = true;
+    }
+  }
+
+  private boolean isEmpty() {
+    return spool.oldest() == spool.next();
+  }
+
+  /** Whether there are batches to send as soon as the socket takes them. */
+  boolean hasBacklog() {
+    return welcomed && cursor < spool.next();
+  }
+
+  private void checkHealth(long now) throws IOException {
+    if (connection == null && lookUp == null) {
+      return;
+    }
+    // On a machine so loaded that every monitor seems dead, patience has to grow.
+    int slowdown = Math.min(SLOWDOWN_MAX, 1 + failuresInARow / monitors.size());
+    if (now - heardAt > SILENCE_MAX * slowdown) {
+      throw new IOException("it does not answer");
+    }
+    if (!welcomed) {
+      return;
+    }
+    if (acked == spool.next() - 1) {
+      progressAt = now;
+    } else if (now - progressAt > UNACKED_MAX * slowdown) {
+      throw new IOException("it acknowledges nothing");
+    }
+    if (ackedHere < 0 || failuresInARow > 0 || source.goodbye() != null) {
+      return;
+    }
+    if (monitors.isHome()) {
+      homecomingDelay = FIRST_HOMECOMING;
+    } else if (now - homecomingAt >= 0) {
+      homecomingAt = now + homecomingDelay;
+      homecomingDelay = Math.min(LAST_HOMECOMING, 2 * homecomingDelay);
+      disconnect();
+      monitors.goHome();
+      connect(now);
+    }
+  }
+
+  private void failOver(long now, Exception cause) {
+    disconnect();
+    if (finished) {
+      return;
+    }
+    failuresInARow++;
+    boolean misconfigured =
+        cause instanceof ProtocolException || cause instanceof SSLException;
+    if (!warned && (misconfigured || allFailed())) {
+      warned = true;
+      String who = source.identity().name();
+      Log.warn(who + " cannot use monitor " + monitors.current() + ": " + cause.getMessage()
+          + ". The application runs on, and the agent keeps trying");
+    }
+    if (monitors.isHome()) {
+      homecomingAt = now + homecomingDelay;
+    }
+    monitors.advance();
+    int rounds = failuresInARow / monitors.size();
+    boolean roundEnded = failuresInARow % monitors.size() == 0;
+    retryAt = now + (roundEnded ? ROUND_PAUSE * Math.min(rounds, SLOWDOWN_MAX) : 0);
+    dialer.selector().wakeup();
+  }
+
+  void disconnect() {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+    if (lookUp != null) {
+      lookUp.cancel(false);
+      lookUp = null;
+    }
+    welcomed = false;
+    saidGoodbye = false;
+  }
+}
