@@ -1,6 +1,5 @@
 package io.causeline.recorder;
 
-import io.causeline.wire.RecordKind;
 import org.jspecify.annotations.Nullable;
 
 /** A step, aside or continuation that a thread is in the middle of. Reused by its context. */
@@ -24,22 +23,9 @@ final class Activity {
   /** The registration that the records and the clock belong to. */
   int generation;
 
-  /** The first record, where it is not written yet, with its message and stamp. */
-  @Nullable RecordKind deferred;
+  /** Why an aside began, while its record is not written yet, and its stamp. */
+  @Nullable BuiltIn deferred;
 
-  @Nullable Object deferredMessage;
   long deferredId;
   long deferredBits;
-
-  void clear() {
-    actor = null;
-    if (deferred != null) {
-      forgetDeferred();
-    }
-  }
-
-  void forgetDeferred() {
-    deferred = null;
-    deferredMessage = null;
-  }
 }

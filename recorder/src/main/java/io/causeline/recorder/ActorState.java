@@ -44,15 +44,16 @@ public final class ActorState extends Actor {
     this.path = path;
   }
 
+  /** Describes an actor for which it is unknown what causes its sends: a stream's interpreter. */
+  public static ActorState opaque(String id, @Nullable Class<?> type, Supplier<String> path) {
+    ActorState actor = new ActorState(null, id, type, path);
+    actor.opaque = true;
+    return actor;
+  }
+
   /** Replaces the actor's class, for runtimes that learn it only once the actor is set up. */
   public void setType(Class<?> type) {
     this.type = type;
-    reader = null;
-  }
-
-  /** Says that what causes this actor's sends is unknown, as with a stream's interpreter. */
-  public void setOpaque() {
-    opaque = true;
     reader = null;
   }
 

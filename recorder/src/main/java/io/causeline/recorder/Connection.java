@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Frames to and from one monitor, over a socket that never blocks. */
 final class Connection implements AutoCloseable {
-  /** Small, so that a ping does not queue behind seconds of batches in the kernel. */
-  private static final int SEND_BUFFER_BYTES = 1 << 20;
-
   private final SocketChannel socket;
   private final SelectionKey key;
   private final @Nullable TlsLayer tls;
@@ -44,7 +41,6 @@ final class Connection implements AutoCloseable {
     try {
       socket.configureBlocking(false);
       socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
-      socket.setOption(StandardSocketOptions.SO_SNDBUF, SEND_BUFFER_BYTES);
       socket.connect(address);
       key = socket.register(selector, SelectionKey.OP_CONNECT, owner);
       tls = credentials == null ? null : new TlsLayer(socket, credentials);
@@ -57,6 +53,11 @@ final class Connection implements AutoCloseable {
 
   void send(Frame frame) {
     outgoing.addLast(ByteBuffer.wrap(Frames.encode(frame)));
+  }
+
+  /** Stops waking the sender until the next {@link #flush}. */
+  void mute() {
+    key.interestOps(0);
   }
 
   /** Writes what the socket will take, and returns whether that was everything. */

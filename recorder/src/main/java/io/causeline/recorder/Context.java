@@ -28,7 +28,7 @@ public final class Context {
 
   /** Goes back to what the matching {@link #push} saved. */
   public void pop() {
-    stack[depth].clear();
+    stack[depth].actor = null;
     depth = Math.max(0, depth - 1);
   }
 
@@ -57,14 +57,6 @@ public final class Context {
 
   Activity current() {
     return stack[depth];
-  }
-
-  int depth() {
-    return depth;
-  }
-
-  Activity at(int level) {
-    return stack[level];
   }
 
   void leaveStamp(long id, long bits) {

@@ -40,11 +40,7 @@ final class Encoder {
   private boolean offInBatch;
 
   Encoder(
-      Scribe scribe,
-      Registration node,
-      KeyedHash hash,
-      int epochBytesMax,
-      Consumer<byte[]> sink) {
+      Scribe scribe, Registration node, KeyedHash hash, int epochBytesMax, Consumer<byte[]> sink) {
     this.scribe = scribe;
     this.node = node;
     this.hash = hash;

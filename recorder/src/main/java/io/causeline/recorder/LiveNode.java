@@ -38,6 +38,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   private final CountDownLatch firstOutcome = new CountDownLatch(1);
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile @Nullable Long closeBy;
+  private volatile boolean suspended;
 
   private Identity identity;
   private int generation;
@@ -72,6 +73,13 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   /** Does what is due, and returns when to come back unless a socket stirs first. */
   long work(long now) {
     Long deadline = closeBy;
+    if (suspended) {
+      uplink.mute();
+      if (deadline != null) {
+        end();
+      }
+      return now + DRAIN_EVERY_MAX;
+    }
     if (encoder != null && goodbye == null) {
       if (deadline != null) {
         finish(encoder, now - (deadline - 4 * LAST_MOMENT) >= 0);
@@ -109,7 +117,8 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
     int records = from.drain();
     // Aims to find the ring an eighth full, which leaves room for a burst.
     long suited = drainEvery * (config.ringRecords() / 8) / Math.max(1, records);
-    drainEvery = Math.max(DRAIN_EVERY_MIN, Math.min(suited, Math.min(2 * drainEvery, DRAIN_EVERY_MAX)));
+    drainEvery =
+        Math.max(DRAIN_EVERY_MIN, Math.min(suited, Math.min(2 * drainEvery, DRAIN_EVERY_MAX)));
     drainAt = now + drainEvery;
     if (now - batchAt >= 0) {
       batchAt = now + BATCH_EVERY;
@@ -236,6 +245,12 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   public boolean awaitPlan(Duration limit) {
     await(firstOutcome, System.nanoTime() + limit.toNanos());
     return scribe.registration() != null;
+  }
+
+  @Override
+  public void suspend(boolean suspend) {
+    suspended = suspend;
+    dialer.selector().wakeup();
   }
 
   @Override

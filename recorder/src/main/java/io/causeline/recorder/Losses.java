@@ -101,7 +101,7 @@ final class Losses {
       String named = "peer " + (peer != null ? peer : departed) + " has no agent";
       notices.add(new Notice.Loss(from, to, Scope.PEER, named));
     }
-    for (int node : gone.keySet()) {
+    for (int node : List.copyOf(gone.keySet())) {
       Long since = gone.remove(node);
       if (since != null) {
         notices.add(new Notice.Gone(node, since));

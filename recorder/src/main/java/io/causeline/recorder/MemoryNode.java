@@ -8,7 +8,8 @@ import java.util.function.LongSupplier;
 
 /** A recorder with no thread and no socket, for tests: it makes a batch whenever it is asked to. */
 public final class MemoryNode {
-  private static final byte[] HASH_KEY = "for tests, and no secret".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] HASH_KEY =
+      "for tests, and no secret".getBytes(StandardCharsets.UTF_8);
 
   private final Scribe scribe = new Scribe();
   private final Encoder encoder;
@@ -36,6 +37,11 @@ public final class MemoryNode {
               @Override
               public boolean awaitPlan(Duration limit) {
                 return true;
+              }
+
+              @Override
+              public void suspend(boolean suspended) {
+                throw new UnsupportedOperationException("a memory node has no sender to suspend");
               }
 
               @Override

@@ -35,7 +35,9 @@ final class MonitorList {
         hostAndPort.substring(0, colon), Integer.parseInt(hostAndPort.substring(colon + 1)));
   }
 
-  /** The configured addresses stay as a last resort: they may be the only ones that can be reached. */
+  /**
+   * The configured addresses stay as a last resort: they may be the only ones that can be reached.
+   */
   void learn(List<String> members, int node) {
     Set<String> preferred = new LinkedHashSet<>();
     preferred.add(members.isEmpty() ? current : members.get(node % members.size()));

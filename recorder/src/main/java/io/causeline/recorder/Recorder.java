@@ -1,8 +1,12 @@
 package io.causeline.recorder;
 
+import static java.util.Objects.requireNonNull;
+
 import io.causeline.wire.RecordKind;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import io.causeline.wire.Stamp;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +18,19 @@ import org.jspecify.annotations.Nullable;
  * actor, the thread and the message's class have been seen under the current plan.
  */
 public final class Recorder implements AutoCloseable {
+  private static final Supplier<String> NO_PATH = () -> "";
+
   private final Scribe scribe;
   private final Lifecycle lifecycle;
-  private final ThreadLocal<ActorState> threads = new ThreadLocal<>();
+
+  /** A cache by name of the stand-in actors of roots, dead letters and ownerless strands. */
+  private final AtomicReferenceArray<@Nullable ActorState> threads = new AtomicReferenceArray<>(512);
 
   /** The side of a recorder that the sender provides. */
   interface Lifecycle {
     boolean awaitPlan(Duration limit);
+
+    void suspend(boolean suspended);
 
     void close();
   }
@@ -47,40 +57,14 @@ public final class Recorder implements AutoCloseable {
   }
 
   /**
-   * Enters a step that may yet be stashed. It is recorded, and timed, at its first send or by
-   * {@link #endStep}.
+   * Enters an actor outside any step. Nothing is recorded unless it sends. The stamp is 0, or one
+   * that {@link #mark} left.
    */
-  public void deferStep(Context context, ActorState actor, Object message, long id, long bits) {
-    defer(enter(context, actor), RecordKind.STEP, message, received(id), bits);
-  }
-
-  /** Withdraws a deferred step, and leaves it. Returns false if it is already recorded. */
-  public boolean cancelStep(Context context) {
-    Activity activity = context.current();
-    if (activity.deferred != RecordKind.STEP) {
-      return false;
-    }
-    // The handler may still send, which then belongs to the step that the actor has reached.
-    defer(activity, RecordKind.ASIDE, BuiltIn.SIGNAL, Stamp.NONE, 0);
-    return true;
-  }
-
-  /** Records the deferred step, if one is still waiting. Call it before leaving. */
-  public void endStep(Context context) {
-    Activity activity = context.current();
-    if (activity.deferred == RecordKind.STEP) {
-      recordDeferred(context, activity);
-    }
-  }
-
-  /** Enters an actor outside any step. Nothing is recorded unless it sends. */
   public void enter(Context context, ActorState actor, BuiltIn why, long id, long bits) {
-    defer(enter(context, actor), RecordKind.ASIDE, why, id, bits);
-  }
-
-  /** Records and enters something that is in the actor's own order but is no step. */
-  public void aside(Context context, ActorState actor, Object message, long id, long bits) {
-    scribe.record(context, enter(context, actor), RecordKind.ASIDE, message, id, bits);
+    Activity activity = enter(context, actor);
+    activity.deferred = why;
+    activity.deferredId = id;
+    activity.deferredBits = bits;
   }
 
   /** Leaves a stamp that names the running step itself, as the cause of a later aside. */
@@ -101,13 +85,18 @@ public final class Recorder implements AutoCloseable {
     Activity activity = context.current();
     ActorState actor = activity.actor;
     if (actor == null) {
-      recordAlone(context, RecordKind.ROOT, message, Stamp.NONE, 0);
+      root(context, Thread.currentThread().getName(), message);
       return;
     }
     if (activity.deferred != null) {
       recordDeferred(context, activity);
     }
     scribe.send(context, activity, actor, message);
+  }
+
+  /** Leaves the stamp of a send with no past. Does not change what this thread is doing. */
+  public void root(Context context, String thread, Object message) {
+    recordAlone(context, thread, RecordKind.ROOT, message, Stamp.NONE, 0);
   }
 
   /**
@@ -117,8 +106,9 @@ public final class Recorder implements AutoCloseable {
    */
   public void strand(
       Context context, @Nullable ActorState owner, BuiltIn setUp, long id, long bits) {
-    boolean ownerless = owner == null || owner.type == Catalog.THREAD;
-    Activity activity = enterStrand(context, owner == null || ownerless ? thread() : owner);
+    boolean owned = owner != null && owner.type != Catalog.THREAD;
+    Activity activity =
+        enterStrand(context, owned ? requireNonNull(owner) : thread(Thread.currentThread().getName()));
     scribe.record(context, activity, RecordKind.STRAND, setUp, received(id), bits);
   }
 
@@ -144,7 +134,7 @@ public final class Recorder implements AutoCloseable {
   public void deadLetter(Context context, Object message, long id, long bits) {
     long stampId = context.stampId();
     long stampBits = context.stampBits();
-    recordAlone(context, RecordKind.DEAD_LETTER, message, received(id), bits);
+    recordAlone(context, Thread.currentThread().getName(), RecordKind.DEAD_LETTER, message, received(id), bits);
     context.leaveStamp(stampId, stampBits);
   }
 
@@ -194,6 +184,14 @@ public final class Recorder implements AutoCloseable {
     return lifecycle.awaitPlan(limit);
   }
 
+  /**
+   * For simulations: freezes the sender's work for this node, as if its JVM were paused. Closing it
+   * while it is frozen drops its connection with no goodbye, as if it were killed.
+   */
+  public void suspend(boolean suspended) {
+    lifecycle.suspend(suspended);
+  }
+
   /** Sends what is left and says goodbye, within half a second. */
   @Override
   public void close() {
@@ -205,68 +203,48 @@ public final class Recorder implements AutoCloseable {
     return id == Stamp.NONE ? Stamp.UNKNOWN : id;
   }
 
-  private Activity enter(Context context, ActorState actor) {
-    // A deferred step that this one interrupts or replaces began first.
-    for (int level = 0; level <= context.depth(); level++) {
-      Activity outer = context.at(level);
-      if (outer.deferred == RecordKind.STEP && outer.actor == actor) {
-        recordDeferred(context, outer);
-      }
-    }
+  private static Activity enter(Context context, ActorState actor) {
     Activity activity = context.current();
-    if (activity.deferred != null) {
-      activity.forgetDeferred();
-    }
     activity.actor = actor;
     activity.onStrand = false;
+    activity.deferred = null;
     return activity;
   }
 
   private static Activity enterStrand(Context context, ActorState owner) {
-    Activity activity = context.current();
-    activity.clear();
-    activity.actor = owner;
+    Activity activity = enter(context, owner);
     activity.onStrand = true;
     activity.latest = Stamp.NONE;
     activity.clock = 0;
     return activity;
   }
 
-  private static void defer(
-      Activity activity, RecordKind kind, Object message, long id, long bits) {
-    activity.deferred = kind;
-    activity.deferredMessage = message;
-    activity.deferredId = id;
-    activity.deferredBits = bits;
-  }
-
   private void recordDeferred(Context context, Activity activity) {
-    RecordKind kind = activity.deferred;
-    Object message = activity.deferredMessage;
-    activity.forgetDeferred();
-    if (kind != null && activity.actor != null) {
-      activity.actor.step += kind == RecordKind.STEP ? 1 : 0;
-      scribe.record(context, activity, kind, message, activity.deferredId, activity.deferredBits);
-    }
+    BuiltIn why = activity.deferred;
+    activity.deferred = null;
+    scribe.record(
+        context, activity, RecordKind.ASIDE, why, activity.deferredId, activity.deferredBits);
   }
 
   private void conclude(
       Context context, ActorState actor, RecordKind kind, @Nullable Object failure) {
     Activity activity = context.current();
     boolean within = activity.actor == actor && !activity.onStrand;
-    if (within && activity.deferred != null) {
-      recordDeferred(context, activity);
+    long cause = Stamp.NONE;
+    long bits = 0;
+    if (within) {
+      boolean deferred = activity.deferred != null;
+      cause = deferred ? activity.deferredId : activity.head;
+      bits = deferred ? activity.deferredBits : Stamp.tick(activity.clock, Stamp.OWN);
     }
-    long cause = within ? activity.head : Stamp.NONE;
-    long bits = Stamp.tick(within ? activity.clock : 0, Stamp.OWN);
     scribe.record(context, enter(context, actor), kind, failure, cause, bits);
   }
 
   /** Records an event that is in no order but its own, and leaves its stamp. */
-  private void recordAlone(Context context, RecordKind kind, Object message, long id, long bits) {
+  private void recordAlone(Context context, String thread, RecordKind kind, Object message, long id, long bits) {
     context.push();
     try {
-      Activity activity = enterStrand(context, thread());
+      Activity activity = enterStrand(context, thread(thread));
       scribe.record(context, activity, kind, message, id, bits);
       context.leaveStamp(activity.latest, Stamp.tick(activity.clock, 0));
     } finally {
@@ -274,12 +252,12 @@ public final class Recorder implements AutoCloseable {
     }
   }
 
-  private ActorState thread() {
-    String name = Thread.currentThread().getName();
-    ActorState known = threads.get();
+  private ActorState thread(String name) {
+    int slot = name.hashCode() & (threads.length() - 1);
+    ActorState known = threads.get(slot);
     if (known == null || !known.id.equals(name)) {
-      known = new ActorState(null, name, Catalog.THREAD, String::new);
-      threads.set(known);
+      known = new ActorState(null, name, Catalog.THREAD, NO_PATH);
+      threads.set(slot, known);
     }
     return known;
   }

@@ -65,7 +65,10 @@ public record RecorderConfig(
       String[] parts = option.split("=", 2);
       require(
           parts.length == 2 && OPTIONS.contains(parts[0].strip()),
-          "unknown agent option '" + option + "': write NAME=VALUE with a name from " + OPTIONS
+          "unknown agent option '"
+              + option
+              + "': write NAME=VALUE with a name from "
+              + OPTIONS
               + ", and join monitors with +");
       given.put(parts[0].strip(), parts[1].strip());
     }
@@ -76,8 +79,7 @@ public record RecorderConfig(
             name != null ? name : defaultName(),
             monitors.isEmpty() ? List.of() : List.of(monitors.split("\\s*\\+\\s*")));
     String megabytes = given.get("spool-mb");
-    require(
-        megabytes == null || megabytes.matches("[1-9][0-9]{0,2}"), "spool-mb must be 1 to 999");
+    require(megabytes == null || megabytes.matches("[1-9][0-9]{0,2}"), "spool-mb must be 1 to 999");
     return new RecorderConfig(
             defaults.name,
             defaults.monitors,
@@ -92,7 +94,14 @@ public record RecorderConfig(
 
   public RecorderConfig withSizes(int ringRecords, int spoolBytes) {
     return new RecorderConfig(
-        name, monitors, credentials, hashKey, spoolFolder, ringRecords, spoolBytes, clockSkewMicros);
+        name,
+        monitors,
+        credentials,
+        hashKey,
+        spoolFolder,
+        ringRecords,
+        spoolBytes,
+        clockSkewMicros);
   }
 
   /** Also takes the folder's hash key, unless one is set. */

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.causeline.wire.WireException;
 import io.causeline.wire.protocol.Frame;
 import io.causeline.wire.protocol.Frames;
 import java.io.BufferedInputStream;
@@ -14,10 +15,9 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.AccessDeniedException;
-import io.causeline.wire.WireException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What outlives a killed JVM: its node's hello, then the batches that were slow to be acknowledged,
- * as frames of the protocol. While monitors keep up, nothing is written. The JVM holds a lock on the
- * file, which the kernel lifts when it dies, so whoever gets the lock knows that the node is gone.
+ * as frames of the protocol. While monitors keep up, nothing is written. The JVM holds a lock on
+ * the file, which the kernel lifts when it dies, so whoever gets the lock knows that the node is
+ * gone.
  *
  * <p>The file is not mapped, since a thread that waits on a mapped page holds up every collection.
  * Nor is it synced: after a power loss, what is missing is a gap.
@@ -54,7 +55,8 @@ final class SpoolFile {
 
   static SpoolFile create(Path folder, Identity node) throws IOException {
     Files.createDirectories(folder, privateTo(folder, "rwx------"));
-    Path path = folder.toRealPath().resolve(Long.toHexString(node.cluster()) + "-" + node.node() + SUFFIX);
+    Path path =
+        folder.toRealPath().resolve(Long.toHexString(node.cluster()) + "-" + node.node() + SUFFIX);
     // It gets its name only once it is locked, or a neighbour could take the node for dead.
     Path draft = path.resolveSibling(path.getFileName() + ".new");
     FileChannel channel =

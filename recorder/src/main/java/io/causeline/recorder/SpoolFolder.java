@@ -71,7 +71,9 @@ final class SpoolFolder {
   private @Nullable DeadNode adopt(Registration live) throws IOException {
     SpoolFile file = SpoolFile.adopt(folder, live.cluster());
     // A file that cannot be read stays locked, so it is reported once and hides no other.
-    return file == null ? null : new DeadNode(file, dialer, monitors, live.clock().latestPossible());
+    return file == null
+        ? null
+        : new DeadNode(file, dialer, monitors, live.clock().latestPossible());
   }
 
   /** Lets go of the folder, and leaves the node's file there unless nobody needs it. */

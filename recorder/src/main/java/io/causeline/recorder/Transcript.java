@@ -3,7 +3,6 @@ package io.causeline.recorder;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchReader;
 import io.causeline.wire.ByteReader;
-import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;

@@ -2,15 +2,15 @@ package io.causeline.recorder;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.causeline.wire.protocol.Frame;
 import io.causeline.wire.WireException;
+import io.causeline.wire.protocol.Frame;
 import java.io.EOFException;
 import java.io.IOException;
-import javax.net.ssl.SSLException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +95,14 @@ final class Uplink {
 
   boolean isConnected() {
     return welcomed;
+  }
+
+  /** Ignores the socket until the next {@link #work}. */
+  void mute() {
+    if (connection != null) {
+      connection.mute();
+      readable = true;
+    }
   }
 
   void socketReady() {
@@ -272,13 +280,17 @@ final class Uplink {
       return;
     }
     failuresInARow++;
-    boolean misconfigured =
-        cause instanceof ProtocolException || cause instanceof SSLException;
+    boolean misconfigured = cause instanceof ProtocolException || cause instanceof SSLException;
     if (!warned && (misconfigured || allFailed())) {
       warned = true;
       String who = source.identity().name();
-      Log.warn(who + " cannot use monitor " + monitors.current() + ": " + cause.getMessage()
-          + ". The application runs on, and the agent keeps trying");
+      Log.warn(
+          who
+              + " cannot use monitor "
+              + monitors.current()
+              + ": "
+              + cause.getMessage()
+              + ". The application runs on, and the agent keeps trying");
     }
     if (monitors.isHome()) {
       homecomingAt = now + homecomingDelay;

@@ -1,0 +1,168 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.protocol.Frame;
+import io.causeline.wire.protocol.Frames;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+
+/** The agent's side of a monitor, with faults to order. */
+final class MockMonitor implements AutoCloseable {
+  enum Fault {
+    NONE,
+    /** Accepts connections, as the kernel does for a stopped process, and reads nothing. */
+    PAUSED,
+    /** Answers pings but stores nothing, as when it is cut off from its peers. */
+    ISOLATED
+  }
+
+  /** What the monitors of one cluster share. */
+  static final class Cluster {
+    final List<String> members = new CopyOnWriteArrayList<>();
+    final Map<Long, Integer> nodesByToken = new ConcurrentHashMap<>();
+    final Map<Integer, Frame.Goodbye> goodbyes = new ConcurrentHashMap<>();
+    final AtomicInteger lastNode = new AtomicInteger();
+    volatile long id = 77;
+    volatile Frame.Plan plan = new Frame.Plan(CapturePlan.EMPTY.encode(), false);
+    private final Map<Integer, ConcurrentNavigableMap<Long, byte[]>> batches =
+        new ConcurrentHashMap<>();
+
+    long now() {
+      return 1_800_000_000_000_000L + System.nanoTime() / 1000;
+    }
+
+    ConcurrentNavigableMap<Long, byte[]> batchesOf(int node) {
+      return batches.computeIfAbsent(node, unused -> new ConcurrentSkipListMap<>());
+    }
+
+    Transcript transcriptOf(int node) {
+      Transcript transcript = new Transcript();
+      batchesOf(node).values().forEach(transcript::add);
+      return transcript;
+    }
+  }
+
+  volatile Fault fault = Fault.NONE;
+  final Map<Socket, Integer> connectedNodes = new ConcurrentHashMap<>();
+
+  private final Cluster cluster;
+  private final ServerSocket server;
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+
+  MockMonitor(Cluster cluster) throws IOException {
+    this(cluster, new ServerSocket(0, 200, InetAddress.getLoopbackAddress()));
+  }
+
+  MockMonitor(Cluster cluster, ServerSocket server) {
+    this.cluster = cluster;
+    this.server = server;
+    cluster.members.add("127.0.0.1:" + server.getLocalPort());
+    inBackground(this::accept);
+  }
+
+  void sendToAll(Frame frame) throws IOException {
+    for (Socket socket : connectedNodes.keySet()) {
+      send(socket, frame);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private void accept() throws IOException {
+    while (true) {
+      Socket socket = server.accept();
+      socket.setTcpNoDelay(true);
+      sockets.add(socket);
+      inBackground(
+          () -> {
+            try (socket) {
+              serve(socket, new DataInputStream(new BufferedInputStream(socket.getInputStream())));
+            } finally {
+              connectedNodes.remove(socket);
+            }
+          });
+    }
+  }
+
+  private void serve(Socket socket, DataInputStream in) throws IOException {
+    Frame.Hello hello = (Frame.Hello) next(socket, in);
+    if (hello.node() != 0 && hello.cluster() != cluster.id) {
+      send(socket, new Frame.Refused(Frame.Reason.UNKNOWN_NODE, "another cluster's"));
+      return;
+    }
+    int node =
+        cluster.nodesByToken.computeIfAbsent(
+            hello.token(), unused -> cluster.lastNode.incrementAndGet());
+    var held = cluster.batchesOf(node);
+    long wanted = held.isEmpty() ? 0 : held.lastKey() + 1;
+    send(socket, new Frame.Welcome(cluster.id, node, cluster.now(), wanted, cluster.members));
+    send(socket, cluster.plan);
+    if (wanted > 0) {
+      send(socket, new Frame.Ack(wanted - 1));
+    }
+    connectedNodes.put(socket, node);
+    while (true) {
+      Frame frame = next(socket, in);
+      if (frame instanceof Frame.Ping ping) {
+        send(socket, new Frame.Pong(ping.nonce(), cluster.now(), 0));
+      } else if (frame instanceof Frame.Batch batch && fault == Fault.NONE) {
+        long number = BatchHeader.read(batch.bytes()).number();
+        held.put(number, batch.bytes());
+        send(socket, new Frame.Ack(number));
+      } else if (frame instanceof Frame.Goodbye goodbye) {
+        cluster.goodbyes.put(node, goodbye);
+        return;
+      }
+    }
+  }
+
+  private Frame next(Socket socket, DataInputStream in) throws IOException {
+    Frame frame = Frames.read(in);
+    while (fault == Fault.PAUSED && !socket.isClosed()) {
+      LockSupport.parkNanos(5_000_000);
+    }
+    return frame;
+  }
+
+  private synchronized void send(Socket socket, Frame frame) throws IOException {
+    socket.getOutputStream().write(Frames.encode(frame));
+  }
+
+  private interface Task {
+    void run() throws IOException;
+  }
+
+  private static void inBackground(Task task) {
+    Thread thread =
+        new Thread(
+            () -> {
+              try {
+                task.run();
+              } catch (IOException closed) {
+                // One end has closed the socket, which is how every connection here ends.
+              }
+            });
+    thread.setDaemon(true);
+    thread.start();
+  }
+}
