@@ -3,10 +3,9 @@ package io.causeline.recorder;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.wire.RecordKind;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import io.causeline.wire.Stamp;
 import java.time.Duration;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +17,12 @@ import org.jspecify.annotations.Nullable;
  * actor, the thread and the message's class have been seen under the current plan.
  */
 public final class Recorder implements AutoCloseable {
-  private static final Supplier<String> NO_PATH = () -> "";
-
   private final Scribe scribe;
   private final Lifecycle lifecycle;
 
   /** A cache by name of the stand-in actors of roots, dead letters and ownerless strands. */
-  private final AtomicReferenceArray<@Nullable ActorState> threads = new AtomicReferenceArray<>(512);
+  private final AtomicReferenceArray<@Nullable ActorState> threads =
+      new AtomicReferenceArray<>(512);
 
   /** The side of a recorder that the sender provides. */
   interface Lifecycle {
@@ -108,7 +106,8 @@ public final class Recorder implements AutoCloseable {
       Context context, @Nullable ActorState owner, BuiltIn setUp, long id, long bits) {
     boolean owned = owner != null && owner.type != Catalog.THREAD;
     Activity activity =
-        enterStrand(context, owned ? requireNonNull(owner) : thread(Thread.currentThread().getName()));
+        enterStrand(
+            context, owned ? requireNonNull(owner) : thread(Thread.currentThread().getName()));
     scribe.record(context, activity, RecordKind.STRAND, setUp, received(id), bits);
   }
 
@@ -134,7 +133,13 @@ public final class Recorder implements AutoCloseable {
   public void deadLetter(Context context, Object message, long id, long bits) {
     long stampId = context.stampId();
     long stampBits = context.stampBits();
-    recordAlone(context, Thread.currentThread().getName(), RecordKind.DEAD_LETTER, message, received(id), bits);
+    recordAlone(
+        context,
+        Thread.currentThread().getName(),
+        RecordKind.DEAD_LETTER,
+        message,
+        received(id),
+        bits);
     context.leaveStamp(stampId, stampBits);
   }
 
@@ -241,7 +246,8 @@ public final class Recorder implements AutoCloseable {
   }
 
   /** Records an event that is in no order but its own, and leaves its stamp. */
-  private void recordAlone(Context context, String thread, RecordKind kind, Object message, long id, long bits) {
+  private void recordAlone(
+      Context context, String thread, RecordKind kind, Object message, long id, long bits) {
     context.push();
     try {
       Activity activity = enterStrand(context, thread(thread));
@@ -256,7 +262,7 @@ public final class Recorder implements AutoCloseable {
     int slot = name.hashCode() & (threads.length() - 1);
     ActorState known = threads.get(slot);
     if (known == null || !known.id.equals(name)) {
-      known = new ActorState(null, name, Catalog.THREAD, NO_PATH);
+      known = new ActorState(null, name, Catalog.THREAD, () -> "");
       threads.set(slot, known);
     }
     return known;

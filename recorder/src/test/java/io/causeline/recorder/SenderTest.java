@@ -157,7 +157,7 @@ class SenderTest {
     long oldId = context.stampId();
     long oldBits = context.stampBits();
     awaitSteps(1, 3);
-    cluster.id++;
+    cluster.id = 78;
     intake().close();
     Await.until("it is a new node", () -> !cluster.batchesOf(2).isEmpty());
     recorder.step(context, actor, "late", oldId, oldBits);
