@@ -1,0 +1,305 @@
+import { html, show, svg } from "../dom.js";
+import { clipped, duration, millis, plural, values, what, who } from "../format.js";
+import { Layout, laneOf } from "./layout.js";
+
+/** @typedef {import("./layout.js").Row} Row */
+/** @typedef {{row: Row} | {folded: Row[]} | {missing: string}} Line */
+/** @typedef {{x: number, y: number}} Point */
+
+const GUTTER = 76;
+const LINE_HEIGHT = 46;
+const LANE_LEAST = 124;
+const LANE_MOST = 240;
+const CHAR_WIDTH = 6.7;
+const UNFOLD_STEP = 25;
+
+/**
+ * A chain as a sequence diagram, with a lane for each actor.
+ * @param {Violation} report @param {(events: ChainEvent[]) => void} onSelect
+ */
+export function diagram(report, onSelect) {
+  const layout = new Layout(report);
+  const scroller = html("div", { class: "diagram" });
+  let selected = layout.rows.find((row) => row.events.some((it) => it.id === report.trigger));
+
+  function redraw() {
+    const drawing = new Drawing(layout, scroller.clientWidth, selected, act);
+    show(scroller, [drawing.header(), drawing.body()]);
+  }
+
+  /** @param {Line} line */
+  function act(line) {
+    if ("folded" in line) {
+      for (const row of line.folded.slice(-UNFOLD_STEP)) {
+        row.hidden = false;
+      }
+    } else if ("row" in line) {
+      selected = line.row;
+      onSelect(selected.events);
+    }
+    redraw();
+    /** @type {SVGElement | null} */ (scroller.querySelector(".selected"))?.focus({
+      preventScroll: true,
+    });
+  }
+
+  let drawnWidth = 0;
+  new ResizeObserver(() => {
+    if (scroller.offsetWidth !== drawnWidth) {
+      drawnWidth = scroller.offsetWidth;
+      redraw();
+      showTrigger(scroller);
+    }
+  }).observe(scroller);
+  onSelect(selected?.events ?? []);
+  return html("section", { class: "chain" }, scroller, legend(layout));
+}
+
+/** @param {HTMLElement} scroller */
+function showTrigger(scroller) {
+  const dot = /** @type {SVGCircleElement | null} */ (scroller.querySelector("circle.trigger"));
+  scroller.scrollLeft = (dot?.cx.baseVal.value ?? 0) + LANE_LEAST * 1.5 - scroller.clientWidth;
+  scroller.scrollTop = (dot?.cy.baseVal.value ?? 0) + LINE_HEIGHT * 4 - scroller.clientHeight;
+}
+
+/** @param {Layout} layout */
+function legend({ report, triggerPast }) {
+  /** @param {string} tone @param {string} text */
+  const key = (tone, text) => html("span", { class: tone }, text);
+  return html(
+    "div",
+    { class: "legend" },
+    key("trigger", "Trigger"),
+    key("past", "Led to the trigger"),
+    report.matches.length > 0 && key("match", "Matches the clause"),
+    triggerPast.size < report.events.length && key("other", "Other events"),
+    html("i", {}, "Only lines are evidence of order. Click a row for details."),
+  );
+}
+
+/** One drawing of the rows that are not folded away. */
+class Drawing {
+  /**
+   * @param {Layout} layout @param {number} room @param {Row | undefined} selected
+   * @param {(line: Line) => void} act
+   */
+  constructor(layout, room, selected, act) {
+    this.layout = layout;
+    this.selected = selected;
+    this.act = act;
+    this.lines = linesOf(layout);
+    const shown = layout.rows.filter((row) => !row.hidden).flatMap((row) => row.events);
+    /** The first event of each lane. @type {Map<string, ChainEvent>} */
+    this.lanes = new Map();
+    for (const event of shown) {
+      this.lanes.set(laneOf(event), this.lanes.get(laneOf(event)) ?? event);
+    }
+    this.laneWidth = Math.max(
+      LANE_LEAST,
+      Math.min(LANE_MOST, Math.floor((room - GUTTER) / this.lanes.size)),
+    );
+    this.width = Math.max(room, GUTTER + this.laneWidth * this.lanes.size);
+    this.laneX = new Map(
+      [...this.lanes.keys()].map((lane, at) => [lane, GUTTER + (at + 0.5) * this.laneWidth]),
+    );
+    /** @type {Map<string, Point & {event: ChainEvent}>} */
+    this.points = new Map();
+    this.lines.forEach((line, at) => {
+      for (const event of "row" in line ? line.row.events : []) {
+        this.points.set(event.id, { x: this.laneX.get(laneOf(event)) ?? 0, y: lineY(at), event });
+      }
+    });
+  }
+
+  /** @param {string} id */
+  point(id) {
+    return /** @type {Point & {event: ChainEvent}} */ (this.points.get(id));
+  }
+
+  /** @param {ChainEvent} event */
+  tone(event) {
+    return this.layout.part(event) ?? (this.layout.triggerPast.has(event.id) ? "past" : "other");
+  }
+
+  header() {
+    const lanes = [...this.lanes.values()].map((event) => {
+      const className = event.actorClass?.replace(/.*\./, "");
+      const title = [who(event), event.actorClass, event.node].filter(Boolean).join("\n");
+      const lane = html(
+        "div",
+        { title },
+        html("b", {}, who(event)),
+        html("span", {}, className),
+        html("span", {}, event.node),
+      );
+      lane.style.width = `${this.laneWidth}px`;
+      return lane;
+    });
+    const header = html("div", { class: "lanes" }, ...lanes);
+    header.style.cssText = `width: ${this.width}px; padding-left: ${GUTTER}px`;
+    return header;
+  }
+
+  body() {
+    const height = this.lines.length * LINE_HEIGHT + 16;
+    const lifelines = [...this.laneX.values()].map((x) =>
+      svg("line", { class: "lifeline", x1: x, x2: x, y2: height }),
+    );
+    return svg(
+      "svg",
+      { width: this.width, height, role: "group", "aria-label": "Sequence diagram" },
+      ...lifelines,
+      ...this.layout.report.links.map((link) => this.link(link)),
+      ...this.lines.map((line, at) => this.line(line, lineY(at))),
+    );
+  }
+
+  /** @param {Link} link */
+  link(link) {
+    const [from, to] = [this.points.get(link.from), this.points.get(link.to)];
+    if (!from || !to) {
+      return undefined;
+    }
+    const inPast = this.layout.triggerPast.has(link.to) ? "past" : "other";
+    if (link.kind === "same-actor") {
+      return svg("path", { class: `order ${inPast}`, d: `M${from.x} ${from.y}L${to.x} ${to.y}` });
+    }
+    // A message that was overtaken, or sent to self, runs down beside its lane before it arrives.
+    const side = to.x > from.x ? -1 : 1;
+    const tip = to.x + side * 7;
+    const route = from.y === to.y ? "" : `H${to.x + side * 26}V${to.y}`;
+    return svg(
+      "g",
+      { class: `message ${this.layout.part(from.event) ?? this.layout.part(to.event) ?? inPast}` },
+      svg("path", { d: `M${from.x} ${from.y}${route}H${tip}` }),
+      svg("polygon", {
+        points: `${tip},${to.y} ${tip + side * 9},${to.y - 4.5} ${tip + side * 9},${to.y + 4.5}`,
+      }),
+    );
+  }
+
+  /** @param {Line} line @param {number} y */
+  line(line, y) {
+    if ("missing" in line) {
+      return this.missing(line.missing, y);
+    }
+    const folded = "folded" in line;
+    const chosen = !folded && line.row === this.selected;
+    return svg(
+      "g",
+      {
+        class: folded ? "fold" : `row${chosen ? " selected" : ""}`,
+        tabindex: 0,
+        role: "button",
+        click: () => this.act(line),
+        keydown: (event) => /** @type {KeyboardEvent} */ (event).key === "Enter" && this.act(line),
+      },
+      svg("rect", { y: y - 26, width: this.width, height: LINE_HEIGHT }),
+      ...(folded ? this.fold(line.folded, y) : this.row(line.row, y)),
+    );
+  }
+
+  /** @param {Row[]} rows @param {number} y */
+  fold(rows, y) {
+    const events = plural(rows.flatMap((row) => row.events).length, "event");
+    const text = `${events} folded · show ${rows.length > UNFOLD_STEP ? "more" : "them"}`;
+    // Repeated, so that one is in view however far the diagram is scrolled sideways.
+    const copies = Math.max(1, Math.floor(this.width / 600));
+    return Array.from({ length: copies }, (_, at) =>
+      svg("text", { x: ((at + 0.5) * this.width) / copies, y: y + 1 }, text),
+    );
+  }
+
+  /** @param {Row} row @param {number} y */
+  row({ events }, y) {
+    const [first, receive] = events;
+    const trigger = this.point(this.layout.report.trigger).event;
+    const offset = events.includes(trigger) ? 0 : millis(first.time) - millis(trigger.time);
+    const time = offset === 0 ? "0" : `${offset < 0 ? "−" : "+"}${duration(offset)}`;
+    const { x } = this.point(first.id);
+    const name = receive ? (first.message ?? "") : what(first);
+    const fields = values({ ...receive?.fields, ...first.fields });
+    const other = receive ? this.point(receive.id).x : x;
+    const room = Math.max(Math.abs(other - x), this.laneWidth * 2) / CHAR_WIDTH;
+    const detail =
+      fields && room - name.length > 8 ? ` ${clipped(fields, room - name.length)}` : "";
+    const tone = events.map((event) => this.layout.part(event)).find(Boolean) ?? this.tone(first);
+    return [
+      svg("title", {}, `${who(first)} ${what(first)} ${fields}`),
+      svg("text", { class: "time", x: GUTTER - 8, y: y + 4 }, time),
+      svg(
+        "text",
+        { class: `label ${tone}`, x: this.centre((x + other) / 2, name + detail), y: y - 10 },
+        name,
+        svg("tspan", {}, detail),
+      ),
+      ...events.flatMap((event) => this.dot(event)),
+    ];
+  }
+
+  /** @param {ChainEvent} event */
+  dot(event) {
+    const { x, y } = this.point(event.id);
+    const tone = this.tone(event);
+    const remark = this.remark(event);
+    return [
+      svg("circle", { class: tone, cx: x, cy: y, r: this.layout.part(event) ? 7 : 4 }),
+      remark &&
+        svg("text", { class: `remark ${tone}`, x: this.centre(x, remark), y: y + 19 }, remark),
+    ];
+  }
+
+  /** @param {ChainEvent} event */
+  remark(event) {
+    if (this.layout.unordered.includes(event.id)) {
+      return "not ordered with the trigger";
+    }
+    return this.layout.part(event) ?? (event.id === this.layout.fork && "the chains fork here");
+  }
+
+  /** @param {string} pattern @param {number} y */
+  missing(pattern, y) {
+    const text = clipped(`Missing: ${pattern}`, (this.width - GUTTER - 40) / CHAR_WIDTH);
+    const width = text.length * CHAR_WIDTH + 20;
+    const x = this.centre(this.point(this.layout.report.trigger).x, `${text}   `);
+    return svg(
+      "g",
+      { class: "missing" },
+      svg("rect", { x: x - width / 2, y: y - 16, width, height: 28, rx: 6 }),
+      svg("text", { x, y: y + 2 }, text),
+    );
+  }
+
+  /** The nearest place to x at which the text fits. @param {number} x @param {string} text */
+  centre(x, text) {
+    const half = (text.length * CHAR_WIDTH) / 2 + 4;
+    return Math.max(GUTTER + half, Math.min(x, this.width - half));
+  }
+}
+
+/** @param {number} line */
+function lineY(line) {
+  return line * LINE_HEIGHT + 34;
+}
+
+/** A missing event is shown where it was due. @param {Layout} layout @returns {Line[]} */
+function linesOf({ rows, report }) {
+  /** @type {Line[]} */
+  const lines = [];
+  for (const row of rows) {
+    const last = lines.at(-1);
+    if (row.hidden && last && "folded" in last) {
+      last.folded.push(row);
+    } else {
+      lines.push(row.hidden ? { folded: [row] } : { row });
+    }
+  }
+  if (report.missing) {
+    const backward = /^must\s+be\s+(preceded|caused)/.test(report.clauseText);
+    const trigger = lines.findIndex(
+      (line) => "row" in line && line.row.events.some((event) => event.id === report.trigger),
+    );
+    lines.splice(backward ? trigger : lines.length, 0, { missing: report.missing });
+  }
+  return lines;
+}

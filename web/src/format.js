@@ -1,0 +1,69 @@
+/** @param {number} number */
+export function count(number) {
+  return number.toLocaleString("en-US");
+}
+
+/** @param {number} number @param {string} noun */
+export function plural(number, noun) {
+  return `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+}
+
+/** @param {string} time RFC 3339 */
+export function utc(time) {
+  return new Date(time).toISOString().slice(0, 19).replace("T", " ");
+}
+
+/** Milliseconds since 1970, with the microseconds that Date drops. @param {string} time */
+export function millis(time) {
+  return Date.parse(time) + Number(`0.${time.match(/\.\d{3}(\d+)/)?.[1] ?? 0}`);
+}
+
+/** @param {number} ms */
+export function duration(ms) {
+  const size = Math.abs(ms);
+  if (size < 1000) {
+    return `${size.toFixed(size < 100 ? 1 : 0)} ms`;
+  }
+  if (size < 120_000) {
+    return `${(size / 1000).toFixed(1)} s`;
+  }
+  return size < 7_200_000
+    ? `${Math.round(size / 60_000)} min`
+    : `${Math.round(size / 3_600_000)} h`;
+}
+
+/** @param {unknown} field */
+export function value(field) {
+  return typeof field === "string" ? JSON.stringify(field) : String(field);
+}
+
+/** @param {Values} named */
+export function values(named) {
+  return Object.entries(named)
+    .map(([name, field]) => `${name}: ${value(field)}`)
+    .join(", ");
+}
+
+/** @param {string} text @param {number} most */
+export function clipped(text, most) {
+  return text.length <= most ? text : `${text.slice(0, Math.max(0, most - 1))}…`;
+}
+
+/** The event's actor, or what stands in for one. @param {ChainEvent} event */
+export function who(event) {
+  if (event.kind === "dead-letter") {
+    return event.actor ?? "dead letters";
+  }
+  return event.actor ?? (event.thread ? `thread ${event.thread}` : "no actor");
+}
+
+/** Such as "sends DockRelease". @param {ChainEvent} event */
+export function what(event) {
+  const verb = event.kind === "dead-letter" ? "dead letter" : `${event.kind}s`;
+  return `${verb} ${event.message ?? ""}`.trim();
+}
+
+/** The address of a search. @param {Record<string, string>} search */
+export function reportsAddress(search) {
+  return `#/reports?${new URLSearchParams(search)}`;
+}

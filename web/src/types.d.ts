@@ -1,0 +1,120 @@
+// The JSON of the HTTP API, as docs/http-api.md describes it.
+
+type Values = Record<string, unknown>;
+
+interface ChainEvent {
+  id: string;
+  kind: "send" | "receive" | "start" | "stop" | "fail" | "dead-letter";
+  node: string;
+  actor: string | null;
+  actorClass?: string;
+  thread?: string;
+  step?: number;
+  continuation?: boolean;
+  message?: string;
+  fields: Values;
+  time: string;
+}
+
+interface Link {
+  from: string;
+  to: string;
+  kind: "message" | "same-actor";
+}
+
+interface Violation {
+  id: string;
+  rule: string;
+  clause: number;
+  clauseText: string;
+  summary: string;
+  bindings: Values;
+  trigger: string;
+  matches: string[];
+  missing?: string;
+  complete: boolean;
+  assumes?: string;
+  settledAt: string;
+  acknowledgedAt?: string;
+  events: ChainEvent[];
+  links: Link[];
+}
+
+interface ReportPage {
+  reports: Violation[];
+  next?: string;
+}
+
+interface Group {
+  id: string;
+  rule: string;
+  clause: number;
+  shape: string[];
+  count: number;
+  first: string;
+  last: string;
+  example: string;
+}
+
+interface Gap {
+  id: string;
+  rules: string[];
+  from: string;
+  to: string | null;
+  reason: string;
+  nodes?: string[];
+  keys?: Values[];
+  keyRanges?: number[];
+  suspects?: Violation[];
+}
+
+interface GapPage {
+  changes: { gap: Gap }[];
+  next: number;
+  more: boolean;
+}
+
+interface RuleFile {
+  version: number;
+  text: string;
+}
+
+interface RuleStatus {
+  since?: string;
+  name: string;
+  counts: { triggers: number; held: number; violated: number; unchecked: number; errors: string[] };
+  neverMatched: string[];
+}
+
+interface NodeStatus {
+  name: string;
+  state: "live" | "silent" | "exited" | "gone";
+  since: string;
+  intake?: string;
+  problem?: string;
+}
+
+interface Status {
+  monitor: string;
+  now: string;
+  checkedThrough: string | null;
+  problem?: string;
+  warning?: string;
+  reports: number;
+  gaps: number;
+  openGaps: number;
+  rulesVersion: number;
+  rules: RuleStatus[];
+  monitors: { name: string; up: boolean; leader: boolean; voter: boolean; state: string }[];
+  nodes: NodeStatus[];
+  off: { scope: "rule" | "node" | "fleet"; name: string }[];
+}
+
+/** One screen. It is refreshed when it opens, and then with each new status. */
+interface View {
+  title: string;
+  element: HTMLElement;
+  refresh(status: Status): Promise<void>;
+}
+
+type Child = Node | string | false | null | undefined;

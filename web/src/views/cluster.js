@@ -1,0 +1,125 @@
+import { get } from "../api.js";
+import { badge, html, note, part, section, table } from "../dom.js";
+import { count, plural, reportsAddress, utc } from "../format.js";
+
+const NODES_LISTED = 1000;
+const NODE_TONES = /** @type {const} */ ({
+  silent: "bad",
+  live: "good",
+  gone: "plain",
+  exited: "plain",
+});
+
+/** Rules, monitors and application nodes. @returns {View} */
+export function clusterView() {
+  const rules = part(drawRules);
+  const monitors = part(drawMonitors);
+  const nodes = part(drawNodes);
+  const file = part((/** @type {RuleFile} */ { version, text }) => [
+    text && section(`Rule file, version ${version}`, html("pre", {}, text)),
+  ]);
+  let fileVersion = -1;
+  return {
+    title: "Cluster",
+    element: html(
+      "div",
+      {},
+      rules.element,
+      html("div", { class: "pair" }, monitors.element, nodes.element),
+      file.element,
+    ),
+    async refresh(status) {
+      const { monitor, warning, off } = status;
+      rules.update({ rules: status.rules, off });
+      monitors.update({ monitors: status.monitors, monitor, warning });
+      nodes.update({ nodes: status.nodes, off });
+      if (fileVersion !== status.rulesVersion) {
+        file.update(await get("rules"));
+        fileVersion = status.rulesVersion;
+      }
+    },
+  };
+}
+
+/** @param {Status["off"]} off @param {string} scope @param {string} name */
+function offBadge(off, scope, name) {
+  const isOff = off.some((it) => it.scope === "fleet" || (it.scope === scope && it.name === name));
+  return isOff && badge("switched off", "doubt");
+}
+
+/** @param {Pick<Status, "rules" | "off">} status */
+function drawRules({ rules, off }) {
+  const rows = rules.map(({ name, counts, neverMatched }) => [
+    html("a", { href: reportsAddress({ rule: name }), class: "nowrap" }, name),
+    ...[counts.triggers, counts.held, counts.violated, counts.unchecked].map(count),
+    html(
+      "div",
+      {},
+      offBadge(off, "rule", name),
+      ...counts.errors.map((error) => html("div", {}, badge("error", "bad"), error)),
+      ...neverMatched.map((it) =>
+        html("div", {}, badge("never matched", "plain"), html("code", {}, it)),
+      ),
+    ),
+  ]);
+  return [
+    section(
+      plural(rules.length, "rule"),
+      rules.length > 0
+        ? table(["Rule", "#Triggers", "#Held", "#Violated", "#Unchecked", ""], rows)
+        : note("Install some with ", html("code", {}, "causeline rules apply FILE"), "."),
+    ),
+  ];
+}
+
+/** @param {Pick<Status, "monitors" | "monitor" | "warning">} status */
+function drawMonitors({ monitors, monitor, warning }) {
+  const rows = monitors.map((it) => [
+    it.name === monitor ? `${it.name} (this one)` : it.name,
+    it.up ? badge(it.state, it.voter ? "good" : "doubt") : badge("down", "bad"),
+    it.leader ? "leader" : it.voter ? "voter" : "no vote",
+  ]);
+  return [
+    section(
+      plural(monitors.length, "monitor"),
+      warning && note(badge("warning", "doubt"), warning),
+      table(["Monitor", "State", "Role"], rows),
+    ),
+  ];
+}
+
+/** @param {Pick<Status, "nodes" | "off">} status */
+function drawNodes({ nodes, off }) {
+  const urgency = Object.keys(NODE_TONES);
+  const rows = nodes
+    .toSorted((a, b) => urgency.indexOf(a.state) - urgency.indexOf(b.state))
+    .slice(0, NODES_LISTED)
+    .map((node) => [
+      node.name,
+      html(
+        "span",
+        {},
+        badge(node.state, NODE_TONES[node.state]),
+        offBadge(off, "node", node.name),
+        node.problem,
+      ),
+      html("time", {}, utc(node.since)),
+      node.intake,
+    ]);
+  return [
+    section(
+      plural(nodes.length, "application node"),
+      nodes.length > 0
+        ? html(
+            "div",
+            { class: "scrolls" },
+            table(["Node", "State", "Since (UTC)", "Sends to"], rows),
+          )
+        : note(
+            "Start a JVM with the argument from ",
+            html("code", {}, "causeline agent-flag"),
+            ".",
+          ),
+    ),
+  ];
+}

@@ -1,0 +1,170 @@
+import { get } from "../api.js";
+import { badge, html, note, part, section, show, svg, table } from "../dom.js";
+import { clipped, count, duration, millis, plural, utc } from "../format.js";
+
+const SPANS = { "5 min": 300_000, "1 h": 3_600_000, "24 h": 86_400_000, "30 days": 2_592_000_000 };
+const GAPS_LISTED = 200;
+const NAME_WIDTH = 190;
+const ROW_HEIGHT = 24;
+const TICKS = 5;
+
+/** What has been checked over time, for each rule, and the gaps in it. @returns {View} */
+export function coverageView() {
+  /** @type {Map<string, Gap>} */
+  const gaps = new Map();
+  let position = 0;
+  let span = SPANS["5 min"];
+  let drawChart = () => {};
+  const chart = html("div", { class: "timeline" });
+  const list = part(drawGaps);
+  const choice = html(
+    "select",
+    { "aria-label": "Time shown", change: choose },
+    ...Object.entries(SPANS).map(([label, value]) => html("option", { value }, `Last ${label}`)),
+  );
+
+  function choose() {
+    span = Number(choice.value);
+    drawChart();
+  }
+
+  return {
+    title: "Coverage",
+    element: html(
+      "div",
+      {},
+      section("What has been checked", choice, chart, legend()),
+      list.element,
+    ),
+    async refresh(status) {
+      try {
+        for (let more = true; more; ) {
+          /** @type {GapPage} */
+          const page = await get("gaps", {
+            after: String(position),
+            limit: "500",
+            chains: "false",
+          });
+          for (const { gap } of page.changes) {
+            gaps.set(gap.id, gap);
+          }
+          ({ next: position, more } = page);
+        }
+      } catch (failure) {
+        // Without the gaps, the chart would show as checked what may not be.
+        show(chart, []);
+        throw failure;
+      }
+      const sorted = [...gaps.values()].sort(
+        (a, b) => Number(!b.to) - Number(!a.to) || millis(b.from) - millis(a.from),
+      );
+      drawChart = () => show(chart, [timeline(status, sorted, span, chart.clientWidth)]);
+      drawChart();
+      list.update(sorted);
+    },
+  };
+}
+
+function legend() {
+  const keys = {
+    checked: "Checked",
+    gap: "Gap: some triggers unchecked",
+    suspected: "Gap with suspects",
+    pending: "Not checked yet",
+  };
+  return html(
+    "div",
+    { class: "legend" },
+    ...Object.entries(keys).map(([tone, text]) => html("span", { class: tone }, text)),
+  );
+}
+
+/** @param {Status} status @param {Gap[]} gaps @param {number} span @param {number} width */
+function timeline(status, gaps, span, width) {
+  if (status.rules.length === 0) {
+    return note("No rules are installed, so nothing is checked.");
+  }
+  const now = millis(status.now);
+  const right = width - 8;
+  /** @param {number} time */
+  const x = (time) =>
+    Math.max(NAME_WIDTH, Math.min(right, right - ((now - time) / span) * (right - NAME_WIDTH)));
+  /** @param {string} tone @param {number} from @param {number} to @param {number} y */
+  const bar = (tone, from, to, y) =>
+    svg("rect", {
+      class: tone,
+      x: x(from),
+      y,
+      width: Math.max(tone === "checked" ? 0 : 3, x(to) - x(from)),
+      height: ROW_HEIGHT - 6,
+    });
+  const through = status.checkedThrough ? millis(status.checkedThrough) : 0;
+  const inView = gaps.filter((gap) => !gap.to || millis(gap.to) > now - span);
+
+  const rows = status.rules.flatMap(({ name, since }, at) => {
+    const y = (at + 1) * ROW_HEIGHT;
+    const start = since ? millis(since) : now;
+    /** Thousands of gaps fall on the same pixels. @type {Map<string, Gap>} */
+    const distinct = new Map();
+    for (const gap of inView.filter((it) => it.rules.includes(name))) {
+      distinct.set(
+        `${Math.round(x(millis(gap.from)))} ${Math.round(x(gap.to ? millis(gap.to) : now))} ${!gap.suspects}`,
+        gap,
+      );
+    }
+    const gapBars = [...distinct.values()].map((gap) =>
+      svg(
+        "a",
+        { href: `#/gaps/${gap.id}` },
+        svg("title", {}, gap.reason),
+        bar(gap.suspects ? "suspected" : "gap", millis(gap.from), gap.to ? millis(gap.to) : now, y),
+      ),
+    );
+    const label = svg("text", { y: y + 13 }, clipped(name, 26));
+    return [label, bar("pending", start, now, y), bar("checked", start, through, y), ...gapBars];
+  });
+
+  const bottom = (status.rules.length + 1) * ROW_HEIGHT;
+  const ticks = Array.from({ length: TICKS + 1 }, (_, at) => {
+    const time = now - (span * at) / TICKS;
+    const text = utc(new Date(time).toISOString()).slice(span < SPANS["24 h"] ? 11 : 5);
+    return svg(
+      "text",
+      { class: "tick", x: x(time), y: bottom + 12, "text-anchor": at ? "middle" : "end" },
+      at ? text : `${text} UTC`,
+    );
+  });
+  const marker = status.checkedThrough && [
+    svg("line", { x1: x(through), x2: x(through), y1: 4, y2: bottom - 4 }),
+    svg(
+      "text",
+      { x: x(through) - 6, y: 14, "text-anchor": "end" },
+      `checked through ${utc(status.checkedThrough)}`,
+    ),
+  ];
+  return svg("svg", { width, height: bottom + 20 }, ...rows, ...ticks, ...(marker || []));
+}
+
+/** @param {Gap[]} gaps */
+function drawGaps(gaps) {
+  if (gaps.length === 0) {
+    return [section("No gaps", note("Nothing up to the line above was left unchecked."))];
+  }
+  const rows = gaps
+    .slice(0, GAPS_LISTED)
+    .map((gap) => [
+      html("time", {}, utc(gap.from)),
+      gap.to ? duration(millis(gap.to) - millis(gap.from)) : badge("open", "doubt"),
+      html("a", { href: `#/gaps/${gap.id}` }, gap.reason),
+      gap.rules.length > 3 ? plural(gap.rules.length, "rule") : gap.rules.join(", "),
+      count(gap.suspects?.length ?? 0),
+    ]);
+  return [
+    section(
+      plural(gaps.length, "gap"),
+      table(["From (UTC)", "Length", "Why", "Rules", "#Suspects"], rows),
+      gaps.length > rows.length &&
+        note(`The latest ${rows.length} are shown; "causeline gaps" lists all.`),
+    ),
+  ];
+}
