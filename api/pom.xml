@@ -10,5 +10,12 @@
     <dependency><groupId>io.javalin</groupId><artifactId>javalin</artifactId><version>6.7.0</version></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
     <dependency><groupId>io.prometheus</groupId><artifactId>prometheus-metrics-exposition-textformats</artifactId><version>1.4.3</version></dependency>
+    <dependency><groupId>io.opentelemetry.proto</groupId><artifactId>opentelemetry-proto</artifactId><version>1.8.0-alpha</version><scope>test</scope></dependency>
+    <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java-util</artifactId><version>4.32.0</version><scope>test</scope></dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource><directory>../web/src</directory><targetPath>web</targetPath><excludes><exclude>*.d.ts</exclude></excludes></resource>
+    </resources>
+  </build>
 </project>

@@ -4,6 +4,11 @@
   <parent><groupId>io.causeline</groupId><artifactId>causeline-parent</artifactId><version>0.1.0</version></parent>
   <artifactId>causeline-cli</artifactId>
   <description>The causeline command.</description>
+  <properties>
+    <release.format>dir</release.format>
+    <release.name>causeline</release.name>
+    <release.inFolder>false</release.inFolder>
+  </properties>
   <dependencies>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-monitor</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-verifier</artifactId><version>${project.version}</version></dependency>
@@ -24,14 +29,26 @@
             <phase>package</phase><goals><goal>single</goal></goals>
             <configuration>
               <descriptors><descriptor>src/assembly/release.xml</descriptor></descriptors>
-              <formats><format>dir</format></formats>
-              <finalName>causeline</finalName>
+              <formats><format>${release.format}</format></formats>
+              <finalName>${release.name}</finalName>
+              <tarLongFileMode>posix</tarLongFileMode>
               <appendAssemblyId>false</appendAssemblyId>
               <attach>false</attach>
             </configuration>
           </execution>
         </executions>
       </plugin>
+      <plugin><artifactId>maven-failsafe-plugin</artifactId></plugin>
     </plugins>
   </build>
+  <profiles>
+    <profile>
+      <id>release</id>
+      <properties>
+        <release.format>tar.gz</release.format>
+        <release.name>causeline-${project.version}</release.name>
+        <release.inFolder>true</release.inFolder>
+      </properties>
+    </profile>
+  </profiles>
 </project>

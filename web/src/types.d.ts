@@ -80,7 +80,7 @@ interface RuleFile {
 }
 
 interface RuleStatus {
-  since?: string;
+  since: string;
   name: string;
   counts: { triggers: number; held: number; violated: number; unchecked: number; errors: string[] };
   neverMatched: string[];

@@ -1,11 +1,12 @@
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>release</id>
-  <includeBaseDirectory>false</includeBaseDirectory>
+  <includeBaseDirectory>${release.inFolder}</includeBaseDirectory>
   <dependencySets>
     <dependencySet><outputDirectory>lib</outputDirectory><scope>runtime</scope></dependencySet>
   </dependencySets>
   <fileSets>
-    <fileSet><directory>src/dist</directory><outputDirectory>.</outputDirectory><fileMode>0755</fileMode></fileSet>
+    <fileSet><directory>src/dist</directory><outputDirectory>.</outputDirectory><includes><include>causeline</include></includes><fileMode>0755</fileMode></fileSet>
+    <fileSet><directory>src/dist</directory><outputDirectory>.</outputDirectory><includes><include>*.options</include></includes></fileSet>
     <fileSet>
       <directory>../agent/target</directory><outputDirectory>.</outputDirectory>
       <includes><include>causeline-agent.jar</include></includes>

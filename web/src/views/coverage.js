@@ -103,7 +103,7 @@ function timeline(status, gaps, span, width) {
 
   const rows = status.rules.flatMap(({ name, since }, at) => {
     const y = (at + 1) * ROW_HEIGHT;
-    const start = since ? millis(since) : now;
+    const start = millis(since);
     /** Thousands of gaps fall on the same pixels. @type {Map<string, Gap>} */
     const distinct = new Map();
     for (const gap of inView.filter((it) => it.rules.includes(name))) {

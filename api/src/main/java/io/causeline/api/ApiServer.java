@@ -26,7 +26,7 @@ public final class ApiServer implements AutoCloseable {
     Javalin server = WebServer.create(config.listen(), credentials);
     new ReadRoutes(backend).addTo(server);
     new WriteRoutes(backend).addTo(server);
-    server.get("/metrics", http -> Metrics.write(http, backend.status(), webhooks.backlog()));
+    server.get("/metrics", http -> Metrics.write(http, backend.status(), webhooks.failing()));
     WebServer.start(server, config.listen());
     webhooks.start();
     return new ApiServer(server, webhooks);

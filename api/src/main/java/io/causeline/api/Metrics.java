@@ -25,14 +25,14 @@ final class Metrics {
 
   private Metrics() {}
 
-  static void write(Context http, Status status, long webhookBacklog) throws IOException {
+  static void write(Context http, Status status, long webhooksFailing) throws IOException {
     Metrics metrics = new Metrics();
     metrics.addCluster(status);
     status.rules().forEach(metrics::addRule);
     status.monitors().stream()
         .filter(monitor -> monitor.name().equals(status.monitor()))
         .forEach(metrics::addOwn);
-    metrics.gauge("webhook_backlog", "Changes that a webhook has yet to accept", webhookBacklog);
+    metrics.gauge("webhook_failing", "Webhooks whose latest call failed", webhooksFailing);
 
     MetricSnapshots.Builder all = MetricSnapshots.builder();
     metrics.gauges.values().forEach(gauge -> all.metricSnapshot(gauge.build()));

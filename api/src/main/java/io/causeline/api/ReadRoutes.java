@@ -1,5 +1,7 @@
 package io.causeline.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.causeline.api.export.Export;
 import io.causeline.ledger.Archive;
 import io.causeline.ledger.RuleSet;
@@ -24,6 +26,8 @@ final class ReadRoutes {
   private static final int WAIT_MILLIS_MOST = 20_000;
   private static final int FOLLOWERS_MOST = 100;
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
+  private static final ObjectMapper WITHOUT_CHAINS =
+      Json.MAPPER.copy().addMixIn(Report.class, NoChain.class);
 
   private final Backend backend;
   private final Feed feed;
@@ -60,7 +64,7 @@ final class ReadRoutes {
 
   private void reports(Context http) {
     int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
-    http.json(archive().search(Query.search(http), Query.text(http, "page"), limit));
+    answer(http, archive().search(Query.search(http), Query.text(http, "page"), limit));
   }
 
   private void report(Context http) {
@@ -82,12 +86,12 @@ final class ReadRoutes {
   }
 
   private void gaps(Context http) {
-    http.json(feed.gapsAfter(after(http), Query.limit(http, PAGE_USUAL, PAGE_MOST)));
+    answer(http, feed.gapsAfter(after(http), Query.limit(http, PAGE_USUAL, PAGE_MOST)));
   }
 
   private void gap(Context http) {
     String id = http.pathParam("id");
-    http.json(archive().gap(id).orElseThrow(() -> Refusal.notFound("no gap has the id " + id)));
+    answer(http, archive().gap(id).orElseThrow(() -> Refusal.notFound("no gap has the id " + id)));
   }
 
   private void rules(Context http) {
@@ -142,6 +146,18 @@ final class ReadRoutes {
     }
     return text.toString();
   }
+
+  /** A list needs no chains, and they can be a thousand times the size of the rest. */
+  private static void answer(Context http, Object body) {
+    if ("false".equals(http.queryParam("chains"))) {
+      http.json(WITHOUT_CHAINS.valueToTree(body));
+    } else {
+      http.json(body);
+    }
+  }
+
+  @JsonIgnoreProperties({"events", "links"})
+  private interface NoChain {}
 
   private void admitFollower() {
     if (!followers.tryAcquire()) {

@@ -35,9 +35,10 @@ public record Status(
   /**
    * How a rule has fared.
    *
+   * @param since when it was installed
    * @param neverMatched the text of each of its patterns that no event has matched
    */
-  public record Rule(String name, RuleCounts counts, List<String> neverMatched) {}
+  public record Rule(String name, Instant since, RuleCounts counts, List<String> neverMatched) {}
 
   /**
    * A member of the cluster.

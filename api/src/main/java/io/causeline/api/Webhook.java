@@ -41,7 +41,7 @@ final class Webhook implements Runnable {
   /** An open gap changes often. It is posted when it appears and when it closes. */
   private final Set<String> postedOpenGaps = new HashSet<>();
 
-  private boolean failing;
+  private volatile boolean failing;
 
   Webhook(URI url, Backend backend) {
     this.url = ApiConfig.webhook(url);
@@ -52,8 +52,8 @@ final class Webhook implements Runnable {
     cursor = "webhook-" + UUID.nameUUIDFromBytes(url.toString().getBytes(StandardCharsets.UTF_8));
   }
 
-  long backlog() {
-    return ledger.view().sequence() - position();
+  boolean isFailing() {
+    return failing;
   }
 
   private long position() {
@@ -63,10 +63,11 @@ final class Webhook implements Runnable {
   @Override
   public void run() {
     try {
-      if (backlog() > 0 && backend.status().monitor().equals(ledger.view().health().leader())) {
+      if (ledger.view().sequence() > position()
+          && backend.status().monitor().equals(ledger.view().health().leader())) {
         deliver();
-        failing = false;
       }
+      failing = false;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (IOException | ExecutionException | TimeoutException | RuntimeException e) {

@@ -25,8 +25,8 @@ final class Webhooks implements AutoCloseable {
     }
   }
 
-  long backlog() {
-    return webhooks.stream().mapToLong(Webhook::backlog).max().orElse(0);
+  long failing() {
+    return webhooks.stream().filter(Webhook::isFailing).count();
   }
 
   @Override

@@ -24,6 +24,7 @@ import picocli.CommandLine.TypeConversionException;
     scope = ScopeType.INHERIT,
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      DemoCommand.class,
       UpCommand.class,
       DownCommand.class,
       AgentFlagCommand.class,

@@ -5,6 +5,8 @@ import io.causeline.monitor.MonitorAddress;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,15 +56,15 @@ final class MonitorsCommand {
               names = "--without",
               paramLabel = "HOST:PORT",
               split = ",",
-              required = true,
               description = "The lost monitors.")
-          List<MonitorAddress> lost)
+          @Nullable List<MonitorAddress> without)
       throws IOException {
+    List<MonitorAddress> lost = Objects.requireNonNullElse(without, List.of());
     List<URI> told = cluster.client().recoverWithout(lost.stream().map(Object::toString).toList());
     if (told.isEmpty()) {
       throw Refusal.unavailable("no monitor answers");
     }
-    Out.line("Told " + Text.count(told.size(), "monitor") + " to go on without " + lost);
+    Out.line("Told " + Text.count(told.size(), "monitor") + " to go on from what is left");
     return Exit.OK;
   }
 }

@@ -1,0 +1,291 @@
+package io.causeline.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.causeline.ledger.Search;
+import io.causeline.report.Gap;
+import io.causeline.report.Json;
+import io.causeline.report.Report;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The API over real sockets. The tests share one ledger, and each uses report ids of its own. */
+@Timeout(60)
+class ApiTest {
+  private static final String JSON = "Content-Type: application/json";
+
+  @TempDir static Path dir;
+  private static TestMonitor monitor;
+  private static ApiServer server;
+  private static ApiClient client;
+
+  @BeforeAll
+  static void start() throws Exception {
+    monitor = new TestMonitor(dir);
+    server = monitor.serve();
+    client = clientOf(server.port());
+  }
+
+  @AfterAll
+  static void stop() {
+    server.close();
+    monitor.close();
+  }
+
+  @Test
+  void pagesThroughEveryReportOnce() {
+    monitor.store(Samples.reports(1000, 250, "paged"));
+    List<Report> found = new ArrayList<>();
+    client.search(new Search("paged", null, null, null, null, null), 240, found::add);
+
+    assertThat(found)
+        .extracting(Report::id)
+        .doesNotHaveDuplicates()
+        .hasSize(240)
+        .startsWith(Samples.id(1249));
+    assertThat(client.reports()).filteredOn(it -> it.rule().equals("paged")).hasSize(250);
+  }
+
+  @Test
+  void searchesForTextThatMeansSomethingInAUrl() {
+    monitor.store(List.of(Samples.report(2000, "odd", "a&b=c +é%20#")));
+    List<Report> found = new ArrayList<>();
+    client.search(new Search(null, null, "Dock/a&b=c +é%20#", null, null, null), 9, found::add);
+
+    assertThat(found).extracting(Report::id).containsExactly(Samples.id(2000));
+  }
+
+  @Test
+  void deletesOnlyWhatIsAsked() {
+    monitor.store(Samples.reports(3000, 2, "deleted"));
+
+    assertThat(client.deleteReports(List.of(Samples.id(3001)))).isEqualTo(1);
+    assertThat(client.report(Samples.id(3000)).rule()).isEqualTo("deleted");
+    assertThatThrownBy(() -> client.report(Samples.id(3001))).hasMessageContaining("no report");
+  }
+
+  @Test
+  void followerLeavesAMonitorThatStopsAndIgnoresOneThatNeverAnswers() throws Exception {
+    BlockingQueue<String> seen = new LinkedBlockingQueue<>();
+    int spare = freePort();
+    try (ServerSocket paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      ApiServer first = monitor.serve();
+      ApiClient follower = clientOf(paused.getLocalPort(), first.port(), spare);
+      long end = monitor.ledger().view().sequence();
+      Thread thread =
+          new Thread(
+              () ->
+                  follower.follow(
+                      end,
+                      change -> seen.add(Objects.requireNonNull(change.report()).id()),
+                      outage -> {}));
+      thread.start();
+      monitor.store(Samples.reports(4000, 1, "followed"));
+      assertThat(seen.take()).isEqualTo(Samples.id(4000));
+
+      first.close();
+      monitor.store(Samples.reports(4001, 1, "followed"));
+      var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), spare);
+      try (ApiServer unused = ApiServer.start(new ApiConfig(listen, null, List.of()), monitor)) {
+        assertThat(seen.take()).isEqualTo(Samples.id(4001));
+      }
+      thread.interrupt();
+      thread.join();
+    }
+  }
+
+  @Test
+  void streamResumesAfterTheLastEventIdWhileAnotherReaderIsStuck() throws Exception {
+    monitor.store(Samples.reports(5000, 1, "streamed"));
+    long position = monitor.ledger().view().sequence();
+    try (Socket unused = send(server.port(), "GET /api/v1/stream", "");
+        Socket stream =
+            send(server.port(), "GET /api/v1/stream", "", "Last-Event-ID: " + position)) {
+      monitor.store(Samples.reports(5001, 3000, "streamed"));
+      List<String> data =
+          new BufferedReader(new InputStreamReader(stream.getInputStream(), UTF_8))
+              .lines()
+              .filter(line -> line.startsWith("data: "))
+              .limit(3000)
+              .toList();
+
+      assertThat(data.get(0)).contains(Samples.id(5001));
+      assertThat(data.get(2999)).contains(Samples.id(8000));
+    }
+  }
+
+  @Test
+  void webhookRetriesAndGroupsAFlood() throws Exception {
+    BlockingQueue<Notification> calls = new LinkedBlockingQueue<>();
+    AtomicInteger attempts = new AtomicInteger();
+    HttpServer receiver = HttpServer.create(TestMonitor.ANY_PORT, 0);
+    receiver.createContext(
+        "/",
+        exchange -> {
+          Notification body = Json.MAPPER.readValue(exchange.getRequestBody(), Notification.class);
+          boolean accept = attempts.incrementAndGet() > 1;
+          exchange.sendResponseHeaders(accept ? 204 : 500, -1);
+          exchange.close();
+          if (accept) {
+            calls.add(body);
+          }
+        });
+    receiver.start();
+    monitor.store(
+        Samples.reports(10_000, 1000, "flood"), Samples.gap("g1", true, List.of("flood")));
+    try (ApiServer unused =
+        monitor.serve(URI.create("http://127.0.0.1:" + receiver.getAddress().getPort()))) {
+      Notification first = calls.take();
+      assertThat(first.reports())
+          .filteredOn(group -> group.rule().equals("flood"))
+          .singleElement()
+          .satisfies(group -> assertThat(group.ids()).hasSize(1000));
+      assertThat(first.gaps()).extracting(Gap::id).contains("g1");
+
+      monitor.store(List.of(), Samples.gap("g1", false, List.of("flood")));
+      Notification second = calls.take();
+      assertThat(second.reports()).isEmpty();
+      assertThat(second.gaps()).singleElement().satisfies(gap -> assertThat(gap.to()).isNotNull());
+    } finally {
+      receiver.stop(0);
+    }
+  }
+
+  @Test
+  void listsCanLeaveOutChains() throws IOException {
+    monitor.store(Samples.reports(20_000, 1, "brief"));
+
+    assertThat(ask("GET /api/v1/reports?rule=brief", "")).contains("\"links\"");
+    assertThat(ask("GET /api/v1/reports?rule=brief&chains=false", ""))
+        .contains(Samples.id(20_000))
+        .doesNotContain("\"links\"");
+  }
+
+  @Test
+  void metricsUseBaseUnitsAndRuleLabels() throws IOException {
+    assertThat(ask("GET /metrics", ""))
+        .contains("causeline_verdicts_total{rule=\"paid\",verdict=\"violated\"} 2.0")
+        .contains(
+            "causeline_checked_lag_seconds 2.0",
+            "causeline_monitor_lag_seconds 0.25",
+            "causeline_monitor_records_total 9.0");
+  }
+
+  @Test
+  void refusesOtherSitesAndReboundNames() throws IOException {
+    String rules = "{\"name\": \"x\", \"text\": \"# from another site\"}";
+
+    assertThat(ask("GET /api/v1/status", "", "Host: localhost.example")).contains(" 403 ");
+    assertThat(ask("GET /", "", "Host: localhost.example")).contains(" 403 ");
+    assertThat(ask("POST /api/v1/rules", rules, JSON, "Origin: http://other.example"))
+        .contains(" 403 ");
+    assertThat(ask("POST /api/v1/rules", rules, "Content-Type: text/plain")).contains(" 415 ");
+    assertThat(client.rules().text()).doesNotContain("another site");
+    assertThat(
+            ask("POST /api/v1/rules", rules, JSON, "Host: localhost", "Origin: http://localhost"))
+        .contains(" 200 ");
+  }
+
+  @Test
+  void needsCredentialsOffLoopback() {
+    ApiConfig open = new ApiConfig(new InetSocketAddress(0), null, List.of());
+
+    assertThatThrownBy(() -> ApiServer.start(open, monitor))
+        .hasMessageContaining("needs credentials");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      GET /api/v1/changes?after=-1          |                              | 400 | after must be
+      GET /api/v1/reports?limit=501         |                              | 400 | from 1 to 500
+      GET /api/v1/reports?from=yesterday    |                              | 400 | RFC 3339
+      GET /api/v1/reports/x?format=pdf      |                              | 400 | format must be
+      GET /api/v1/gaps/none                 |                              | 404 | no gap
+      POST /api/v1/rules                    | {"name": "x"}                | 400 | text
+      POST /api/v1/rules                    | null                         | 400 | JSON object
+      POST /api/v1/reports/delete           | {"ids": [null]}              | 400 | malformed
+      POST /api/v1/switches                 | {"scope":"fleet", "name":""} | 400 | malformed
+      POST /api/v1/switches | {"scope":"node", "name":"typo", "on":false}  | 404 | typo
+      """)
+  void namesTheCauseOfABadRequest(String request, String body, int status, String cause)
+      throws IOException {
+    assertThat(ask(request, body == null ? "" : body, JSON)).contains(" " + status + " ", cause);
+  }
+
+  @Test
+  void refusesARequestPastTheLimit() {
+    assertThatThrownBy(() -> client.applyRules("x", "#".repeat(Requests.BYTES_MOST)))
+        .hasMessageContaining("at most");
+  }
+
+  @Test
+  void gatewayReadsOnlyForTheHolderOfItsToken() throws IOException {
+    try (WebGateway gateway = new WebGateway(client, 0)) {
+      int port = gateway.loginAddress().getPort();
+      String login = "Authorization: Bearer " + gateway.loginAddress().getFragment().split("=")[1];
+
+      assertThat(answer(send(port, "GET /api/v1/status", "", login))).contains("checkedThrough");
+      assertThat(answer(send(port, "GET /api/v1/status", ""))).contains(" 403 ");
+      assertThat(answer(send(port, "GET /api/v1/status", "", login + "x"))).contains(" 403 ");
+      assertThat(answer(send(port, "POST /api/v1/rules", "{}", login, JSON))).contains(" 404 ");
+    }
+  }
+
+  private static ApiClient clientOf(int... ports) {
+    return new ApiClient(IntStream.of(ports).mapToObj(port -> "127.0.0.1:" + port).toList(), null);
+  }
+
+  private static int freePort() throws IOException {
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return free.getLocalPort();
+    }
+  }
+
+  private static String ask(String request, String body, String... headers) throws IOException {
+    return answer(send(server.port(), request, body, headers));
+  }
+
+  /** By hand, because the JDK's client will not send another Host. */
+  private static Socket send(int port, String request, String body, String... headers)
+      throws IOException {
+    List<String> lines = new ArrayList<>(List.of(request + " HTTP/1.0"));
+    lines.addAll(List.of(headers));
+    lines.addAll(List.of("Content-Length: " + body.length(), "", body));
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.getOutputStream().write(String.join("\r\n", lines).getBytes(UTF_8));
+    return socket;
+  }
+
+  private static String answer(Socket socket) throws IOException {
+    try (socket) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}

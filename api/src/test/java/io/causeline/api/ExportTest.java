@@ -1,0 +1,64 @@
+package io.causeline.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.util.JsonFormat;
+import io.causeline.api.export.Chain;
+import io.causeline.api.export.Export;
+import io.causeline.report.Event;
+import io.causeline.report.Json;
+import io.opentelemetry.proto.trace.v1.Span;
+import io.opentelemetry.proto.trace.v1.TracesData;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ExportTest {
+  private static final String HOSTILE = "x\n%%{init}%%;<b>#1";
+
+  @Test
+  void linksOutrankClocks() {
+    assertThat(new Chain(Samples.report(1, "paid", "D-1")).events())
+        .extracting(Event::id)
+        .containsExactly("ask", "got", "release", "ack");
+  }
+
+  @Test
+  void mermaidDrawsMessagesAndKeepsNamesAsText() {
+    String diagram = Export.MERMAID.of(Samples.report(1, "paid", HOSTILE));
+
+    assertThat(diagram)
+        .contains("participant a0 as Shipment/1", "a0->>a1: Request(", "Note over a1: trigger");
+    assertThat(diagram).doesNotContain("%", "<", "{");
+    assertThat(diagram.lines().skip(1))
+        .allMatch(line -> line.matches("  (participant|Note|a\\d->>).*"));
+  }
+
+  @Test
+  void officialClassesReadTheOtlpTrace() throws IOException {
+    JsonNode json = Json.MAPPER.readTree(Export.OTLP.of(Samples.report(7, "paid", HOSTILE)));
+    // OTLP/JSON departs from protobuf's JSON in one way: ids are hexadecimal, not base64.
+    for (String id : List.of("traceId", "spanId", "parentSpanId")) {
+      for (JsonNode owner : json.findParents(id)) {
+        byte[] bytes = HexFormat.of().parseHex(owner.get(id).asText());
+        ((ObjectNode) owner).put(id, Base64.getEncoder().encodeToString(bytes));
+      }
+    }
+    TracesData.Builder trace = TracesData.newBuilder();
+    JsonFormat.parser().merge(json.toString(), trace);
+    List<Span> sender = trace.getResourceSpans(0).getScopeSpans(0).getSpansList();
+    List<Span> dock = trace.getResourceSpans(1).getScopeSpans(0).getSpansList();
+
+    assertThat(sender.get(0).getParentSpanId().size()).isZero();
+    assertThat(dock.get(0).getParentSpanId()).isEqualTo(sender.get(0).getSpanId()).hasSize(8);
+    assertThat(dock.get(1).getParentSpanId()).isEqualTo(dock.get(0).getSpanId());
+    assertThat(dock.get(1).getName()).isEqualTo("Dock/" + HOSTILE + " sends DockRelease");
+    assertThat(dock.get(1).getStatus().getMessage()).isEqualTo("released early");
+    assertThat(HexFormat.of().formatHex(dock.get(1).getTraceId().toByteArray()))
+        .isEqualTo(Samples.id(7));
+  }
+}

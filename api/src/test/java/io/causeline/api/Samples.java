@@ -1,0 +1,91 @@
+package io.causeline.api;
+
+import io.causeline.report.Event;
+import io.causeline.report.Gap;
+import io.causeline.report.Link;
+import io.causeline.report.Report;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Reports and gaps for tests. */
+final class Samples {
+  static final Instant START = Instant.parse("2027-01-04T10:00:00Z");
+
+  private Samples() {}
+
+  /** A request and its release, and an ack that forks off. The dock's clock is behind. */
+  static Report report(int number, String rule, String dock) {
+    Map<String, Object> fields = Map.of("shipment", (long) number, "note", dock);
+    List<Event> events =
+        List.of(
+            event("release", Event.Kind.SEND, "Dock/" + dock, "DockRelease", fields, 2),
+            event("got", Event.Kind.RECEIVE, "Dock/" + dock, "Request", fields, 1),
+            event("ask", Event.Kind.SEND, "Shipment/" + number, "Request", fields, 5),
+            event("ack", Event.Kind.SEND, "Shipment/" + number, "CaptureAck", fields, 6));
+    List<Link> links =
+        List.of(
+            new Link("ask", "got", Link.Kind.MESSAGE),
+            new Link("got", "release", Link.Kind.SAME_ACTOR),
+            new Link("ask", "ack", Link.Kind.SAME_ACTOR));
+    return new Report(
+        id(number),
+        rule,
+        1,
+        "must be preceded by any sends CaptureAck",
+        "released early",
+        Map.of("s", (long) number),
+        "release",
+        List.of("ack"),
+        "any sends CaptureAck",
+        true,
+        null,
+        START.plusSeconds(number),
+        null,
+        events,
+        links);
+  }
+
+  static String id(int number) {
+    return "%032x".formatted(number);
+  }
+
+  static List<Report> reports(int first, int count, String rule) {
+    return IntStream.range(first, first + count).mapToObj(it -> report(it, rule, "D-1")).toList();
+  }
+
+  static Gap gap(String id, boolean open, List<String> rules) {
+    return new Gap(
+        id,
+        rules,
+        START,
+        open ? null : START.plusSeconds(5),
+        "a node is silent",
+        null,
+        null,
+        null,
+        List.of());
+  }
+
+  private static Event event(
+      String id,
+      Event.Kind kind,
+      String actor,
+      String message,
+      Map<String, Object> fields,
+      int millis) {
+    return new Event(
+        id,
+        kind,
+        actor.startsWith("Dock") ? "node-b" : "node-a",
+        actor,
+        "freight.Actor",
+        null,
+        1L,
+        false,
+        message,
+        fields,
+        START.plusMillis(millis));
+  }
+}

@@ -1,0 +1,99 @@
+package io.causeline.api;
+
+import io.causeline.ledger.Ledger;
+import io.causeline.ledger.LedgerConfig;
+import io.causeline.ledger.Member;
+import io.causeline.ledger.RaftLedger;
+import io.causeline.ledger.RuleSet;
+import io.causeline.report.Findings;
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
+import io.causeline.report.Times;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A real ledger of one voter, with the least around it that the API needs. */
+final class TestMonitor implements Backend, AutoCloseable {
+  static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  private final Member self;
+  private final Ledger ledger;
+
+  TestMonitor(Path dir) throws Exception {
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      self = member("127.0.0.1:" + free.getLocalPort());
+    }
+    ledger =
+        RaftLedger.open(
+            new LedgerConfig(dir, self, List.of(self), null, () -> Times.micros(Instant.now())));
+    while (!ledger.view().health().ready()) {
+      Thread.sleep(20);
+    }
+  }
+
+  ApiServer serve(URI... webhooks) {
+    return ApiServer.start(new ApiConfig(ANY_PORT, null, List.of(webhooks)), this);
+  }
+
+  void store(List<Report> reports, Gap... gaps) {
+    ledger.submit(new Findings(reports, List.of(gaps), List.of(), Map.of(), Map.of())).join();
+  }
+
+  @Override
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  @Override
+  public Status status() {
+    var rule =
+        new Status.Rule(
+            "paid", Samples.START, new RuleCounts(10, 7, 2, 1, List.of(), List.of()), List.of());
+    var monitor =
+        new Status.Monitor(
+            self.name(), true, true, true, "checking", Map.of("lagMs", 250, "recordsTotal", 9));
+    return new Status(
+        self.name(),
+        Samples.START.plusSeconds(2),
+        Samples.START,
+        null,
+        null,
+        2,
+        0,
+        0,
+        1,
+        List.of(rule),
+        List.of(monitor),
+        List.of(),
+        List.of());
+  }
+
+  @Override
+  public CompletableFuture<RuleSet> applyRules(String name, String text) {
+    return ledger.applyRules(text, List.of());
+  }
+
+  @Override
+  public CompletableFuture<Void> nodeGone(String name) {
+    throw Refusal.notFound("no node has the name " + name);
+  }
+
+  @Override
+  public Member member(String address) {
+    return new Member(address, address, address, address, address);
+  }
+
+  @Override
+  public void close() {
+    ledger.close();
+  }
+}

@@ -1,0 +1,26 @@
+# UNTESTED. Attaches the agent to a Deployment whose container is named "app", with no new image:
+#   kubectl patch deployment YOURS --patch-file agent-patch.yaml
+spec:
+  template:
+    spec:
+      initContainers:
+        - name: causeline-agent
+          image: causeline:0.1.0
+          command: [cp, /opt/causeline/causeline-agent.jar, /causeline/]
+          volumeMounts:
+            - {name: causeline, mountPath: /causeline}
+      containers:
+        - name: app
+          env:
+            - name: CAUSELINE_POD
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            - name: JAVA_TOOL_OPTIONS
+              value: -javaagent:/causeline/causeline-agent.jar=monitors=causeline-0.causeline:7400+causeline-1.causeline:7400+causeline-2.causeline:7400+causeline-3.causeline:7400+causeline-4.causeline:7400,name=$(CAUSELINE_POD),credentials=/causeline-credentials,spool=/causeline/spool
+          volumeMounts:
+            - {name: causeline, mountPath: /causeline}
+            - {name: causeline-credentials, mountPath: /causeline-credentials, readOnly: true}
+      volumes:
+        - {name: causeline, emptyDir: {}}
+        - name: causeline-credentials
+          secret: {secretName: causeline-agent}

@@ -1,0 +1,87 @@
+# UNTESTED: these manifests have not been run on a cluster. First:
+#   causeline credentials credentials
+#   kubectl create secret generic causeline-monitor --from-file=credentials/monitor
+#   kubectl create secret generic causeline-agent --from-file=credentials/agent
+apiVersion: v1
+kind: ConfigMap
+metadata: {name: causeline}
+data:
+  CAUSELINE_CLUSTER: causeline-0.causeline:7400,causeline-1.causeline:7400,causeline-2.causeline:7400,causeline-3.causeline:7400,causeline-4.causeline:7400
+---
+apiVersion: v1
+kind: Service
+metadata: {name: causeline}
+spec:
+  clusterIP: None
+  # Monitors must find each other before any is ready.
+  publishNotReadyAddresses: true
+  selector: {app: causeline}
+  ports:
+    - {name: agents, port: 7400}
+    - {name: peers, port: 7401}
+    - {name: ledger, port: 7402}
+    - {name: https, port: 7403}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: causeline}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: causeline}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: causeline}
+spec:
+  serviceName: causeline
+  replicas: 5
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app: causeline}
+  template:
+    metadata:
+      labels: {app: causeline}
+    spec:
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: causeline}
+      containers:
+        - name: monitor
+          image: causeline:0.1.0
+          args: [monitor, --dir=/var/lib/causeline, "--address=$(POD).causeline:7400", --bind=0.0.0.0, --credentials=/credentials]
+          envFrom:
+            - configMapRef: {name: causeline}
+          env:
+            - name: POD
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+          # Ready only once caught up, so that a rolling restart takes one vote at a time.
+          readinessProbe:
+            exec:
+              command:
+                - sh
+                - -c
+                - >-
+                  curl -sf --cacert /credentials/ca.pem --cert /credentials/cert.pem
+                  --key /credentials/key.pem https://localhost:7403/api/v1/ready
+            timeoutSeconds: 5
+          resources:
+            requests: {cpu: "4", memory: 16Gi}
+            limits: {memory: 16Gi}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/causeline}
+            - {name: credentials, mountPath: /credentials, readOnly: true}
+      volumes:
+        - name: credentials
+          secret: {secretName: causeline-monitor, defaultMode: 0440}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 100Gi}
