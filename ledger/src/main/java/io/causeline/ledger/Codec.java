@@ -1,8 +1,10 @@
 package io.causeline.ledger;
 
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.causeline.report.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 
 /** Everything that the ledger stores or sends is JSON. */
 final class Codec {
@@ -14,6 +16,11 @@ final class Codec {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** JSON to be written as part of other JSON, unparsed. */
+  static RawValue raw(byte[] json) {
+    return new RawValue(new String(json, StandardCharsets.UTF_8));
   }
 
   static <T> T read(byte[] json, Class<T> type) {

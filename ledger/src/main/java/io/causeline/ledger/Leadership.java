@@ -3,7 +3,6 @@ package io.causeline.ledger;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.causeline.ledger.Peers.Call;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +25,7 @@ final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
   /** Findings wait this long for company. An entry costs about the same whatever it holds. */
-  private static final long GATHER_MILLIS = 40;
+  private static final long GATHER_MILLIS = 100;
 
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int WAITING_MAX = 64;
@@ -36,6 +35,7 @@ final class Leadership {
 
   private final Supplier<@Nullable Life> life;
   private final LongSupplier clock;
+  private final Executor thread;
   private final Executor afterGathering;
   private final Queue<byte[]> waiting = new ArrayDeque<>();
   private final Map<String, Candidate> candidates = new HashMap<>();
@@ -45,6 +45,7 @@ final class Leadership {
   Leadership(Supplier<@Nullable Life> life, LongSupplier clock, Executor thread) {
     this.life = life;
     this.clock = clock;
+    this.thread = thread;
     afterGathering =
         CompletableFuture.delayedExecutor(GATHER_MILLIS, TimeUnit.MILLISECONDS, thread);
   }
@@ -64,7 +65,7 @@ final class Leadership {
     }
     waiting.add(batch);
     if (urgent) {
-      flush();
+      var unused = flush().thenRunAsync(this::announceCommit, thread);
     } else if (!gathering) {
       gathering = true;
       afterGathering.execute(this::endGathering);
@@ -99,26 +100,42 @@ final class Leadership {
 
   private synchronized void endGathering() {
     gathering = false;
-    flush();
+    if (!waiting.isEmpty()) {
+      var unused = flush();
+    }
   }
 
-  private void flush() {
-    while (!waiting.isEmpty()) {
+  /**
+   * Followers hear of a commit only with the next entry or heartbeat, so an empty entry follows.
+   */
+  private synchronized void announceCommit() {
+    var unused = flush();
+  }
+
+  /** Logs all that waits, in one entry or more, and completes when the last is committed. */
+  private CompletableFuture<?> flush() {
+    CompletableFuture<?> last;
+    do {
       List<RawValue> batches = new ArrayList<>();
       for (int bytes = 0; bytes < ENTRY_BYTES && !waiting.isEmpty(); ) {
         byte[] batch = waiting.remove();
-        batches.add(new RawValue(new String(batch, StandardCharsets.UTF_8)));
+        batches.add(Codec.raw(batch));
         bytes += batch.length;
       }
-      Life current = life.get();
-      try {
-        if (current != null && current.leading()) {
-          var unused =
-              current.append(Codec.write(Map.of("time", clock.getAsLong(), "batches", batches)));
-        }
-      } catch (IOException e) {
-        LOG.debug("an entry was not logged, and will be sent again", e);
+      last = append(batches);
+    } while (!waiting.isEmpty());
+    return last;
+  }
+
+  private CompletableFuture<?> append(List<RawValue> batches) {
+    Life current = life.get();
+    try {
+      if (current == null || !current.leading()) {
+        throw new IOException("no longer the leader");
       }
+      return current.append(Codec.write(Map.of("time", clock.getAsLong(), "batches", batches)));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
     }
   }
 }

@@ -3,7 +3,6 @@ package io.causeline.ledger;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.causeline.ledger.Head.Outcome;
 import io.causeline.ledger.Head.Receipt;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,10 +87,7 @@ final class Outbox {
             || delivery.isCompletedExceptionally()
             || System.nanoTime() - sentAtNanos > RESEND_NANOS;
     if (due && !out.isEmpty()) {
-      List<RawValue> commands =
-          out.stream()
-              .map(w -> new RawValue(new String(w.json(), StandardCharsets.UTF_8)))
-              .toList();
+      List<RawValue> commands = out.stream().map(write -> Codec.raw(write.json())).toList();
       byte[] batch =
           Codec.write(Map.of("session", session, "number", number, "commands", commands));
       sentTo = leader;

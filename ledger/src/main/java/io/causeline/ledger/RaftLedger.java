@@ -31,7 +31,7 @@ public final class RaftLedger implements Ledger {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftLedger.class);
-  private static final long TICK_MILLIS = 50;
+  private static final long TICK_MILLIS = 100;
   private static final long WRITE_MILLIS = 10_000;
 
   /** Lets a read ride out an election. */

@@ -3,7 +3,6 @@ package io.causeline.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,7 +27,7 @@ class RecoveryTest {
       cluster.stop(leader, other);
       cluster.get(survivor).submit(Samples.reports(50, 100)).get();
       cluster.wipe(leader);
-      damage(cluster.dir(other));
+      TestCluster.damage(cluster.dir(other), file -> true);
 
       cluster.startAll().assertAllServe(100);
 
@@ -151,19 +150,6 @@ class RecoveryTest {
       cluster.awaitReady();
       cluster.assertAllServe(20);
       assertThat(cluster.get(6).view().health().warning()).contains("with 4 monitors");
-    }
-  }
-
-  /** Overwrites the middle of every file. */
-  private static void damage(Path monitor) throws Exception {
-    try (var files = Files.walk(monitor)) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
-        byte[] bytes = Files.readAllBytes(file);
-        for (int i = bytes.length / 3; i < bytes.length / 2; i++) {
-          bytes[i] = 0x55;
-        }
-        Files.write(file, bytes);
-      }
     }
   }
 }

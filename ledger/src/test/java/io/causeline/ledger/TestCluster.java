@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -155,6 +156,19 @@ final class TestCluster implements AutoCloseable {
   @Override
   public void close() {
     stop(running.keySet().stream().mapToInt(i -> i).toArray());
+  }
+
+  /** Overwrites the middle of the chosen files. */
+  static void damage(Path monitor, Predicate<Path> chosen) throws IOException {
+    try (var files = Files.walk(monitor)) {
+      for (Path file : files.filter(Files::isRegularFile).filter(chosen).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        for (int i = bytes.length / 3; i < bytes.length / 2; i++) {
+          bytes[i] = 0x55;
+        }
+        Files.write(file, bytes);
+      }
+    }
   }
 
   static void copy(Path from, Path to) throws IOException {
