@@ -17,6 +17,7 @@
     <module>recorder</module>
     <module>agent</module>
     <module>engine</module>
+    <module>replay</module>
     <module>ledger</module>
     <module>api</module>
     <module>monitor</module>
@@ -69,6 +70,11 @@
         <plugin>
           <groupId>com.diffplug.spotless</groupId><artifactId>spotless-maven-plugin</artifactId><version>3.11.0</version>
           <configuration><java><googleJavaFormat><version>1.28.0</version></googleJavaFormat></java></configuration>
+        </plugin>
+        <plugin>
+          <groupId>org.antlr</groupId><artifactId>antlr4-maven-plugin</artifactId><version>4.13.2</version>
+          <configuration><listener>false</listener><treatWarningsAsErrors>true</treatWarningsAsErrors></configuration>
+          <executions><execution><goals><goal>antlr4</goal></goals></execution></executions>
         </plugin>
       </plugins>
     </pluginManagement>

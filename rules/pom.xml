@@ -11,11 +11,7 @@
   </dependencies>
   <build>
     <plugins>
-      <plugin>
-        <groupId>org.antlr</groupId><artifactId>antlr4-maven-plugin</artifactId><version>4.13.2</version>
-        <configuration><listener>false</listener><treatWarningsAsErrors>true</treatWarningsAsErrors></configuration>
-        <executions><execution><goals><goal>antlr4</goal></goals></execution></executions>
-      </plugin>
+      <plugin><groupId>org.antlr</groupId><artifactId>antlr4-maven-plugin</artifactId></plugin>
     </plugins>
   </build>
 </project>

@@ -36,8 +36,8 @@ final class RuleBlockCompiler {
 
   Rule compile(RuleBlockContext syntax) {
     String name = source.text(syntax.ruleName());
-    if (name.contains(" ") || name.startsWith("-") || name.length() > Limits.TOKEN_CHARACTERS) {
-      source.problem(syntax.ruleName(), "a rule's name is one short word, such as paid-release");
+    if (name.length() > Limits.TOKEN_CHARACTERS || !name.matches("\\p{L}[^-. ]*(-[^-. ]+)*")) {
+      source.problem(syntax.ruleName(), "a rule's name starts with a letter and has no spaces: paid-release");
     }
     when(syntax);
     int whenVariableCount = whenScope.own().size();

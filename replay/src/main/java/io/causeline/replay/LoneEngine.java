@@ -1,0 +1,126 @@
+package io.causeline.replay;
+
+import io.causeline.engine.Engine;
+import io.causeline.engine.EngineConfig;
+import io.causeline.engine.InstalledRule;
+import io.causeline.report.Findings;
+import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
+import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
+import io.causeline.rules.Clause;
+import io.causeline.rules.Rule;
+import io.causeline.rules.RuleSet;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** One engine that holds every partition, and merges its findings as the ledger would. */
+final class LoneEngine implements BatchSink {
+  static final int PLAN_VERSION = 1;
+
+  /** A report can grow for ten seconds; it is handed on once it cannot. */
+  private static final long GROWTH_MICROS = 15_000_000;
+
+  private record Growing(Report report, long since) {}
+
+  private final Engine engine;
+  private final Consumer<Report> onReport;
+  private final Map<String, Growing> growing = new LinkedHashMap<>();
+  private final Set<String> reported = new HashSet<>();
+  private final Set<String> cleared = new HashSet<>();
+  private final Map<String, Gap> gaps = new LinkedHashMap<>();
+  private final Map<String, RuleCounts> counts = new LinkedHashMap<>();
+  private final List<NodeState> live = new ArrayList<>();
+  private long longestWindow;
+  private long time;
+
+  /** The rules are installed before the nodes join, so they see the whole run. */
+  LoneEngine(
+      RuleSet rules,
+      List<String> nodeNames,
+      long startMicros,
+      EngineConfig config,
+      Consumer<Report> onReport) {
+    this.onReport = onReport;
+    List<InstalledRule> installed = new ArrayList<>();
+    for (Rule rule : rules.rules()) {
+      installed.add(new InstalledRule(rule, installed.size() + 1, PLAN_VERSION, startMicros - 1));
+      counts.put(rule.name(), RuleCounts.NONE);
+      for (Clause clause : rule.clauses()) {
+        if (!clause.relation().backward()) {
+          longestWindow = Math.max(longestWindow, clause.withinMicros());
+        }
+      }
+    }
+    for (String name : nodeNames) {
+      live.add(new NodeState(live.size() + 1, name, startMicros, NodeState.Status.LIVE, 0));
+    }
+    engine = new Engine(config);
+    engine.actForAll();
+    engine.install(installed);
+  }
+
+  @Override
+  public void accept(List<byte[]> batches, long watermark) {
+    time = watermark;
+    engine.roster(live, time);
+    engine.ingest(batches);
+    collect(engine.advance());
+  }
+
+  /** Once the nodes have exited, lets time run on until every deadline has passed. */
+  Outcome finish() {
+    long end = time;
+    List<NodeState> exited =
+        live.stream()
+            .map(n -> new NodeState(n.id(), n.name(), n.joinedAt(), NodeState.Status.EXITED, end))
+            .toList();
+    for (long stride = 1_000_000; time <= end + longestWindow + GROWTH_MICROS; stride *= 2) {
+      time += stride;
+      engine.roster(exited, time);
+      collect(engine.advance());
+    }
+    handOn(Long.MAX_VALUE);
+    return new Outcome(
+        engine.messages(), counts, gaps.values().stream().map(this::withOpenSuspects).toList());
+  }
+
+  private void collect(Findings findings) {
+    for (Report report : findings.reports()) {
+      if (reported.add(report.id())) {
+        growing.put(report.id(), new Growing(report, time));
+      } else {
+        growing.computeIfPresent(
+            report.id(), (id, old) -> new Growing(old.report().grownBy(report), old.since()));
+      }
+    }
+    findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));
+    findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
+    cleared.addAll(findings.cleared());
+    handOn(time - GROWTH_MICROS);
+  }
+
+  private void handOn(long foundBy) {
+    for (Iterator<Growing> oldestFirst = growing.values().iterator(); oldestFirst.hasNext(); ) {
+      Growing next = oldestFirst.next();
+      if (next.since() > foundBy) {
+        return;
+      }
+      oldestFirst.remove();
+      onReport.accept(next.report());
+    }
+  }
+
+  private Gap withOpenSuspects(Gap gap) {
+    return gap.withSuspects(
+        gap.suspects().stream()
+            .filter(suspect -> !cleared.contains(suspect.id()) && !reported.contains(suspect.id()))
+            .toList());
+  }
+}

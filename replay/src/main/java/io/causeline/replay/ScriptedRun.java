@@ -1,0 +1,195 @@
+package io.causeline.replay;
+
+import io.causeline.wire.Actor;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.BatchWriter;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a run, told one event at a time in causal order, into the batches that its agents would
+ * have sent. All nodes share one exact clock that never goes back, so nothing depends on the
+ * machine or the moment, and event ids are the same every time.
+ */
+final class ScriptedRun {
+  private static final long BATCH_MICROS = 100_000;
+
+  /** Names a send as its stamp does. */
+  record Cause(long record, int index) {
+    static final Cause NONE = new Cause(Stamp.NONE, 0);
+    static final Cause UNKNOWN = new Cause(Stamp.UNKNOWN, 0);
+  }
+
+  /** One incarnation of an actor, or a thread. */
+  private static final class Owner extends Actor {
+    final int node;
+    final Role role;
+    final Object id;
+    long step;
+
+    Owner(int node, Role role, Object id) {
+      this.node = node;
+      this.role = role;
+      this.id = id;
+    }
+  }
+
+  /** Something with an order of its own: an incarnation, or a continuation. */
+  static final class Lane {
+    private final Owner owner;
+    private final boolean strand;
+    private long last = Stamp.NONE;
+    private long head = Stamp.NONE;
+    private int sendsSinceLast;
+
+    private Lane(Owner owner, boolean strand) {
+      this.owner = owner;
+      this.strand = strand;
+    }
+
+    /** The record that causes what this lane now sends, for an aside to resume. */
+    Cause head() {
+      return new Cause(head, Stamp.OWN);
+    }
+  }
+
+  private final PlanReader reader;
+  private final int planVersion;
+  private final BatchSink sink;
+  private final List<BatchWriter> writers;
+  private final List<Owner> threads;
+  private long now;
+  private long watermark;
+
+  ScriptedRun(CapturePlan plan, int nodes, long startMicros, BatchSink sink) {
+    this.reader = new PlanReader(plan);
+    this.planVersion = plan.version();
+    this.sink = sink;
+    this.writers = IntStream.rangeClosed(1, nodes).mapToObj(BatchWriter::new).toList();
+    this.threads =
+        IntStream.rangeClosed(1, nodes).mapToObj(n -> new Owner(n, Role.THREAD, "outside")).toList();
+    this.now = startMicros;
+    this.watermark = startMicros - 1;
+  }
+
+  long now() {
+    return now;
+  }
+
+  /** Moves the clock on. An earlier time is taken as the present, as a hybrid clock takes it. */
+  void advanceTo(long micros) {
+    // Strides double, so that a day of quiet costs twenty heartbeats.
+    for (long stride = BATCH_MICROS; micros > watermark + stride; stride *= 2) {
+      flush(watermark + stride, false);
+    }
+    now = Math.max(now, micros);
+  }
+
+  /** Every node exits cleanly. */
+  void end() {
+    flush(now, true);
+  }
+
+  /** An actor starts; {@code spawn} is {@link Cause#NONE} if nothing spawned it. */
+  Lane start(int node, ActorClass actorClass, Object id, Cause spawn) {
+    Role role = reader.role(actorClass, id.toString());
+    Lane lane = new Lane(new Owner(node, role, id), false);
+    begin(RecordKind.START, lane, spawn, Stamp.isRecord(spawn.record()) ? Message.SPAWN : null);
+    return lane;
+  }
+
+  void receive(Lane lane, Cause send, Message message) {
+    lane.owner.step++;
+    begin(RecordKind.STEP, lane, send, message);
+  }
+
+  Cause send(Lane lane, Message message) {
+    if (!reader.shape(message.type(), EventKind.SEND, lane.owner.role).types().isEmpty()) {
+      return new Cause(write(RecordKind.SEND, lane, lane.head(), message), 0);
+    }
+    if (lane.sendsSinceLast == Stamp.INDEX_MAX) {
+      write(RecordKind.ASIDE, lane, lane.head(), null);
+    }
+    return new Cause(lane.last, ++lane.sendsSinceLast);
+  }
+
+  Cause rootSend(int node, Message message) {
+    return new Cause(write(RecordKind.ROOT, threadLane(node), Cause.NONE, message), 0);
+  }
+
+  /** A continuation begins; {@code owner} is null if no actor set it up. */
+  Lane strand(int node, @Nullable Lane owner, Cause setUp, Message message) {
+    Lane lane = owner == null ? threadLane(node) : new Lane(owner.owner, true);
+    begin(RecordKind.STRAND, lane, setUp, message);
+    return lane;
+  }
+
+  void join(Lane strand, Cause send, Message message) {
+    begin(RecordKind.JOIN, strand, send, message);
+  }
+
+  /** The actor runs outside a step, resuming an earlier record of its own, or none. */
+  void aside(Lane lane, Cause resumed) {
+    begin(RecordKind.ASIDE, lane, resumed, null);
+  }
+
+  void fail(Lane lane) {
+    write(RecordKind.FAIL, lane, lane.head(), null);
+  }
+
+  void stop(Lane lane) {
+    write(RecordKind.STOP, lane, lane.head(), null);
+  }
+
+  void deadLetter(int node, Cause send, Message message) {
+    write(RecordKind.DEAD_LETTER, threadLane(node), send, message);
+  }
+
+  private Lane threadLane(int node) {
+    return new Lane(threads.get(node - 1), true);
+  }
+
+  /** Writes a record that causes whatever the lane sends next. */
+  private void begin(RecordKind kind, Lane lane, Cause cause, @Nullable Message message) {
+    lane.head = write(kind, lane, cause, message);
+  }
+
+  private long write(RecordKind kind, Lane lane, Cause cause, @Nullable Message message) {
+    Owner owner = lane.owner;
+    BatchWriter writer = writers.get(owner.node - 1);
+    lane.last =
+        writer.begin(kind, now, owner, owner.role, owner.id, owner.step, lane.strand, lane.last);
+    lane.sendsSinceLast = 0;
+    writer.cause(cause.record(), cause.index());
+    if (message == null) {
+      writer.message(null);
+    } else {
+      Shape shape = reader.shape(message.type(), kind.event(), owner.role);
+      writer.message(shape);
+      for (String field : shape.fields()) {
+        int at = message.type().fields().indexOf(field);
+        writer.value(at < 0 ? Values.UNREADABLE : message.values().get(at));
+      }
+    }
+    if (writer.size() > BatchHeader.BATCH_BYTES_MAX / 4) {
+      flush(now - 1, false);
+    }
+    return lane.last;
+  }
+
+  private void flush(long through, boolean last) {
+    watermark = through;
+    List<byte[]> batches = new ArrayList<>();
+    writers.forEach(writer -> batches.add(writer.finish(through, 0, planVersion, last)));
+    sink.accept(batches, through);
+  }
+}
