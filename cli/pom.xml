@@ -13,6 +13,7 @@
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-monitor</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-verifier</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-simulator</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.causeline</groupId><artifactId>causeline-replay</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
     <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.87</version></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId></dependency>

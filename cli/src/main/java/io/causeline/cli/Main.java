@@ -36,6 +36,7 @@ import picocli.CommandLine.TypeConversionException;
       SwitchCommand.Off.class,
       SwitchCommand.On.class,
       NodesCommand.class,
+      ReplayCommand.class,
       MonitorCommand.class,
       MonitorsCommand.class,
       CredentialsCommand.class,

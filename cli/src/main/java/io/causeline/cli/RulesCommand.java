@@ -7,6 +7,8 @@ import picocli.CommandLine.Command;
     description = "Check, test and install rules.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      RulesCheckCommand.class,
+      RulesTestCommand.class,
       RulesApplyCommand.class,
       RulesShowCommand.class,
     })

@@ -47,8 +47,12 @@ final class Source {
 
   void problem(Token at, String cause) {
     if (problems.size() < Limits.PROBLEMS) {
-      problems.add(new Problem(fileName, at.getLine(), at.getCharPositionInLine() + 1, cause));
+      problems.add(locate(at, cause));
     }
+  }
+
+  Problem locate(Token at, String cause) {
+    return new Problem(fileName, at.getLine(), at.getCharPositionInLine() + 1, cause);
   }
 
   /** Returns the items that are within a limit, and reports the first that is not. */

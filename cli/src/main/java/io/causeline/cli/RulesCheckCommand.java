@@ -1,0 +1,50 @@
+package io.causeline.cli;
+
+import io.causeline.rules.ClasspathCheck;
+import io.causeline.rules.Explanation;
+import io.causeline.rules.RuleCompiler;
+import io.causeline.rules.RuleException;
+import io.causeline.rules.RuleSet;
+import io.causeline.rules.SourceText;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "check", description = "Compile a rule file, and say what is wrong with it.")
+final class RulesCheckCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "The rule file.")
+  Path file;
+
+  @Option(
+      names = "--explain",
+      description = "Show what agents capture, how clauses are keyed, and when state is dropped.")
+  boolean explain;
+
+  @Option(
+      names = {"--classpath", "-cp"},
+      paramLabel = "PATH",
+      description = "Check classes and fields against the application's jars and folders.")
+  @Nullable String classpath;
+
+  @Override
+  public Integer call() throws RuleException {
+    String text = SourceText.read(file);
+    RuleSet rules = RuleCompiler.compile(file.toString(), text);
+    if (classpath != null) {
+      for (RuleException.Problem doubt : ClasspathCheck.check(file.toString(), text, classpath)) {
+        Out.line("warning: " + doubt);
+      }
+    }
+    if (explain) {
+      Explanation.plan(rules).forEach(Out::line);
+      Out.line("");
+    }
+    Explanation.warnings(rules).forEach(warning -> Out.line("warning: " + warning));
+    int count = rules.rules().size();
+    Out.line(file + ": " + count + (count == 1 ? " rule compiles" : " rules compile"));
+    return Exit.OK;
+  }
+}

@@ -1,0 +1,176 @@
+package io.causeline.rules;
+
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.CapturePlan.Capture;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Says in words what a rule file will cost, and where it may not do what its author hopes. */
+public final class Explanation {
+  private Explanation() {}
+
+  /** What agents capture, how each clause is keyed, and when its state is dropped. */
+  public static List<String> plan(RuleSet rules) {
+    List<String> lines = new ArrayList<>();
+    CapturePlan plan = rules.capturePlan(0);
+    lines.add("Agents capture");
+    for (Capture capture : plan.captures()) {
+      lines.add("  " + describe(capture, rules.hashing()));
+    }
+    if (!plan.shown().isEmpty()) {
+      lines.add("  on every message that has it: " + fields(plan.shown(), rules.hashing()));
+    }
+    if (!plan.hashedKinds().isEmpty()) {
+      lines.add("  hashed ids for: " + String.join(", ", plan.hashedKinds()));
+    }
+    for (Rule rule : rules.rules()) {
+      lines.add("");
+      lines.add("rule " + rule.name());
+      lines.add("  trigger: " + rule.trigger().text());
+      for (Selector earlier : rule.when().subList(0, rule.when().size() - 1)) {
+        lines.add("    keeps each " + earlier.text() + " " + lifetime(rule, Clause.NONE));
+      }
+      for (Clause clause : rule.clauses()) {
+        lines.add("  clause " + clause.number() + ": " + clause.text());
+        lines.add("    key: " + names(rule, clause.indexKey()));
+        lines.add("    " + state(rule, clause));
+      }
+    }
+    return lines;
+  }
+
+  /** One line for each thing that is legal, but costly or likely to be a slip. */
+  public static List<String> warnings(RuleSet rules) {
+    List<String> warnings = new ArrayList<>();
+    if (rules.rules().isEmpty()) {
+      warnings.add("the file holds no rule");
+    }
+    for (Rule rule : rules.rules()) {
+      if (rule.when().size() > 1 && !freesKeys(rule)) {
+        warnings.add(
+            rule.name()
+                + ": unbounded look-back: the earlier events of 'when' are kept for the whole run."
+                + " Add a history with 'until'");
+      }
+      for (Clause clause : rule.clauses()) {
+        String place = rule.name() + ", clause " + clause.number() + ": ";
+        warnings(rule, clause).forEach(warning -> warnings.add(place + warning));
+      }
+    }
+    return warnings;
+  }
+
+  private static List<String> warnings(Rule rule, Clause clause) {
+    List<String> warnings = new ArrayList<>();
+    if (clause.withinMicros() == Clause.NONE && !freesKeys(rule)) {
+      if (!clause.relation().backward()) {
+        warnings.add(
+            "an idle actor never uses up its steps, so the match can stay open. Add a time, as in"
+                + " 'within 5 steps or 30s'");
+      } else if (rule.history() == null) {
+        warnings.add(
+            "unbounded look-back: state only grows, and one loss leaves suspects unchecked from"
+                + " then on. Add 'within', or a history");
+      } else {
+        warnings.add("unbounded look-back: state only grows. Add 'within', or an 'until'");
+      }
+    }
+    if (clause.indexKey().isEmpty()) {
+      warnings.add(
+          "empty key: no variable is common to its patterns, so one monitor takes all its events");
+    }
+    for (int variable : idleVariables(rule, clause)) {
+      warnings.add(
+          "'" + rule.variables().get(variable) + "' is used only once, so it matches any value");
+    }
+    return warnings;
+  }
+
+  /** The clause's own variables that nothing compares, counts or joins. */
+  private static Set<Integer> idleVariables(Rule rule, Clause clause) {
+    Set<Integer> seen = new TreeSet<>();
+    Set<Integer> used = new TreeSet<>(Set.of(clause.distinctVariable()));
+    List<Term> terms = new ArrayList<>();
+    clause.through().stream().filter(a -> a.id() != null).forEach(a -> terms.add(a.id()));
+    for (Selector selector : clause.selectors()) {
+      for (Pattern pattern : selector.alternatives()) {
+        if (pattern.where() != null) {
+          used.addAll(pattern.where().variables());
+        }
+        if (pattern.actor().id() != null) {
+          terms.add(pattern.actor().id());
+        }
+        pattern.fields().forEach(field -> terms.add(field.term()));
+      }
+    }
+    for (Term term : terms) {
+      if (term instanceof Term.Variable variable && !seen.add(variable.index())) {
+        used.add(variable.index());
+      }
+    }
+    seen.removeIf(variable -> variable < rule.whenVariableCount() || used.contains(variable));
+    return seen;
+  }
+
+  private static String state(Rule rule, Clause clause) {
+    String lifetime = lifetime(rule, clause.withinMicros());
+    if (clause.relation().backward()) {
+      return "keeps each matching event " + lifetime;
+    }
+    if (clause.relation() == Relation.CONCURRENT_WITH) {
+      return "keeps each trigger and matching event " + lifetime;
+    }
+    if (clause.withinSteps() == Clause.NONE) {
+      return "keeps each trigger until it is settled, at most " + lifetime;
+    }
+    boolean otherwiseBounded = clause.withinMicros() != Clause.NONE || freesKeys(rule);
+    return "keeps each trigger until it is settled or step "
+        + (clause.withinSteps() + 1)
+        + " begins"
+        + (otherwiseBounded ? ", at most " + lifetime : "");
+  }
+
+  private static String lifetime(Rule rule, long withinMicros) {
+    List<String> bounds = new ArrayList<>();
+    if (withinMicros != Clause.NONE) {
+      bounds.add("for " + Durations.format(withinMicros));
+    }
+    if (rule.history() != null && rule.history().until() != null) {
+      bounds.add("until " + rule.history().until().text());
+    }
+    return bounds.isEmpty() ? "for the whole run" : String.join(", or ", bounds);
+  }
+
+  private static boolean freesKeys(Rule rule) {
+    return rule.history() != null && rule.history().until() != null;
+  }
+
+  private static String describe(Capture capture, Hashing hashing) {
+    String actor = capture.actorKind() == null ? "any" : capture.actorKind();
+    String event =
+        switch (capture.event()) {
+          case DEAD_LETTER -> "dead letter";
+          default -> actor + " " + capture.event().name().toLowerCase(Locale.ROOT) + "s";
+        };
+    return capture.type() == null
+        ? event
+        : event + " " + capture.type() + "(" + fields(capture.fields(), hashing) + ")";
+  }
+
+  private static String fields(List<String> paths, Hashing hashing) {
+    return paths.stream()
+        .map(path -> hashing.hidesField(path) ? path + " [hashed]" : path)
+        .collect(Collectors.joining(", "));
+  }
+
+  private static String names(Rule rule, Collection<Integer> variables) {
+    return variables.isEmpty()
+        ? "none"
+        : variables.stream().map(rule.variables()::get).collect(Collectors.joining(", "));
+  }
+}

@@ -1,0 +1,81 @@
+package io.causeline.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClasspathCheckTest {
+  interface Command {
+    default String label() {
+      return "command";
+    }
+  }
+
+  enum Service {
+    EXPRESS
+  }
+
+  record Price(long amount) {}
+
+  record Book(long shipment, Price price, Service service) implements Command {}
+
+  record Cancel(long shipment, String reason) implements Command {}
+
+  static final class Dock {}
+
+  private static List<RuleException.Problem> check(String pattern) throws RuleException {
+    String text = "rule r {\nwhen " + pattern + " must be preceded by any starts }";
+    return ClasspathCheck.check("test.rules", text, "target/test-classes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Dock sends Book(shipment: s, price.amount: a, service: v, price().amount(): b)",
+        "Dock sends ClasspathCheckTest$Book(label(): l)",
+        "Dock sends io.causeline.rules.ClasspathCheckTest.Command(shipment: s)",
+        "Dock sends String"
+      })
+  void acceptsWhatAnAgentCanRead(String pattern) throws RuleException {
+    assertThat(check(pattern)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Dock sends Boook                 | 2:17: no class is named 'Boook'; did you mean 'Book'?
+          Dock sends other.Book            | did you mean 'io.causeline.rules.ClasspathCheckTest.Book'?
+          Dock sends Book(shipmnt: s)      | 2:22: Book has no field 'shipmnt'; did you mean 'shipment'?
+          Dock sends Book(price.amuont: a) | Price has no field 'amuont'; did you mean 'amount'?
+          Dock sends Book(label: l)        | to call the method, write 'label()'
+          Dock sends Book(price: p)        | not a plain value
+          Dock sends Book(shipment.id: p)  | Book.shipment is long
+          """)
+  void refusesWhatNoAgentCouldRead(String pattern, String cause) {
+    assertThatThrownBy(() -> check(pattern))
+        .isInstanceOf(RuleException.class)
+        .hasMessageContaining(cause);
+  }
+
+  @Test
+  void warnsOfWhatOnlyARunCanSettle() throws RuleException {
+    assertThat(check("Dok sends Command(reason: r)"))
+        .extracting(RuleException.Problem::cause)
+        .satisfiesExactly(
+            kind -> assertThat(kind).contains("entity type", "did you mean 'Dock'?"),
+            field -> assertThat(field).contains("Book has no field 'reason'"));
+  }
+
+  @Test
+  void refusesAClasspathWithNoClasses() {
+    assertThatThrownBy(() -> ClasspathCheck.check("test.rules", "", "no/such.jar"))
+        .hasMessageContaining("no classes in no/such.jar");
+  }
+}
