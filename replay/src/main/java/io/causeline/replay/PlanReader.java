@@ -33,7 +33,8 @@ final class PlanReader {
       }
     }
     Role.Nature nature = actor.entity() ? Role.Nature.ENTITY : Role.Nature.PLAIN;
-    Role role = new Role(actor.kind(), List.copyOf(kinds), actor.className(), nature, plan.version());
+    Role role =
+        new Role(actor.kind(), List.copyOf(kinds), actor.className(), nature, plan.version());
     return roles.computeIfAbsent(role, first -> first);
   }
 

@@ -76,7 +76,9 @@ final class ScriptedRun {
     this.sink = sink;
     this.writers = IntStream.rangeClosed(1, nodes).mapToObj(BatchWriter::new).toList();
     this.threads =
-        IntStream.rangeClosed(1, nodes).mapToObj(n -> new Owner(n, Role.THREAD, "outside")).toList();
+        IntStream.rangeClosed(1, nodes)
+            .mapToObj(n -> new Owner(n, Role.THREAD, "outside"))
+            .toList();
     this.now = startMicros;
     this.watermark = startMicros - 1;
   }

@@ -22,8 +22,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Plays a ground-truth log as the batches that its agents would have sent. The log is read as it
- * is played; what stays in memory is eight bytes for each event, and each actor's place.
+ * Plays a ground-truth log as the batches that its agents would have sent. The log is read as it is
+ * played; what stays in memory is eight bytes for each event, and each actor's place.
  */
 public final class TruthPlayer {
   private static final Message UNLOGGED = Message.builtIn("unknown");
@@ -79,7 +79,8 @@ public final class TruthPlayer {
   /** Returns how a later event would name this one as its cause. */
   private Cause record(TruthEvent event, Node node) {
     MessageType type = event.message();
-    Message message = type == null ? UNLOGGED : new Message(types.get(type.index()), event.values());
+    Message message =
+        type == null ? UNLOGGED : new Message(types.get(type.index()), event.values());
     switch (event.kind()) {
       case SEND -> {
         return run.send(lane(event), message);

@@ -91,7 +91,10 @@ final class ClassIndex implements AutoCloseable {
       return withSubtypes(inner).anyMatch(ClassInfo::isEnum)
           ? Optional.empty()
           : Optional.of(
-              owner + "." + segment + " holds an object, not a plain value; name a field inside it");
+              owner
+                  + "."
+                  + segment
+                  + " holds an object, not a plain value; name a field inside it");
     }
     return withSubtypes(inner).anyMatch(subtype -> obstacle(subtype, rest).isEmpty())
         ? Optional.empty()

@@ -37,7 +37,8 @@ final class RuleBlockCompiler {
   Rule compile(RuleBlockContext syntax) {
     String name = source.text(syntax.ruleName());
     if (name.length() > Limits.TOKEN_CHARACTERS || !name.matches("\\p{L}[^-. ]*(-[^-. ]+)*")) {
-      source.problem(syntax.ruleName(), "a rule's name starts with a letter and has no spaces: paid-release");
+      source.problem(
+          syntax.ruleName(), "a rule's name starts with a letter and has no spaces: paid-release");
     }
     when(syntax);
     int whenVariableCount = whenScope.own().size();

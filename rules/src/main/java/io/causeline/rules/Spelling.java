@@ -21,7 +21,10 @@ public final class Spelling {
     int tolerated = word.length() < 6 ? 1 : 2;
     return candidates.stream()
         .filter(candidate -> !candidate.equals(word) && distance(word, candidate) <= tolerated)
-        .min(Comparator.comparingInt(candidate -> distance(word, candidate)));
+        // Letters are left out more often than added, so the longer word wins a tie.
+        .min(
+            Comparator.<String>comparingInt(candidate -> distance(word, candidate))
+                .thenComparingInt(candidate -> -candidate.length()));
   }
 
   private static int distance(String left, String right) {

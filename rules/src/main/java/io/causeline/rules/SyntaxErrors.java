@@ -65,7 +65,7 @@ public final class SyntaxErrors extends BaseErrorListener {
       return "unexpected '='; compare with '==', and give a field its value with ':'";
     }
     String found = "unexpected " + describe(token);
-    String hint = "";
+    String hint = text.equals("letter") ? "; did you mean 'dead letter'?" : "";
     if (token.getType() == parser.getTokenType("IDENTIFIER")) {
       hint = Spelling.hint(text, keywords(vocabulary, expected));
       if (hint.isEmpty() && text.length() > 2) {

@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class MistakesTest {
-  private static final String RULE = "rule r { when A sends M(x: x) %s must be preceded by B stops }";
+  private static final String RULE =
+      "rule r { when A sends M(x: x) %s must be preceded by B stops }";
 
   /** In each case, {@code ^} marks where the message must point. */
   @ParameterizedTest

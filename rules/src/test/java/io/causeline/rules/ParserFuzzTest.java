@@ -15,9 +15,33 @@ class ParserFuzzTest {
   private static final long SEED = Long.getLong("fuzz.seed", 1);
   private static final List<String> ODD =
       List.of(
-          "hash field shipment", "hash actor Payment", "dead letter", "starts", "then", "cause",
-          "not", "null", "-", "0", "1.5", "99999999999999999999", "\"\"", "\"\\u0000\"", "\\", "\0",
-          "\uD83D", "é", "🚚", "$", "()", ".", "#", "%", "/ 0", "and s", "where s ==");
+          "hash field shipment",
+          "hash actor Payment",
+          "dead letter",
+          "starts",
+          "then",
+          "cause",
+          "not",
+          "null",
+          "-",
+          "0",
+          "1.5",
+          "99999999999999999999",
+          "\"\"",
+          "\"\\u0000\"",
+          "\\",
+          "\0",
+          "\uD83D",
+          "é",
+          "🚚",
+          "$",
+          "()",
+          ".",
+          "#",
+          "%",
+          "/ 0",
+          "and s",
+          "where s ==");
 
   @Test
   void everyInputCompilesOrIsRefusedWithAPlace() throws RuleException {
