@@ -8,5 +8,8 @@
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-engine</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-ledger</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-api</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.netty</groupId><artifactId>netty-handler</artifactId></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

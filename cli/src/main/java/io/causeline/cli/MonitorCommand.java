@@ -61,6 +61,19 @@ final class MonitorCommand implements Callable<Integer> {
   long logBytes = MonitorConfig.DEFAULT_LOG_BYTES;
 
   @Option(
+      names = "--state-size",
+      paramLabel = "SIZE",
+      converter = Size.class,
+      description = "The most disk for open matches and look-backs. Default: 16g.")
+  long stateBytes = MonitorConfig.DEFAULT_STATE_BYTES;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Threads for checking. Default: one a core, at most 8.")
+  int threads = MonitorConfig.defaultThreads();
+
+  @Option(
       names = "--webhook",
       paramLabel = "URL",
       split = " ",
@@ -75,7 +88,17 @@ final class MonitorCommand implements Callable<Integer> {
     try {
       String host = Objects.requireNonNullElse(bind, address.host());
       monitor =
-          Monitor.start(new MonitorConfig(dir, address, host, members, credentials, logBytes));
+          Monitor.start(
+              new MonitorConfig(
+                  dir,
+                  address,
+                  host,
+                  members,
+                  credentials,
+                  webhooks,
+                  logBytes,
+                  stateBytes,
+                  threads));
     } catch (IllegalArgumentException e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }

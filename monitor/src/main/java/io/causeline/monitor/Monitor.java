@@ -1,18 +1,217 @@
 package io.causeline.monitor;
 
+import io.causeline.api.ApiConfig;
+import io.causeline.api.ApiServer;
+import io.causeline.engine.Engine;
+import io.causeline.engine.EngineConfig;
+import io.causeline.ledger.Ledger;
+import io.causeline.ledger.LedgerConfig;
+import io.causeline.ledger.RaftLedger;
+import io.causeline.monitor.check.Checker;
+import io.causeline.monitor.check.DiskCheckpoints;
+import io.causeline.monitor.check.MappedState;
+import io.causeline.monitor.check.Rulebook;
+import io.causeline.monitor.check.Surroundings;
+import io.causeline.monitor.intake.Exchange;
+import io.causeline.monitor.intake.LogUpkeep;
+import io.causeline.monitor.log.BatchLog;
+import io.causeline.monitor.log.DiskSegments;
+import io.causeline.monitor.net.AgentConnection;
+import io.causeline.monitor.net.PeerInbound;
+import io.causeline.monitor.net.PeerOutbound;
+import io.causeline.monitor.net.Transport;
+import io.causeline.monitor.peer.ClusterClock;
+import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.peer.PeerCodec;
+import io.causeline.monitor.peer.Peers;
+import io.causeline.report.Times;
+import io.causeline.wire.protocol.Credentials;
+import io.causeline.wire.protocol.Credentials.Access;
+import io.causeline.wire.protocol.Frames;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
-/** One running monitor. */
+/** One running monitor: it gives the {@link Exchange} and the {@link Checker} a real machine. */
 public final class Monitor implements AutoCloseable {
-  private Monitor() {}
+  private static final int SEGMENT_BYTES = 8 << 20;
+
+  /** The log's memory is off the heap, but sized by it, so that one setting sizes a monitor. */
+  private static final double LOG_MEMORY_SHARE = 0.125;
+
+  private static final long LOG_MEMORY_BYTES_MAX = 512 << 20;
+  private static final double STEP_LOG_HEAP_SHARE = 0.45;
+
+  private final MonitorConfig config;
+  private final Counters counters = new Counters();
+  private final ClusterClock clock = new ClusterClock(Monitor::monotonic);
+  private final Workers workers = new Workers(counters);
+  private final ArrayDeque<AutoCloseable> opened = new ArrayDeque<>();
+  private volatile LongSupplier timeBeforeClock = Monitor::wallClock;
+
+  private Monitor(MonitorConfig config) {
+    this.config = config;
+  }
 
   /** Opens the monitor's ports and returns. It does not wait for the other monitors. */
   public static Monitor start(MonitorConfig config) throws IOException {
-    Files.createDirectories(config.dir());
-    return new Monitor();
+    Monitor monitor = new Monitor(config);
+    try {
+      monitor.open();
+    } catch (IOException | RuntimeException e) {
+      monitor.close();
+      throw e;
+    }
+    return monitor;
   }
 
   @Override
-  public void close() {}
+  public synchronized void close() {
+    workers.stopLoops();
+    while (!opened.isEmpty()) {
+      try {
+        opened.pop().close();
+      } catch (Exception e) {
+        counters.bug(e);
+      }
+    }
+    workers.close();
+  }
+
+  private void open() throws IOException {
+    lockFolder();
+    Path credentials = config.credentials();
+    Transport transport =
+        keep(new Transport(credentials == null ? null : Credentials.load(credentials), counters));
+    Ledger ledger = openLedger();
+    Peers peers =
+        new Peers(
+            config.self().toString(),
+            config.members().stream().map(MonitorAddress::toString).toList(),
+            Monitor::monotonic);
+    PeerOutbound links = new PeerOutbound(transport, peers, workers.pool("names", 2), counters);
+    Rulebook rulebook = new Rulebook(workers.pool("rules", 1), counters);
+    Surroundings around =
+        new Surroundings(
+            Monitor::monotonic, clock, ledger, rulebook, openLog(), peers, links, counters);
+    Checker checker = checker(around);
+    Figures figures = new Figures(around);
+    Executor reader = workers.droppingWhenBehind("log-reader", 256);
+    Exchange exchange =
+        new Exchange(
+            around,
+            checker,
+            new Exchange.Host(transport.thread(), reader, Monitor::wallClock, figures::counters));
+
+    String host = config.bindHost();
+    transport.listen(
+        host,
+        config.self().agentPort(),
+        Access.AGENT,
+        Frames.MAX_BODY_BYTES,
+        () -> new AgentConnection(transport, exchange.intake()));
+    transport.listen(
+        host,
+        config.self().peerPort(),
+        Access.MONITOR,
+        PeerCodec.FRAME_BYTES_MAX,
+        () -> new PeerInbound(transport, exchange, peers));
+    Runnable networkTick =
+        () ->
+            workers.guarded(
+                () -> {
+                  links.tick();
+                  exchange.tick();
+                  return false;
+                });
+    var unused =
+        transport
+            .thread()
+            .scheduleWithFixedDelay(networkTick, 0, Exchange.TICK_MICROS, TimeUnit.MICROSECONDS);
+    workers.loop("checker", Checker.TICK_MICROS, checker::tick);
+    workers.loop("log-writer", LogUpkeep.TICK_MICROS, new LogUpkeep(around)::tick);
+
+    var http = new InetSocketAddress(host, config.self().httpPort());
+    var backend = new MonitorBackend(around, new StatusPage(around, checker, exchange, figures));
+    keep(ApiServer.start(new ApiConfig(http, credentials, config.webhooks()), backend));
+  }
+
+  /** Before anything else touches the folder: a second monitor would cut the first one's files. */
+  private void lockFolder() throws IOException {
+    Path lock = Files.createDirectories(config.dir()).resolve("lock");
+    FileChannel file =
+        keep(FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+    try {
+      if (file.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new IOException("another monitor is using " + config.dir(), e);
+    }
+  }
+
+  private Ledger openLedger() throws IOException {
+    Ledger ledger =
+        keep(
+            RaftLedger.open(
+                new LedgerConfig(
+                    config.dir().resolve("ledger"),
+                    config.self().member(),
+                    config.members().stream().map(MonitorAddress::member).toList(),
+                    config.credentials(),
+                    () -> clock.known() ? clock.now() : timeBeforeClock.getAsLong())));
+    // A leader that has not yet learnt the cluster's time must not bring in its own wall clock.
+    timeBeforeClock =
+        () -> ledger.view().rosterTime() > 0 ? ledger.view().rosterTime() : wallClock();
+    return ledger;
+  }
+
+  private BatchLog openLog() throws IOException {
+    long memory = Math.min(LOG_MEMORY_BYTES_MAX, heapShare(LOG_MEMORY_SHARE));
+    return new BatchLog(
+        new DiskSegments(config.dir().resolve("log")),
+        new BatchLog.Limits(
+            SEGMENT_BYTES,
+            Math.max(2L * SEGMENT_BYTES, Math.min(memory, config.logBytes())),
+            config.logBytes()));
+  }
+
+  private Checker checker(Surroundings around) throws IOException {
+    MappedState state =
+        keep(new MappedState(config.dir().resolve("state"), config.stateBytes(), counters));
+    EngineConfig engine =
+        EngineConfig.inMemory(heapShare(STEP_LOG_HEAP_SHARE))
+            .withThreads(config.threads(), workers.pool("engine", config.threads()));
+    Executor writer = workers.droppingWhenBehind("checkpoints", 4);
+    return new Checker(
+        around,
+        new DiskCheckpoints(config.dir().resolve("checkpoints"), writer, counters),
+        () -> new Engine(engine.withStateMemory(state.emptied())));
+  }
+
+  private <T extends AutoCloseable> T keep(T resource) {
+    opened.push(resource);
+    return resource;
+  }
+
+  private static long monotonic() {
+    return System.nanoTime() / 1_000;
+  }
+
+  private static long wallClock() {
+    return Times.micros(Instant.now());
+  }
+
+  private static long heapShare(double share) {
+    return (long) (Runtime.getRuntime().maxMemory() * share);
+  }
 }

@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.ledger.Member;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 
@@ -48,6 +49,12 @@ public record MonitorAddress(String host, int port) {
 
   public int httpPort() {
     return port + 3;
+  }
+
+  Member member() {
+    String at = host + ":";
+    return new Member(
+        toString(), at + ledgerPort(), at + agentPort(), at + peerPort(), at + httpPort());
   }
 
   static boolean isLoopback(String host) {

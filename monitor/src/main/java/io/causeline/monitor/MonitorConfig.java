@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param members the cluster's first members; once it has formed, the ledger's list counts. A
  *     monitor that is not among them waits to be added
  * @param credentials the folder with this monitor's certificate; needed off loopback
+ * @param webhooks where reports and gaps are posted
  * @param logBytes the most disk that recent batches may take
+ * @param stateBytes the most disk that open matches and look-back events may take
+ * @param threads how many threads may check at once
  */
 public record MonitorConfig(
     Path dir,
@@ -21,17 +25,16 @@ public record MonitorConfig(
     String bindHost,
     List<MonitorAddress> members,
     @Nullable Path credentials,
-    long logBytes) {
+    List<URI> webhooks,
+    long logBytes,
+    long stateBytes,
+    int threads) {
 
   public static final long DEFAULT_LOG_BYTES = 8L << 30;
+  public static final long DEFAULT_STATE_BYTES = 16L << 30;
 
-  /** What a monitor's JVM needs, besides a heap size. */
-  public static final List<String> JVM_FLAGS =
-      List.of(
-          "-XX:+UseParallelGC",
-          "-XX:ParallelGCThreads=2",
-          "-XX:+ExitOnOutOfMemoryError",
-          "-XX:-UsePerfData");
+  private static final long DISK_BYTES_MIN = 16 << 20;
+  private static final int DEFAULT_THREADS_MAX = 8;
 
   public MonitorConfig {
     members = List.copyOf(members);
@@ -42,14 +45,30 @@ public record MonitorConfig(
       throw new IllegalArgumentException(
           "listening on " + bindHost + " needs credentials: only loopback may go without them");
     }
-    if (logBytes < 1 << 20) {
-      throw new IllegalArgumentException("the batch log needs at least 1 MiB");
+    if (logBytes < DISK_BYTES_MIN || stateBytes < DISK_BYTES_MIN) {
+      throw new IllegalArgumentException("the log and the state each need at least 16m of disk");
+    }
+    if (threads < 1) {
+      throw new IllegalArgumentException("a monitor needs at least one thread for checking");
     }
   }
 
   /** A monitor that listens on its own address, with the default limits. */
   public static MonitorConfig of(
       Path dir, MonitorAddress self, List<MonitorAddress> members, @Nullable Path credentials) {
-    return new MonitorConfig(dir, self, self.host(), members, credentials, DEFAULT_LOG_BYTES);
+    return new MonitorConfig(
+        dir,
+        self,
+        self.host(),
+        members,
+        credentials,
+        List.of(),
+        DEFAULT_LOG_BYTES,
+        DEFAULT_STATE_BYTES,
+        defaultThreads());
+  }
+
+  public static int defaultThreads() {
+    return Math.min(DEFAULT_THREADS_MAX, Runtime.getRuntime().availableProcessors());
   }
 }

@@ -1,0 +1,80 @@
+package io.causeline.monitor;
+
+import io.causeline.api.Backend;
+import io.causeline.api.Refusal;
+import io.causeline.api.Status;
+import io.causeline.ledger.Ledger;
+import io.causeline.ledger.Member;
+import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.View;
+import io.causeline.monitor.check.Surroundings;
+import io.causeline.report.NodeState;
+import io.causeline.rules.RuleCompiler;
+import io.causeline.rules.RuleException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What the HTTP API asks of its monitor. */
+final class MonitorBackend implements Backend {
+  private final Surroundings around;
+  private final StatusPage statusPage;
+
+  MonitorBackend(Surroundings around, StatusPage statusPage) {
+    this.around = around;
+    this.statusPage = statusPage;
+  }
+
+  @Override
+  public Ledger ledger() {
+    return around.ledger();
+  }
+
+  @Override
+  public Status status() {
+    return statusPage.status();
+  }
+
+  @Override
+  public CompletableFuture<RuleSet> applyRules(String name, String text) {
+    try {
+      List<RuleSet.Definition> rules =
+          RuleCompiler.compile(name, text).rules().stream()
+              .map(rule -> new RuleSet.Definition(rule.name(), rule.fingerprint()))
+              .toList();
+      return ledger().applyRules(text, rules);
+    } catch (RuleException e) {
+      throw Refusal.badInput(String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> nodeGone(String name) {
+    View view = ledger().view();
+    if (!view.health().ready() || !around.clock().known()) {
+      throw Refusal.unavailable("this monitor is not in touch with a majority");
+    }
+    List<NodeState> runs = view.roster().stream().filter(run -> run.name().equals(name)).toList();
+    if (runs.isEmpty()) {
+      throw Refusal.notFound("no node is named \"" + name + "\"");
+    }
+    List<NodeState> silent =
+        runs.stream().filter(run -> run.status() == NodeState.Status.SILENT).toList();
+    if (silent.isEmpty() && runs.stream().anyMatch(run -> run.status() == NodeState.Status.LIVE)) {
+      throw Refusal.badInput("the node \"" + name + "\" is not silent: it was heard just now");
+    }
+    long now = around.clock().now();
+    return CompletableFuture.allOf(
+        silent.stream()
+            .map(run -> ledger().setNodeStatus(run.id(), NodeState.Status.GONE, now))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  @Override
+  public Member member(String address) {
+    try {
+      return MonitorAddress.parse(address).member();
+    } catch (IllegalArgumentException e) {
+      throw Refusal.badInput(String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,251 @@
+package io.causeline.monitor.check;
+
+import io.causeline.engine.Engine;
+import io.causeline.ledger.View;
+import io.causeline.monitor.peer.Counters.Count;
+import io.causeline.monitor.peer.PeerMessage;
+import io.causeline.monitor.peer.Peers;
+import io.causeline.monitor.peer.Peers.Peer;
+import io.causeline.monitor.peer.Standing;
+import io.causeline.wire.BatchHeader;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The half of a monitor that checks: it feeds the engine from the log, keeps it holding the right
+ * partitions, and takes its findings to the ledger. One thread calls {@link #tick}.
+ *
+ * <p>There is one way to recover, whether from a crash, a long pause or a failure of the engine:
+ * start a new engine, replay the recent log into it, and adopt partitions.
+ */
+public final class Checker {
+  /** How long to wait between ticks when there is nothing left to feed. */
+  public static final long TICK_MICROS = 50_000;
+
+  /** A new engine reads this much of the past, for the chains and searches that reach into it. */
+  private static final long REPLAY_MICROS = 16_000_000;
+
+  /** Having fallen back by this much, replaying is quicker than catching up. */
+  private static final long LOST_MICROS = 40_000_000;
+
+  /** The log keeps this much from before what is checked: enough for an old checkpoint. */
+  public static final long RETAIN_MICROS = 90_000_000;
+
+  /** Without a ledger nothing can be judged, so feeding stops soon after its time does. */
+  private static final long PAST_ROSTER_MICROS = 10_000_000;
+
+  private static final long ROSTER_STALE_MICROS = 200_000;
+  private static final long STEADY_MICROS = 1_500_000;
+  private static final long FETCH_MARGIN_MICROS = 5_000_000;
+
+  private final Surroundings around;
+  private final Peers peers;
+  private final Checkpoints checkpoints;
+  private final Supplier<Engine> engines;
+  private final Outbox outbox;
+  private final Queue<Letter> mail = new ArrayBlockingQueue<>(256);
+  private @Nullable Run run;
+  private long earlierMessages;
+  private long failedAt;
+  private long notBefore;
+  private volatile Standing standing;
+  private volatile long needsFrom;
+
+  private record Letter(String peer, PeerMessage message) {}
+
+  /** One engine's life. */
+  private final class Run {
+    final Engine engine = engines.get();
+    final Partitions partitions = new Partitions(around, engine, outbox, checkpoints);
+    final Overload overload = new Overload();
+    final Feed feed;
+    int rulesVersion = -1;
+    long skippedTo;
+
+    /** How far behind the other monitors it began. */
+    final long replay;
+
+    Run(long start, long checked) {
+      replay = checked - start + BatchHeader.EPOCH_MICROS;
+      feed = new Feed(around.log(), start);
+    }
+  }
+
+  public Checker(Surroundings around, Checkpoints checkpoints, Supplier<Engine> engines) {
+    this.around = around;
+    this.peers = around.peers();
+    this.checkpoints = checkpoints;
+    this.engines = engines;
+    outbox = new Outbox(around.ledger());
+    standing = Standing.starting(checkpoints.times(), 0);
+  }
+
+  /** Any thread may ask. */
+  public Standing standing() {
+    return standing;
+  }
+
+  /** Earlier batches are of no use to the engine; 0 until it starts. Any thread may ask. */
+  public long needsFrom() {
+    return needsFrom;
+  }
+
+  /** Leaves a message about snapshots for the next tick. Any thread may call it. */
+  public void post(String peer, PeerMessage message) {
+    // If there is no room, the transfer times out and is made again.
+    var unused = mail.offer(new Letter(peer, message));
+  }
+
+  /** Does a bounded amount of work. Returns true if there is more to do at once. */
+  public boolean tick() {
+    View view = around.ledger().view();
+    boolean ready = view.health().ready() && around.clock().known() && peers.inTouchFor(0);
+    if (run == null && ready) {
+      run = new Run(replayStart(view), view.overallCheckedThrough());
+    }
+    boolean more = false;
+    if (run != null) {
+      try {
+        more = drive(run, view, ready);
+      } catch (RuntimeException e) {
+        around.counters().bug(e);
+        abandonAfterFailure();
+      }
+    }
+    boolean stale = ready && around.clock().now() - view.rosterTime() > ROSTER_STALE_MICROS;
+    outbox.send(around.monotonic().getAsLong(), stale);
+    return more;
+  }
+
+  private boolean drive(Run current, View view, boolean ready) {
+    long now = around.clock().now();
+    List<Peer> live = peers.live();
+    Engine engine = current.engine;
+    Rulebook.Edition rules = around.rulebook().current();
+    if (rules.version() != view.rules().version()) {
+      // The roster's time must not pass a rule's installation before the engine has the rule.
+      return false;
+    }
+    if (rules.version() != current.rulesVersion) {
+      engine.install(rules.rules());
+      current.rulesVersion = rules.version();
+    }
+    engine.roster(current.feed.roster(view.roster(), live, now), view.rosterTime());
+    current.partitions.standBy(view);
+    if (peers.inTouchFor(0)) {
+      Standing own = publish(current, ready);
+      Map<String, Standing> standings = new HashMap<>(Map.of(peers.self(), own));
+      live.forEach(peer -> standings.put(peer.name(), peer.standing()));
+      current.partitions.arrange(peers.members(), own, standings, current.overload, view, now);
+    }
+    relieve(current, view, live, ready, now);
+
+    boolean more = !outbox.full() && feed(current, live, view, now);
+    outbox.add(engine.advance());
+
+    for (Letter letter = mail.poll(); letter != null; letter = mail.poll()) {
+      current.partitions.received(letter.peer(), letter.message(), view, now);
+    }
+    current.partitions.checkpoint(view.clusterId(), current.feed.position(), now);
+    publish(current, ready);
+    long behindOthers = view.overallCheckedThrough() - current.feed.position();
+    if (behindOthers > LOST_MICROS + current.replay
+        || (current.feed.takeMissed() && current.partitions.held() != 0 && behindOthers > 0)) {
+      abandon("it fell too far behind the other monitors");
+    }
+    return more;
+  }
+
+  private boolean feed(Run current, List<Peer> live, View view, long now) {
+    long limit = Math.min(now, view.rosterTime() + PAST_ROSTER_MICROS);
+    long horizon = current.feed.horizon(live, limit);
+    long deadline = around.monotonic().getAsLong() + TICK_MICROS;
+    do {
+      List<byte[]> batches = current.feed.next(horizon, current.rulesVersion);
+      if (batches.isEmpty()) {
+        return false;
+      }
+      current.engine.ingest(batches);
+    } while (around.monotonic().getAsLong() < deadline);
+    return true;
+  }
+
+  private void relieve(Run current, View view, List<Peer> live, boolean ready, long now) {
+    if (!ready || !peers.inTouchFor(STEADY_MICROS)) {
+      current.overload.interrupted();
+      return;
+    }
+    long position = current.feed.position();
+    boolean needed = position >= current.partitions.checkedThrough(view);
+    long peersSkippedTo =
+        live.stream().mapToLong(peer -> peer.standing().skippedTo()).max().orElse(0);
+    long skipTo = current.overload.review(now, position, needed, peersSkippedTo);
+    if (skipTo > position) {
+      around
+          .counters()
+          .warn(
+              Count.SKIPS,
+              "checking is %d ms behind: skipping %d ms"
+                  .formatted((now - position) / 1000, (skipTo - position) / 1000));
+      current.feed.skipTo(skipTo);
+      current.skippedTo = skipTo;
+    }
+  }
+
+  /** Where a new engine begins: before what is unchecked, and before checkpoints it may need. */
+  private long replayStart(View view) {
+    long checked = view.overallCheckedThrough();
+    long heldElsewhere = 0;
+    for (Peer peer : peers.live()) {
+      heldElsewhere |= peer.standing().held();
+    }
+    long start = checked;
+    long[] times = checkpoints.times();
+    for (int partition = 0; partition < times.length; partition++) {
+      boolean recent = times[partition] > checked - 2 * Partitions.CHECKPOINT_MICROS;
+      if (recent && !Standing.has(heldElsewhere, partition)) {
+        start = Math.min(start, times[partition]);
+      }
+    }
+    return Math.max(notBefore, start - REPLAY_MICROS);
+  }
+
+  private Standing publish(Run current, boolean ready) {
+    Partitions partitions = current.partitions;
+    needsFrom = current.feed.position() - FETCH_MARGIN_MICROS;
+    standing =
+        new Standing(
+            current.feed.position(),
+            current.engine.progress(),
+            ready && !outbox.stuck(around.monotonic().getAsLong()),
+            partitions.held(),
+            partitions.acting(),
+            partitions.shed(),
+            current.skippedTo,
+            checkpoints.times(),
+            earlierMessages + current.engine.messages());
+    return standing;
+  }
+
+  private void abandonAfterFailure() {
+    long now = around.clock().now();
+    // A second failure soon after the first is probably the same input again, so leave it out.
+    if (now - failedAt < RETAIN_MICROS) {
+      notBefore = now + BatchHeader.EPOCH_MICROS;
+    }
+    failedAt = now;
+    abandon("it failed");
+  }
+
+  private void abandon(String cause) {
+    around.counters().warn(Count.ENGINE_RESTARTS, "starting the engine again: " + cause);
+    earlierMessages = standing.messages();
+    run = null;
+    standing = Standing.starting(checkpoints.times(), earlierMessages);
+  }
+}

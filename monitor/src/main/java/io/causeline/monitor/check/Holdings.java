@@ -1,0 +1,108 @@
+package io.causeline.monitor.check;
+
+import io.causeline.monitor.peer.Standing;
+import io.causeline.wire.Keys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Decides which partitions this monitor holds, and where it gets those that it lacks. */
+final class Holdings {
+  /** A snapshot is taken on once this engine has read nearly as far as the one that made it. */
+  private static final long NEAR_MICROS = 1_000_000;
+
+  /** How long a holder that is not heard is waited for, before making do with less than it has. */
+  private static final long WAIT_MICROS = 2_000_000;
+
+  private final String self;
+  private final Timer[] unheld = Timer.array(Keys.PARTITIONS);
+
+  /** What to do about one partition now. {@code peer} is set for {@link Kind#FETCH}. */
+  record Move(Kind kind, String peer) {
+    private static Move of(Kind kind) {
+      return new Move(kind, "");
+    }
+  }
+
+  /** The choices. Those that adopt are in order of preference. */
+  enum Kind {
+    NONE,
+    RELEASE,
+    FETCH,
+    RESTORE_CHECKPOINT,
+    START_FROM_LOG
+  }
+
+  Holdings(String self) {
+    this.self = self;
+  }
+
+  /**
+   * Decides for one partition.
+   *
+   * @param live the standing of each live monitor, this one included
+   * @param lightened whether this monitor is too busy to stand by
+   */
+  Move decide(
+      int partition,
+      Placement placement,
+      Standing own,
+      Map<String, Standing> live,
+      boolean lightened,
+      long checkedThrough,
+      long now) {
+    List<String> holders = placement.holders(partition);
+    List<String> others = new ArrayList<>();
+    String source = "";
+    long sourcePosition = 0;
+    boolean covered = false;
+    for (String name : placement.order(partition)) {
+      Standing other = live.get(name);
+      if (other != null && other.holds(partition) && !name.equals(self)) {
+        others.add(name);
+        if (!covered) {
+          source = name;
+          sourcePosition = other.position();
+          covered = other.acts(partition);
+        }
+      }
+    }
+    long unheldFor = unheld[partition].heldFor(others.isEmpty() && !own.holds(partition), now);
+    boolean placed = holders.contains(self);
+    if (own.holds(partition)) {
+      boolean replaced =
+          !placed
+              && holders.stream()
+                  .allMatch(name -> !live.containsKey(name) || others.contains(name));
+      boolean spare = covered && !own.acts(partition) && (lightened || replaced);
+      return Move.of(spare ? Kind.RELEASE : Kind.NONE);
+    }
+    if (!others.isEmpty()) {
+      boolean near = own.position() >= sourcePosition - NEAR_MICROS;
+      return placed && near && !lightened ? new Move(Kind.FETCH, source) : Move.of(Kind.NONE);
+    }
+    boolean waited = unheldFor >= WAIT_MICROS || live.keySet().containsAll(holders);
+    if (!waited || !self.equals(rescuer(partition, placement, live))) {
+      return Move.of(Kind.NONE);
+    }
+    long checkpoint = own.checkpoints()[partition];
+    if (own.position() < (checkpoint > 0 ? checkpoint : checkedThrough) - NEAR_MICROS) {
+      return Move.of(Kind.NONE);
+    }
+    return Move.of(checkpoint > 0 ? Kind.RESTORE_CHECKPOINT : Kind.START_FROM_LOG);
+  }
+
+  /** Who brings back a partition that no live monitor holds: the one with the latest checkpoint. */
+  private String rescuer(int partition, Placement placement, Map<String, Standing> live) {
+    String best = self;
+    long bestTime = -1;
+    for (String name : placement.order(partition)) {
+      Standing standing = live.get(name);
+      if (standing != null && standing.checkpoints()[partition] > bestTime) {
+        best = name;
+        bestTime = standing.checkpoints()[partition];
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,82 @@
+package io.causeline.monitor.check;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.causeline.engine.StateMemory;
+import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.peer.Counters.Count;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The engine's state in a mapped scratch file, so that the system pages out what is not in use. */
+public final class MappedState implements StateMemory, AutoCloseable {
+  private static final int REGION_BYTES = 8 << 20;
+
+  private final FileChannel file;
+  private final long bytesMax;
+  private final Counters counters;
+  private final List<LongBuffer> regions = new ArrayList<>();
+  private int region;
+  private int used;
+
+  public MappedState(Path path, long bytesMax, Counters counters) throws IOException {
+    file = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE);
+    this.bytesMax = bytesMax;
+    this.counters = counters;
+  }
+
+  @Override
+  public synchronized @Nullable LongBuffer allocate(int longs) {
+    if (used + longs > REGION_BYTES / Long.BYTES) {
+      region++;
+      used = 0;
+    }
+    if (region == regions.size() && !grow()) {
+      return null;
+    }
+    used += longs;
+    return regions.get(region).slice(used - longs, longs);
+  }
+
+  /** Takes everything back, for a new engine. */
+  public synchronized MappedState emptied() {
+    region = 0;
+    used = 0;
+    return this;
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private boolean grow() {
+    long start = (long) regions.size() * REGION_BYTES;
+    if (start + REGION_BYTES > bytesMax) {
+      return false;
+    }
+    try {
+      // Written out first: on a full disk, touching a page that has no block kills the process.
+      ByteBuffer zeros = ByteBuffer.allocate(64 << 10);
+      for (long at = start; at < start + REGION_BYTES; ) {
+        at += file.write(zeros.clear(), at);
+      }
+      ByteBuffer mapped = file.map(FileChannel.MapMode.READ_WRITE, start, REGION_BYTES);
+      return regions.add(mapped.order(ByteOrder.nativeOrder()).asLongBuffer());
+    } catch (IOException e) {
+      counters.warn(Count.DISK_ERRORS, "cannot grow the file of open matches: " + e);
+      return false;
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package io.causeline.monitor.check;
+
+import io.causeline.engine.Engine;
+import io.causeline.ledger.View;
+import io.causeline.monitor.peer.PeerMessage;
+import io.causeline.monitor.peer.PeerMessage.SnapshotPart;
+import io.causeline.monitor.peer.PeerMessage.SnapshotWanted;
+import io.causeline.monitor.peer.Standing;
+import io.causeline.wire.Keys;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out, on one engine, what {@link Holdings}, {@link Takeover} and {@link Overload} say. */
+final class Partitions {
+  static final long CHECKPOINT_MICROS = 30_000_000;
+
+  private final Engine engine;
+  private final Outbox outbox;
+  private final Checkpoints checkpoints;
+  private final Holdings holdings;
+  private final Takeover takeover;
+  private final Transfers transfers;
+  private Placement placement;
+  private long held;
+  private long acting;
+  private long shed;
+  private long checkpointTurn;
+
+  Partitions(Surroundings around, Engine engine, Outbox outbox, Checkpoints checkpoints) {
+    this.engine = engine;
+    this.outbox = outbox;
+    this.checkpoints = checkpoints;
+    holdings = new Holdings(around.peers().self());
+    takeover = new Takeover(around.peers().self());
+    transfers = new Transfers(around.links());
+    placement = new Placement(around.peers().members());
+  }
+
+  long held() {
+    return held;
+  }
+
+  long acting() {
+    return acting;
+  }
+
+  long shed() {
+    return shed;
+  }
+
+  /**
+   * Adopts, releases, takes over and hands back.
+   *
+   * @param live the standing of each live monitor, this one included
+   */
+  void arrange(
+      List<String> members,
+      Standing own,
+      Map<String, Standing> live,
+      Overload overload,
+      View view,
+      long now) {
+    if (!members.equals(placement.members())) {
+      placement = new Placement(members);
+    }
+    transfers.expire(now);
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      long checked = view.checkedThrough().get(partition);
+      Holdings.Move move =
+          holdings.decide(partition, placement, own, live, overload.lightened(), checked, now);
+      switch (move.kind()) {
+        case FETCH -> transfers.fetch(move.peer(), partition, now);
+        case RESTORE_CHECKPOINT -> restore(partition, view);
+        case START_FROM_LOG -> adopt(partition, null, view);
+        case RELEASE -> {
+          engine.release(partition);
+          held &= ~(1L << partition);
+        }
+        case NONE -> {
+          if (own.holds(partition)) {
+            List<String> order = placement.order(partition);
+            setActing(partition, takeover.acts(partition, order, own, live, checked, now), checked);
+          }
+        }
+      }
+    }
+    shedShare(overload.shedShare());
+  }
+
+  /** Tells the partitions that stand by how far others have checked them. */
+  void standBy(View view) {
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      if (Standing.has(held & ~acting, partition)) {
+        engine.standBy(partition, view.checkedThrough().get(partition));
+      }
+    }
+  }
+
+  /** The least that the ledger has as checked of the partitions that this monitor acts for. */
+  long checkedThrough(View view) {
+    long least = Long.MAX_VALUE;
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      if (Standing.has(acting, partition)) {
+        least = Math.min(least, view.checkedThrough().get(partition));
+      }
+    }
+    return least;
+  }
+
+  /** Saves the partitions that this monitor acts for, one at a time, so that no pause is long. */
+  void checkpoint(long cluster, long position, long now) {
+    long turn = now / (CHECKPOINT_MICROS / Keys.PARTITIONS);
+    int partition = (int) (turn % Keys.PARTITIONS);
+    if (turn != checkpointTurn && Standing.has(acting, partition)) {
+      export(partition, snapshot -> checkpoints.save(cluster, partition, position, snapshot));
+    }
+    checkpointTurn = turn;
+  }
+
+  void received(String peer, PeerMessage message, View view, long now) {
+    if (message instanceof SnapshotPart part) {
+      byte[] snapshot = transfers.received(peer, part, now);
+      if (snapshot != null && !Standing.has(held, part.partition())) {
+        adopt(part.partition(), snapshot, view);
+      }
+    } else if (message instanceof SnapshotWanted wanted && wanted.offset() > 0) {
+      transfers.sendPart(peer, wanted, now);
+    } else if (message instanceof SnapshotWanted wanted && Standing.has(held, wanted.partition())) {
+      export(wanted.partition(), snapshot -> transfers.offer(peer, wanted, snapshot, now));
+    }
+  }
+
+  /**
+   * A snapshot lacks the matches that were judged before it was made. If it got out before their
+   * reports were stored and this monitor then died, nobody would find them again.
+   */
+  private void export(int partition, Consumer<byte[]> to) {
+    if (!outbox.crowded()) {
+      byte[] snapshot = engine.export(partition);
+      outbox.whenStored(() -> to.accept(snapshot));
+    }
+  }
+
+  private void restore(int partition, View view) {
+    byte[] snapshot = checkpoints.load(view.clusterId(), partition);
+    if (snapshot != null) {
+      adopt(partition, snapshot, view);
+    }
+  }
+
+  private void adopt(int partition, byte @Nullable [] snapshot, View view) {
+    engine.adopt(partition, snapshot, view.checkedThrough().get(partition));
+    held |= 1L << partition;
+  }
+
+  private void setActing(int partition, boolean acts, long checkedThrough) {
+    if (acts == Standing.has(acting, partition)) {
+      return;
+    }
+    acting ^= 1L << partition;
+    engine.standBy(partition, checkedThrough);
+    if (acts) {
+      engine.act(partition);
+    }
+  }
+
+  private void shedShare(double share) {
+    long left = Math.round(share * Long.bitCount(acting));
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      boolean sheds = Standing.has(acting, partition) && left-- > 0;
+      if (sheds != Standing.has(shed, partition)) {
+        shed ^= 1L << partition;
+        engine.shed(partition, sheds);
+      }
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.causeline.monitor.check;
+
+import io.causeline.monitor.peer.Standing;
+import io.causeline.wire.Keys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides which of its partitions this monitor acts for. No agreement is needed: two that act at
+ * once find the same reports under the same ids. So every doubt ends in acting, and a monitor stops
+ * only when it sees that a better one has begun.
+ */
+final class Takeover {
+  /** One that acts may fall this far behind the best holder before it is replaced. */
+  private static final long KEEPS_WITHIN_MICROS = 1_500_000;
+
+  /** One that stands by must come this near to the best holder before it is chosen. */
+  private static final long TAKES_WITHIN_MICROS = 500_000;
+
+  /** Heartbeats are a little old, so a live monitor is not displaced on one glance. */
+  private static final long CONFIRM_MICROS = 400_000;
+
+  /**
+   * Whatever heartbeats say, a holder acts if the ledger falls this far behind its own progress.
+   */
+  private static final long STALL_MICROS = 2_500_000;
+
+  private static final long STALL_CONFIRM_MICROS = 1_000_000;
+  private static final long STALL_HOLD_MICROS = 5_000_000;
+
+  private final String self;
+  private final Timer[] chosen = Timer.array(Keys.PARTITIONS);
+  private final Timer[] stalled = Timer.array(Keys.PARTITIONS);
+  private final long[] forcedUntil = new long[Keys.PARTITIONS];
+
+  Takeover(String self) {
+    this.self = self;
+  }
+
+  /**
+   * Whether to act for a partition that this monitor holds.
+   *
+   * @param order the partition's monitors, best first
+   * @param live the standing of each live monitor, this one included
+   * @param now cluster time
+   */
+  boolean acts(
+      int partition,
+      List<String> order,
+      Standing own,
+      Map<String, Standing> live,
+      long checkedThrough,
+      long now) {
+    boolean stalls =
+        own.able() && !own.acts(partition) && own.progress() - checkedThrough > STALL_MICROS;
+    if (stalled[partition].heldFor(stalls, now) >= STALL_CONFIRM_MICROS) {
+      forcedUntil[partition] = now + STALL_HOLD_MICROS;
+    }
+    List<Holder> holders = new ArrayList<>();
+    for (String name : order) {
+      Standing standing = live.get(name);
+      if (standing != null && standing.holds(partition)) {
+        holders.add(new Holder(name, standing));
+      }
+    }
+    Holder best = choose(partition, holders);
+    long chosenFor = chosen[partition].heldFor(best.name().equals(self), now);
+    if (now < forcedUntil[partition]) {
+      return true;
+    }
+    if (chosenFor < 0) {
+      return own.acts(partition) && !best.standing().acts(partition);
+    }
+    return own.acts(partition)
+        || chosenFor >= CONFIRM_MICROS
+        || holders.stream().noneMatch(holder -> holder.standing().acts(partition));
+  }
+
+  private record Holder(String name, Standing standing) {
+    long reach() {
+      return Math.min(standing.position(), standing.progress());
+    }
+  }
+
+  private static Holder choose(int partition, List<Holder> holders) {
+    List<Holder> able = holders.stream().filter(holder -> holder.standing().able()).toList();
+    List<Holder> candidates = able.isEmpty() ? holders : able;
+    long bestReach = candidates.stream().mapToLong(Holder::reach).max().orElseThrow();
+    return candidates.stream()
+        .filter(
+            holder ->
+                bestReach - holder.reach()
+                    <= (holder.standing().acts(partition)
+                        ? KEEPS_WITHIN_MICROS
+                        : TAKES_WITHIN_MICROS))
+        .findFirst()
+        .orElseThrow();
+  }
+}

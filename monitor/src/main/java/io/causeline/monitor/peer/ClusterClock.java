@@ -1,0 +1,86 @@
+package io.causeline.monitor.peer;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Cluster time, in microseconds: the monotonic clock plus an offset, which is known to lie in an
+ * interval. Each measurement against the leader narrows the interval, and drift widens it. A new
+ * leader carries on from its own estimate, so no wall clock is read while any monitor is running.
+ */
+public final class ClusterClock {
+  /** Two machines' monotonic clocks are taken to differ in pace by at most one part in this. */
+  private static final long DRIFT_DIVISOR = 10_000;
+
+  /** A correction backwards is waited out, unless it is so large that time would stand still. */
+  private static final long WAIT_MICROS_MAX = 1_000_000;
+
+  private final LongSupplier monotonic;
+  private boolean known;
+  private long lowOffset;
+  private long highOffset;
+  private long agedAt;
+  private boolean leading;
+  private long latest;
+
+  public ClusterClock(LongSupplier monotonic) {
+    this.monotonic = monotonic;
+  }
+
+  public synchronized boolean known() {
+    return known;
+  }
+
+  /** Meaningless until the time is {@link #known}. */
+  public synchronized long now() {
+    long estimate = estimate();
+    if (estimate > latest || latest - estimate > WAIT_MICROS_MAX) {
+      latest = estimate;
+    }
+    return latest;
+  }
+
+  /** How far {@link #now} may be from the leader's time. */
+  public synchronized long error() {
+    age();
+    return (highOffset - lowOffset + 1) / 2 + Math.max(0, now() - estimate());
+  }
+
+  /** Begins the time of a cluster in which no monitor knows it. */
+  public synchronized void startAt(long time) {
+    agedAt = monotonic.getAsLong();
+    lowOffset = time - agedAt;
+    highOffset = lowOffset;
+    known = true;
+  }
+
+  /** Says whether this is the clock that the others follow. */
+  public synchronized void lead(boolean leads) {
+    age();
+    leading = leads;
+  }
+
+  /** Takes another clock's reading, which was made within the last {@code roundTrip}. */
+  public synchronized void measure(long time, long error, long roundTrip) {
+    age();
+    long low = time - error - agedAt;
+    long high = time + error + roundTrip - agedAt;
+    boolean agrees = known && low <= highOffset && high >= lowOffset;
+    lowOffset = agrees ? Math.max(lowOffset, low) : low;
+    highOffset = agrees ? Math.min(highOffset, high) : high;
+    known = true;
+  }
+
+  private long estimate() {
+    return monotonic.getAsLong() + lowOffset + (highOffset - lowOffset) / 2;
+  }
+
+  /** A follower grows less sure with time. A leader grows surer, as the others come round to it. */
+  private void age() {
+    long now = monotonic.getAsLong();
+    long drift = now / DRIFT_DIVISOR - agedAt / DRIFT_DIVISOR;
+    long widening = leading ? -Math.min(10 * drift, (highOffset - lowOffset) / 2) : drift;
+    lowOffset -= widening;
+    highOffset += widening;
+    agedAt = now;
+  }
+}

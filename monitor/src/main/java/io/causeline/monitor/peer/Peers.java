@@ -1,0 +1,136 @@
+package io.causeline.monitor.peer;
+
+import io.causeline.monitor.peer.PeerMessage.Heartbeat;
+import io.causeline.monitor.peer.PeerMessage.Timing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the other monitors last said, and which of them are live. A peer is live if it has lately
+ * echoed one of this monitor's heartbeats, so a link that works only one way counts as down at both
+ * ends, and so does a backlog of old heartbeats. One thread updates it, and any may read.
+ */
+public final class Peers {
+  public static final long LIVE_MICROS = 1_200_000;
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private final String self;
+  private final LongSupplier monotonic;
+  private final Map<String, Peer> heard = new ConcurrentHashMap<>();
+  private volatile List<String> members;
+  private volatile long inTouchSince = NEVER;
+  private volatile long lastTick = NEVER;
+
+  /**
+   * Another monitor. Times are on this monitor's monotonic clock.
+   *
+   * @param confirmedAt when this monitor sent the latest heartbeat that the peer has echoed
+   */
+  public record Peer(String name, Heartbeat latest, long heardAt, long confirmedAt) {
+    public Standing standing() {
+      return latest.standing();
+    }
+
+    public long nextBatch(int node) {
+      return latest.nextBatches().getOrDefault(node, 0L);
+    }
+  }
+
+  public Peers(String self, List<String> members, LongSupplier monotonic) {
+    this.self = self;
+    this.members = members;
+    this.monotonic = monotonic;
+  }
+
+  public String self() {
+    return self;
+  }
+
+  /** The monitors that share the work. This one is not among them until it has been admitted. */
+  public List<String> members() {
+    return members;
+  }
+
+  public int majority() {
+    return members.size() / 2 + 1;
+  }
+
+  /** Call it often, with the current members. */
+  public void tick(List<String> currentMembers) {
+    long now = monotonic.getAsLong();
+    members = currentMembers;
+    boolean inTouch = members.contains(self) && live().size() + 1 >= majority();
+    if (!inTouch) {
+      inTouchSince = NEVER;
+    } else if (inTouchSince == NEVER || now - lastTick > LIVE_MICROS) {
+      inTouchSince = now;
+    }
+    lastTick = now;
+  }
+
+  /** Whether this monitor has run, and heard a majority, without a break for this long. */
+  public boolean inTouchFor(long micros) {
+    long now = monotonic.getAsLong();
+    long since = inTouchSince;
+    return since != NEVER && now - since >= micros && now - lastTick <= LIVE_MICROS;
+  }
+
+  /** Takes a heartbeat. Returns the round trip that it shows, or -1. */
+  public long heard(String name, Heartbeat heartbeat) {
+    long now = monotonic.getAsLong();
+    Timing timing = heartbeat.timing();
+    boolean echoes = timing.echo() != Timing.NO_ECHO && timing.echo() <= now;
+    long confirmedAt = echoes ? timing.echo() - timing.heldFor() : NEVER;
+    heard.put(name, new Peer(name, heartbeat, now, confirmedAt));
+    return now - confirmedAt <= LIVE_MICROS ? now - timing.echo() : -1;
+  }
+
+  /** The timing for a heartbeat that goes to a peer now. */
+  public Timing timingFor(String name, ClusterClock clock) {
+    long now = monotonic.getAsLong();
+    long time = clock.known() ? clock.now() : 0;
+    Peer peer = heard.get(name);
+    if (peer == null) {
+      return new Timing(now, Timing.NO_ECHO, 0, time, clock.error());
+    }
+    long heldFor = now - peer.heardAt();
+    long echo = peer.latest().timing().sentAt() + heldFor;
+    return new Timing(now, echo, heldFor, time, clock.error());
+  }
+
+  /** The other members that are live, in the members' order. */
+  public List<Peer> live() {
+    List<Peer> live = new ArrayList<>();
+    for (String name : members) {
+      Peer peer = live(name);
+      if (peer != null) {
+        live.add(peer);
+      }
+    }
+    return live;
+  }
+
+  public @Nullable Peer live(String name) {
+    Peer peer = heard.get(name);
+    return peer != null && monotonic.getAsLong() - peer.confirmedAt() <= LIVE_MICROS ? peer : null;
+  }
+
+  /** A peer as it was last heard, live or not. */
+  public @Nullable Peer lastHeard(String name) {
+    return heard.get(name);
+  }
+
+  /** The most that any of these peers has settled of a node's batches. */
+  public static long furthest(List<Peer> peers, int node) {
+    long furthest = 0;
+    for (Peer peer : peers) {
+      furthest = Math.max(furthest, peer.nextBatch(node));
+    }
+    return furthest;
+  }
+}

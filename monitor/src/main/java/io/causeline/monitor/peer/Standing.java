@@ -1,0 +1,41 @@
+package io.causeline.monitor.peer;
+
+/**
+ * How far a monitor's checking has come. Times are microseconds of cluster time, and a set of
+ * partitions has one bit for each.
+ *
+ * @param position the time up to which the engine has been fed; 0 before it starts
+ * @param progress the time through which the engine could vouch
+ * @param able whether its findings are reaching the ledger
+ * @param skippedTo where it last skipped to under overload
+ * @param checkpoints for each partition, the time of the checkpoint on its disk, or 0
+ * @param messages how many it has checked since the process began
+ */
+public record Standing(
+    long position,
+    long progress,
+    boolean able,
+    long held,
+    long acting,
+    long shed,
+    long skippedTo,
+    long[] checkpoints,
+    long messages) {
+
+  /** Before the engine starts. */
+  public static Standing starting(long[] checkpoints, long messages) {
+    return new Standing(0, 0, false, 0, 0, 0, 0, checkpoints, messages);
+  }
+
+  public boolean holds(int partition) {
+    return has(held, partition);
+  }
+
+  public boolean acts(int partition) {
+    return has(acting, partition);
+  }
+
+  public static boolean has(long partitions, int partition) {
+    return (partitions & 1L << partition) != 0;
+  }
+}
