@@ -56,7 +56,7 @@ final class StatusPage {
         view.gaps(),
         view.openGaps(),
         view.rules().version(),
-        view.rules().rules().stream().map(rule -> rule(rule.name(), view)).toList(),
+        view.rules().rules().stream().map(rule -> rule(rule, view)).toList(),
         peers.members().stream().map(name -> monitor(name, view, now)).toList(),
         nodes(view),
         switchedOff(view));
@@ -73,7 +73,8 @@ final class StatusPage {
     return null;
   }
 
-  private Status.Rule rule(String name, View view) {
+  private Status.Rule rule(RuleSet.Installed installed, View view) {
+    String name = installed.name();
     RuleCounts counts = view.counts().getOrDefault(name, RuleCounts.NONE);
     List<String> neverMatched =
         around.rulebook().current().rules().stream()
@@ -84,7 +85,7 @@ final class StatusPage {
             .distinct()
             .filter(text -> !counts.matched().contains(text))
             .toList();
-    return new Status.Rule(name, counts, neverMatched);
+    return new Status.Rule(name, Times.instant(installed.installedAt()), counts, neverMatched);
   }
 
   private Status.Monitor monitor(String name, View view, long now) {
