@@ -23,6 +23,7 @@
     <module>monitor</module>
     <module>lab/truth</module>
     <module>lab/verifier</module>
+    <module>lab/conformance</module>
     <module>lab/workload</module>
     <module>lab/dispatch</module>
     <module>lab/simulator</module>

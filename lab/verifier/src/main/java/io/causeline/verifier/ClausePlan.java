@@ -35,10 +35,17 @@ record ClausePlan(
         clause,
         targets,
         unless == null ? null : new Candidates(kinds, unless, variables, known),
-        clause.relation().backward() ? null : ends,
+        isClosedByHistory(clause) ? ends : null,
         clause.target().alternatives().stream()
             .map(pattern -> new ActorFilter(kinds, pattern.actor()))
             .toList(),
         clause.through().stream().map(actor -> new ActorFilter(kinds, actor)).toList());
+  }
+
+  /** Only a clause that looks ahead with no {@code within} of its own is. */
+  static boolean isClosedByHistory(Clause clause) {
+    return !clause.relation().backward()
+        && clause.withinMicros() == Clause.NONE
+        && clause.withinSteps() == Clause.NONE;
   }
 }

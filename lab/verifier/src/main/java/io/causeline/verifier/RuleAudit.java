@@ -52,9 +52,9 @@ final class RuleAudit {
     long violationsBefore = tally.violations;
     long reportedBefore = tally.reported;
     History history = rule.history();
-    boolean looksAhead = rule.clauses().stream().anyMatch(clause -> !clause.relation().backward());
+    boolean needsEnds = rule.clauses().stream().anyMatch(ClausePlan::isClosedByHistory);
     HistoryEvents ends =
-        history == null || history.until() == null || !looksAhead
+        history == null || history.until() == null || !needsEnds
             ? null
             : new HistoryEvents(kinds, history.until(), history.key(), rule.variables().size());
     for (Clause clause : rule.clauses()) {

@@ -1,0 +1,168 @@
+package io.causeline.conformance;
+
+import io.causeline.conformance.Recording.Entry;
+import io.causeline.wire.BatchWriter;
+import io.causeline.wire.Notice;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+
+/** Sends a recording as imperfect agents would: skewed, with drops, in uneven batches, late. */
+final class Agents {
+  static final int PLAN_VERSION = 1;
+  static final long JOINED_AT = RandomRun.START_MICROS - 1_000_000;
+
+  final int clockError;
+
+  /** By now every node has exited or died. */
+  final long end;
+
+  /** What reaches the engine, in order of arrival. */
+  final List<Arrival> arrivals = new ArrayList<>();
+
+  private final Recording recording;
+  private final Set<Twist> twists;
+  private final Dice dice;
+  private final long tickMicros;
+
+  /** A batch, and when it reaches the engine. */
+  record Arrival(long at, int node, byte[] batch) {}
+
+  Agents(Recording recording, Set<Twist> twists, Dice dice, long tickMicros) {
+    this.recording = recording;
+    this.twists = twists;
+    this.dice = dice;
+    this.tickMicros = tickMicros;
+    clockError = twists.contains(Twist.SKEWED_CLOCKS) ? (int) tickMicros * dice.pick(1, 3) : 0;
+    List<Entry> all = recording.nodes.stream().flatMap(List::stream).toList();
+    end = all.stream().mapToLong(entry -> entry.clock).max().orElseThrow() + clockError + 1;
+    if (clockError > 0) {
+      skewClocks();
+    }
+    if (twists.contains(Twist.UNREADABLE_FIELDS)) {
+      all.forEach(e -> e.values.replaceAll(value -> dice.percent(3) ? Values.UNREADABLE : value));
+    }
+    for (int node = 1; node <= recording.nodes.size(); node++) {
+      dropRecords(node);
+    }
+    int faulty = 1 + dice.below(recording.nodes.size());
+    for (int node = 1; node <= recording.nodes.size(); node++) {
+      deliver(node, batches(node), node == faulty);
+    }
+    arrivals.sort(Comparator.comparingLong(Arrival::at));
+  }
+
+  /** The clock is hybrid: never behind the actor's last record or the message's stamp. */
+  private void skewClocks() {
+    record Timed(Entry entry, long trueClock, long skew) {}
+    List<Timed> all = new ArrayList<>();
+    for (List<Entry> entries : recording.nodes) {
+      long skew =
+          dice.percent(50)
+              ? dice.pick(-1, 1) * (long) clockError
+              : dice.between(-clockError, clockError);
+      entries.forEach(entry -> all.add(new Timed(entry, entry.clock, skew)));
+    }
+    all.sort(Comparator.comparingLong(Timed::trueClock));
+    for (Timed timed : all) {
+      Entry entry = timed.entry;
+      entry.clock += timed.skew;
+      for (long earlier : new long[] {entry.previous, entry.cause}) {
+        if (Stamp.isRecord(earlier)) {
+          entry.clock = Math.max(entry.clock, recording.entry(earlier).clock);
+        }
+      }
+    }
+  }
+
+  private void dropRecords(int node) {
+    long seq = 0;
+    int burst = 0;
+    for (Entry entry : recording.nodes.get(node - 1)) {
+      burst = burst > 0 ? burst - 1 : dice.percent(3) ? dice.pick(1, 1, 2, 8) : 0;
+      boolean droppable =
+          twists.contains(Twist.LOST_RECORDS)
+              || (twists.contains(Twist.LOST_STEPS) && plain(entry));
+      entry.sentAs = burst > 0 && droppable ? Stamp.UNKNOWN : Stamp.record(node, seq++);
+    }
+  }
+
+  private static boolean plain(Entry entry) {
+    return switch (entry.kind) {
+      case START, STOP, FAIL -> false;
+      default -> entry.shape == null || entry.shape.types().isEmpty();
+    };
+  }
+
+  /** Each batch, timed by when it leaves. */
+  private List<Arrival> batches(int node) {
+    List<Entry> entries = recording.nodes.get(node - 1);
+    long[] earliestFrom = new long[entries.size() + 1];
+    earliestFrom[entries.size()] = Long.MAX_VALUE;
+    for (int i = entries.size() - 1; i >= 0; i--) {
+      earliestFrom[i] = Math.min(earliestFrom[i + 1], entries.get(i).clock);
+    }
+    var writer = new BatchWriter(node);
+    List<Arrival> batches = new ArrayList<>();
+    int next = 0;
+    for (long watermark = JOINED_AT; watermark < end; ) {
+      boolean idle = earliestFrom[next] > watermark + 500_000;
+      long stride = idle ? 1_000_000 : Math.min(1_000_000, tickMicros * 40);
+      watermark = Math.min(end, watermark + dice.between(stride / 20, stride));
+      for (; earliestFrom[next] <= watermark; next++) {
+        write(writer, entries.get(next));
+      }
+      byte[] batch = writer.finish(watermark, clockError, PLAN_VERSION, watermark == end);
+      batches.add(new Arrival(watermark + clockError, node, batch));
+      if (dice.percent(25)) {
+        writer.startEpoch();
+      }
+    }
+    return batches;
+  }
+
+  private void write(BatchWriter writer, Entry entry) {
+    if (entry.sentAs == Stamp.UNKNOWN) {
+      Notice.Scope scope = plain(entry) ? Notice.Scope.STEPS : Notice.Scope.ALL;
+      writer.notice(new Notice.Loss(entry.clock, entry.clock, scope, "ring full"));
+      return;
+    }
+    Recording.Who who = entry.who;
+    writer.begin(
+        entry.kind,
+        entry.clock,
+        who.actor(),
+        who.role(),
+        who.id(),
+        entry.step,
+        entry.onStrand,
+        sentAs(entry.previous));
+    writer.cause(sentAs(entry.cause), entry.causeIndex).message(entry.shape);
+    entry.values.forEach(writer::value);
+  }
+
+  private long sentAs(long record) {
+    return Stamp.isRecord(record) ? recording.entry(record).sentAs : record;
+  }
+
+  private void deliver(int node, List<Arrival> batches, boolean faulty) {
+    long mostDelay = dice.pick(0, 50_000, 1_500_000);
+    int faultAt = dice.below(batches.size());
+    long at = 0;
+    for (int i = 0; i < batches.size(); i++) {
+      Arrival batch = batches.get(i);
+      boolean struck = faulty && i == faultAt;
+      if (struck && twists.contains(Twist.KILLED_NODE)) {
+        return;
+      }
+      long stall = struck && twists.contains(Twist.SILENT_NODE) ? dice.pick(7, 20) * 1_000_000L : 0;
+      at = Math.max(at, batch.at + dice.between(0, mostDelay) + stall);
+      if (!twists.contains(Twist.LOST_BATCHES) || i == batches.size() - 1 || dice.percent(90)) {
+        arrivals.add(new Arrival(at, node, batch.batch));
+      }
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.causeline.conformance;
+
+import io.causeline.report.Json;
+import io.causeline.verifier.Outcome;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+
+/** Runs many cases. Arguments: {@code COUNT [FIRST_SEED]}, or {@code seed SEED} to explain one. */
+public final class Campaign {
+  private static final int SEEDS_SHOWN = 6;
+
+  long cases;
+  long triggers;
+  long reported;
+  long underGap;
+
+  /** Failing seeds, by kind of fault and twists. */
+  final Map<String, TreeSet<Long>> failures = new TreeMap<>();
+
+  private Campaign() {}
+
+  public static void main(String[] args) throws IOException {
+    if (args.length == 2 && args[0].equals("seed")) {
+      System.exit(explain(Case.of(Long.parseLong(args[1]))) ? 0 : 1);
+    }
+    long count = args.length > 0 ? Long.parseLong(args[0]) : 10_000;
+    Campaign campaign = run(args.length > 1 ? Long.parseLong(args[1]) : 0, count);
+    System.out.println(campaign.summary());
+    System.exit(campaign.failures.isEmpty() ? 0 : 1);
+  }
+
+  static Campaign run(long firstSeed, long count) {
+    var campaign = new Campaign();
+    LongStream.range(firstSeed, firstSeed + count)
+        .parallel()
+        .mapToObj(Case::of)
+        .forEach(each -> campaign.add(each, each.run()));
+    return campaign;
+  }
+
+  String summary() {
+    var text = new StringBuilder();
+    failures.forEach(
+        (kind, seeds) ->
+            text.append(
+                "%s: %d, such as %s%n"
+                    .formatted(kind, seeds.size(), seeds.stream().limit(SEEDS_SHOWN).toList())));
+    int failed = failures.values().stream().mapToInt(TreeSet::size).sum();
+    return text
+        + "%d of %d cases failed; %d triggers, %d violations reported, %d under a gap"
+            .formatted(failed, cases, triggers, reported, underGap);
+  }
+
+  private synchronized void add(Case ran, Case.Result result) {
+    cases++;
+    Outcome outcome = result.outcome();
+    if (outcome != null) {
+      triggers += outcome.triggers();
+      reported += outcome.reported();
+      underGap += outcome.underGap();
+    }
+    if (!result.faults().isEmpty()) {
+      Object twists = ran.twists().size() > 1 ? "[several]" : ran.twists();
+      String kind = result.faults().get(0).split(":")[0] + " " + twists;
+      failures.computeIfAbsent(kind, key -> new TreeSet<>()).add(ran.seed());
+    }
+  }
+
+  private static boolean explain(Case drawn) throws IOException {
+    boolean passes = drawn.run().faults().isEmpty();
+    Case shown = passes ? drawn : drawn.shrunk();
+    Case.Result result = shown.run();
+    System.out.print(shown.summary());
+    System.out.println(passes ? "passes" : String.join("\n", result.faults()));
+    System.out.print(shown.trace());
+    for (List<?> claims : List.of(result.claims().reports(), result.claims().gaps())) {
+      for (Object claim : claims) {
+        System.out.println(Json.MAPPER.writeValueAsString(claim));
+      }
+    }
+    return passes;
+  }
+}

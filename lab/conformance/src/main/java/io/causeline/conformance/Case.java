@@ -1,0 +1,138 @@
+package io.causeline.conformance;
+
+import io.causeline.report.Gap;
+import io.causeline.rules.RuleException;
+import io.causeline.rules.RuleSet;
+import io.causeline.truth.EventIds;
+import io.causeline.truth.Truth;
+import io.causeline.truth.TruthEvent;
+import io.causeline.verifier.Claims;
+import io.causeline.verifier.Outcome;
+import io.causeline.verifier.Verifier;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One random rule file, run and set of faults. All of it follows from the seed. */
+record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<String> rules) {
+
+  /** {@code outcome} is null if the engine threw. No faults means that the case passed. */
+  record Result(@Nullable Outcome outcome, List<String> faults, Claims claims) {}
+
+  static Case of(long seed) {
+    var dice = new Dice(seed, "case");
+    Set<Twist> twists = Twist.draw(dice);
+    long tickMicros = dice.pick(1_000, 1_000, 10_000, 40_000);
+    List<String> rules = RandomRules.draw(seed, twists, tickMicros);
+    return new Case(seed, twists, tickMicros, dice.pick(40, 100, 200, 300), rules);
+  }
+
+  Truth truth() {
+    return RandomRun.of(seed, twists, tickMicros, events);
+  }
+
+  Result run() {
+    RuleSet ruleSet;
+    try {
+      ruleSet = RandomRules.compile(rules);
+    } catch (RuleException e) {
+      throw new IllegalStateException("Seed " + seed + " has bad rules", e);
+    }
+    Truth truth = truth();
+    var dice = new Dice(seed, "faults");
+    var recording = new Recording(truth, ruleSet.capturePlan(Agents.PLAN_VERSION));
+    var agents = new Agents(recording, twists, dice, tickMicros);
+    Claims claims;
+    try {
+      claims = new Monitors(ruleSet, agents, truth.nodes().size(), twists, dice, tickMicros).run();
+    } catch (RuntimeException | AssertionError crash) {
+      List<StackTraceElement> top = Stream.of(crash.getStackTrace()).limit(4).toList();
+      var nothing = new Claims(List.of(), List.of(), List.of(), false);
+      return new Result(null, List.of("crash: " + crash + " at " + top), nothing);
+    }
+    Duration tolerance = Duration.of(2L * agents.clockError, ChronoUnit.MICROS);
+    Outcome outcome = new Verifier(truth, tolerance).check(ruleSet, claims);
+    List<String> faults = new ArrayList<>(outcome.details());
+    if (twists.isEmpty() && !claims.gaps().isEmpty()) {
+      Gap gap = claims.gaps().get(0);
+      faults.add("needless gap: " + gap.withSuspects(List.of()));
+    }
+    return new Result(outcome, faults, claims);
+  }
+
+  /** The smallest case found, with fewer twists, rules, clauses or events, that fails likewise. */
+  Case shrunk() {
+    String kind = kindOfFault();
+    Case smallest = this;
+    for (Case smaller = this; smaller != null; ) {
+      smallest = smaller;
+      smaller =
+          smallest.simpler().filter(c -> c.kindOfFault().equals(kind)).findFirst().orElse(null);
+    }
+    return smallest;
+  }
+
+  /** Such as "missed"; empty if the case passes. */
+  String kindOfFault() {
+    return run().faults.stream().findFirst().map(fault -> fault.split(":")[0]).orElse("");
+  }
+
+  private Stream<Case> simpler() {
+    List<Case> cases = new ArrayList<>();
+    for (Twist twist : twists) {
+      Set<Twist> fewer = EnumSet.copyOf(twists);
+      fewer.remove(twist);
+      cases.add(new Case(seed, fewer, tickMicros, events, rules));
+    }
+    for (String rule : rules) {
+      if (rules.size() > 1) {
+        cases.add(new Case(seed, twists, tickMicros, events, List.of(rule)));
+      } else if (rule.split("  must ").length > 2) {
+        rule.lines()
+            .filter(line -> line.startsWith("  must "))
+            .map(clause -> List.of(rule.replace(clause + "\n", "")))
+            .forEach(less -> cases.add(new Case(seed, twists, tickMicros, events, less)));
+      }
+    }
+    for (int fewer = 8; fewer < events; fewer += 1 + fewer / 16) {
+      cases.add(new Case(seed, twists, tickMicros, fewer, rules));
+    }
+    return cases.stream();
+  }
+
+  String summary() {
+    return "seed %d, %d events, twists %s%n%s"
+        .formatted(seed, events, twists, String.join("", rules));
+  }
+
+  /** The run, one event a line. */
+  String trace() {
+    var text = new StringBuilder();
+    truth().forEachInCausalOrder(event -> text.append(line(event)));
+    return text.toString();
+  }
+
+  private static String line(TruthEvent event) {
+    TruthEvent.Incarnation actor = event.actor();
+    return "%10.3f s  %-7s %-6s %-8s %-11s %s%s%n"
+        .formatted(
+            (event.micros() - RandomRun.START_MICROS) / 1e6,
+            name(event.id()),
+            actor == null ? "" : actor.kind().name() + "/" + actor.id(),
+            event.continuation()
+                ? "strand" + event.lane()
+                : actor == null ? "" : "step " + event.step(),
+            event.kind(),
+            event.message() == null ? "" : event.message().simpleName() + event.values(),
+            event.cause() == EventIds.NONE ? "" : " from " + name(event.cause()));
+  }
+
+  private static String name(long event) {
+    return "n" + (EventIds.node(event) + 1) + "." + EventIds.index(event);
+  }
+}

@@ -1,0 +1,177 @@
+package io.causeline.conformance;
+
+import io.causeline.conformance.Agents.Arrival;
+import io.causeline.engine.Engine;
+import io.causeline.engine.EngineConfig;
+import io.causeline.engine.InstalledRule;
+import io.causeline.report.Findings;
+import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
+import io.causeline.report.NodeState.Status;
+import io.causeline.report.Report;
+import io.causeline.rules.RuleSet;
+import io.causeline.verifier.Claims;
+import io.causeline.verifier.Sighting;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Keys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Drives the real engine in simulated time, and plays the parts of the ledger and of a watcher. */
+final class Monitors {
+  private static final long SILENT_AFTER_MICROS = 5_000_000;
+  private static final long IDLE_STRIDE_MICROS = 2_000_000;
+
+  /** Longer than any window of a random rule, plus the time for which a report grows. */
+  private static final long RUN_OUT_MICROS = 40_000_000;
+
+  private final Agents agents;
+  private final Set<Twist> twists;
+  private final Dice dice;
+
+  /** The first acts. A second reads every batch, and holds no partition until the hand-over. */
+  private final List<Engine> engines = new ArrayList<>();
+
+  private final Map<String, Report> reports = new LinkedHashMap<>();
+  private final Map<String, Gap> gaps = new LinkedHashMap<>();
+  private final List<Sighting> sightings = new ArrayList<>();
+  private final long[] checkedThrough = new long[Keys.PARTITIONS];
+  private final long[] watermarks;
+  private final long[] heardAt;
+  private List<NodeState> roster = new ArrayList<>();
+  private long now = Agents.JOINED_AT;
+  private final long handOverAt;
+  private long shedFrom;
+  private long shedUntil;
+
+  Monitors(RuleSet rules, Agents agents, int nodes, Set<Twist> twists, Dice dice, long tickMicros) {
+    this.agents = agents;
+    this.twists = twists;
+    this.dice = dice;
+    EngineConfig config = EngineConfig.inMemory(64 << 20);
+    if (twists.contains(Twist.SMALL_BUDGET)) {
+      config = config.withSearchBudget(dice.pick(2, 8, 30));
+    }
+    if (twists.contains(Twist.SHORT_STEP_LOG)) {
+      config = config.withStepLogMicros(tickMicros * dice.pick(10, 50));
+    }
+    List<InstalledRule> installed = new ArrayList<>();
+    for (var rule : rules.rules()) {
+      installed.add(
+          new InstalledRule(rule, installed.size() + 1, Agents.PLAN_VERSION, Agents.JOINED_AT - 1));
+    }
+    engines.add(new Engine(config));
+    engines.get(0).actForAll();
+    if (twists.contains(Twist.HAND_OVER)) {
+      engines.add(new Engine(config));
+    }
+    engines.forEach(each -> each.install(installed));
+    for (int node = 1; node <= nodes; node++) {
+      roster.add(new NodeState(node, "n" + node, Agents.JOINED_AT, Status.LIVE, 0));
+    }
+    watermarks = new long[nodes];
+    Arrays.fill(watermarks, Agents.JOINED_AT);
+    heardAt = watermarks.clone();
+    handOverAt = dice.between(RandomRun.START_MICROS, agents.end + 500_000);
+    shedFrom = twists.contains(Twist.SHEDDING) ? dice.between(now, agents.end) : Long.MAX_VALUE;
+    shedUntil = Long.MAX_VALUE;
+  }
+
+  Claims run() {
+    List<byte[]> waiting = new ArrayList<>();
+    long lastTurn = now;
+    for (Arrival arrival : agents.arrivals) {
+      while (now + IDLE_STRIDE_MICROS < arrival.at()) {
+        now += IDLE_STRIDE_MICROS;
+        turn(waiting);
+      }
+      now = Math.max(now, arrival.at());
+      waiting.add(arrival.batch());
+      BatchHeader header = BatchHeader.read(arrival.batch());
+      watermarks[arrival.node() - 1] = header.watermark();
+      heardAt[arrival.node() - 1] = now;
+      setStatus(
+          arrival.node(),
+          header.last() ? Status.EXITED : Status.LIVE,
+          header.last() ? header.watermark() : 0);
+      if (dice.percent(50) || now > lastTurn + 500_000) {
+        lastTurn = now;
+        turn(waiting);
+      }
+    }
+    long until = Math.max(now, agents.end) + RUN_OUT_MICROS;
+    for (; now < until; now += IDLE_STRIDE_MICROS) {
+      for (NodeState node : roster) {
+        if (node.status() == Status.SILENT && now > agents.end && dice.percent(20)) {
+          setStatus(node.id(), Status.GONE, now);
+        }
+      }
+      turn(waiting);
+    }
+    boolean cut = twists.stream().anyMatch(twist -> twist.cutsChains);
+    return new Claims(List.copyOf(reports.values()), List.copyOf(gaps.values()), sightings, cut);
+  }
+
+  private void setStatus(int id, Status status, long since) {
+    NodeState old = roster.get(id - 1);
+    if (old.status() != status) {
+      roster = new ArrayList<>(roster);
+      roster.set(id - 1, new NodeState(id, old.name(), old.joinedAt(), status, since));
+    }
+  }
+
+  private void turn(List<byte[]> batches) {
+    for (NodeState node : roster) {
+      if (node.status() == Status.LIVE && now - heardAt[node.id() - 1] >= SILENT_AFTER_MICROS) {
+        setStatus(node.id(), Status.SILENT, watermarks[node.id() - 1]);
+      }
+    }
+    for (Engine each : engines) {
+      each.roster(roster, now);
+      each.ingest(List.copyOf(batches));
+      store(each.advance());
+    }
+    batches.clear();
+    if (engines.size() > 1 && now >= handOverAt && shedUntil == Long.MAX_VALUE) {
+      handOver();
+    }
+    if (now >= shedFrom) {
+      shed(true);
+      shedFrom = Long.MAX_VALUE;
+      shedUntil = now + dice.between(1, 500_000);
+    } else if (now >= shedUntil) {
+      shed(false);
+      shedUntil = Long.MAX_VALUE;
+    }
+  }
+
+  private void handOver() {
+    Engine first = engines.remove(0);
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      engines.get(0).adopt(partition, first.export(partition), checkedThrough[partition]);
+      engines.get(0).act(partition);
+    }
+  }
+
+  private void shed(boolean shed) {
+    for (int partition = 0; partition < Keys.PARTITIONS; partition += 2) {
+      engines.get(0).shed(partition, shed);
+    }
+  }
+
+  private void store(Findings findings) {
+    for (Report report : findings.reports()) {
+      sightings.add(Sighting.of(now, reports.merge(report.id(), report, Report::grownBy)));
+    }
+    for (Gap gap : findings.gaps()) {
+      sightings.add(Sighting.of(now, gaps.merge(gap.id(), gap, Gap::mergedWith)));
+    }
+    findings
+        .checkedThrough()
+        .forEach((p, time) -> checkedThrough[p] = Math.max(checkedThrough[p], time));
+  }
+}

@@ -1,0 +1,187 @@
+package io.causeline.conformance;
+
+import io.causeline.rules.RuleCompiler;
+import io.causeline.rules.RuleException;
+import io.causeline.rules.RuleSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Writes rules about a {@link RandomRun}, drawing on the whole language. */
+final class RandomRules {
+  private static final String NAMED = "actor Named = name \"1*\"\n";
+  private static final String HISTORY = "  history from any sends Open(k: x)";
+
+  private final Dice dice;
+  private final Set<Twist> twists;
+  private final long tickMillis;
+  private final List<String> whenVariables = new ArrayList<>();
+  private boolean history;
+  private boolean closed;
+
+  /** The variables that a pattern binds, or repeats, for its key, its value and its actor's id. */
+  private record Variables(String key, String value, String id) {}
+
+  private RandomRules(Dice dice, Set<Twist> twists, long tickMicros) {
+    this.dice = dice;
+    this.twists = twists;
+    tickMillis = tickMicros / 1_000;
+  }
+
+  /** The text of each rule. One that the compiler refuses is drawn again. */
+  static List<String> draw(long seed, Set<Twist> twists, long tickMicros) {
+    var dice = new Dice(seed, "rules");
+    List<String> rules = new ArrayList<>();
+    for (int wanted = dice.pick(1, 2, 3); rules.size() < wanted; ) {
+      String rule = new RandomRules(dice, twists, tickMicros).rule("r" + rules.size());
+      try {
+        compile(List.of(rule));
+        rules.add(rule);
+      } catch (RuleException expected) {
+        // Such as a variable that one alternative leaves unbound.
+      }
+    }
+    return rules;
+  }
+
+  static RuleSet compile(List<String> rules) throws RuleException {
+    String text = String.join("", rules);
+    return RuleCompiler.compile(
+        "random", "show n\n" + (text.contains("Named") ? NAMED : "") + text);
+  }
+
+  private String rule(String name) {
+    var text = new StringBuilder("rule " + name + " {\n");
+    history = dice.percent(30);
+    closed = history && dice.percent(75);
+    if (history) {
+      text.append(HISTORY).append(closed ? " until any sends Close(k: x)\n" : "\n");
+    }
+    List<String> sequence = new ArrayList<>();
+    for (int left = dice.pick(1, 1, 1, 1, 1, 2, 2, 3); left > 0; left--) {
+      var variables =
+          new Variables(
+              history || dice.percent(75) ? "x" : "",
+              dice.percent(35) ? dice.pick("y", "y", "z") : "",
+              dice.percent(20) ? "a" : "");
+      sequence.add(selector(variables, "", whenVariables));
+    }
+    text.append("  when ").append(String.join(" then ", sequence)).append('\n');
+    for (int left = dice.pick(1, 1, 2); left > 0; left--) {
+      text.append("  ").append(clause()).append('\n');
+    }
+    return text.append("}\n").toString();
+  }
+
+  private String clause() {
+    List<String> known = new ArrayList<>(whenVariables);
+    Variables variables = clauseVariables("w");
+    String relation =
+        dice.pick(
+            "be preceded by",
+            "be caused by",
+            "be followed by",
+            "cause",
+            "be followed by",
+            "be preceded by",
+            "be concurrent with");
+    if (relation.contains("concurrent")) {
+      String window = closed && dice.percent(50) ? "" : " within " + time();
+      return "must not " + relation + " " + selector(variables, "", known) + window;
+    }
+    boolean forward = relation.equals("cause") || relation.contains("followed");
+    boolean steps = forward && dice.percent(45);
+    String count = dice.percent(25) ? dice.pick(2, 2, 3) + " of " : "";
+    if (!count.isEmpty() && dice.percent(50)) {
+      count = count.replace("of", "distinct w of");
+      variables = new Variables(variables.key, "w", variables.id);
+    }
+    String actor = "";
+    if (steps) {
+      actor = dice.pick("E(x)", "E(x)", "Hub(0)", "E(a)", "E(1)", "W(0)", "E(y)", "Named(1)");
+    }
+    var text = new StringBuilder(dice.percent(40) ? "must not " : "must ");
+    text.append(relation).append(' ').append(count).append(selector(variables, actor, known));
+    if (dice.percent(20)) {
+      text.append(" unless ").append(selector(clauseVariables("u"), "", known)).append(" between");
+    }
+    if (dice.percent(25)) {
+      text.append(" through ").append(dice.pick("E", "E(x)", "Hub", "W, E(x)", "Named, Hub(0)"));
+    }
+    if (steps) {
+      text.append(" within ").append(dice.pick(0, 1, 1, 2, 3, 5)).append(" steps");
+      text.append(dice.percent(50) ? " or " + time() : "");
+    } else if (dice.percent(forward && !closed ? 100 : 50)) {
+      text.append(" within ").append(time());
+    }
+    return text.toString();
+  }
+
+  private Variables clauseVariables(String own) {
+    return new Variables(
+        history || dice.percent(80) ? "x" : "",
+        dice.percent(35) ? dice.pick("y", "w", own) : "",
+        dice.percent(15) ? dice.pick("a", "b", "x") : "");
+  }
+
+  private String time() {
+    return tickMillis * dice.pick(1, 2, 5, 10, 20, 50, 100, 500) + "ms";
+  }
+
+  /** Adds the variables that it binds to {@code known}. */
+  private String selector(Variables variables, String fixedActor, List<String> known) {
+    for (String variable : List.of(variables.key, variables.value)) {
+      if (!variable.isEmpty() && !known.contains(variable)) {
+        known.add(variable);
+      }
+    }
+    String first = pattern(variables, fixedActor, known);
+    return dice.percent(20) ? first + " or " + pattern(variables, fixedActor, known) : first;
+  }
+
+  private String pattern(Variables variables, String fixedActor, List<String> known) {
+    boolean keyMayBeId = !history || twists.contains(Twist.UNTRUE_HISTORY);
+    if (variables.value.isEmpty() && keyMayBeId && dice.percent(15)) {
+      String id = variables.key.isEmpty() ? variables.id : variables.key;
+      return actor(id, fixedActor) + dice.pick(" starts", " stops", " fails");
+    }
+    List<String> fields = new ArrayList<>();
+    if (!variables.key.isEmpty()) {
+      fields.add("k: " + variables.key);
+    }
+    if (!variables.value.isEmpty() || dice.percent(10)) {
+      fields.add("v: " + (variables.value.isEmpty() ? dice.pick("1", "\"2\"") : variables.value));
+    }
+    String message =
+        dice.pick("A", "A", "B", "B", "C", "app.Base", "Base")
+            + (fields.isEmpty() ? "" : "(" + String.join(", ", fields) + ")");
+    boolean deadLetter = variables.id.isEmpty() && fixedActor.isEmpty() && dice.percent(4);
+    String subject =
+        deadLetter
+            ? "dead letter "
+            : actor(variables.id, fixedActor) + dice.pick(" sends ", " receives ");
+    return subject + message + (known.isEmpty() || dice.percent(80) ? "" : condition(known));
+  }
+
+  private String actor(String id, String fixedActor) {
+    if (!fixedActor.isEmpty()) {
+      return fixedActor;
+    }
+    String kind = dice.pick("any", "any", "any", "any", "E", "E", "Hub", "W", "Named");
+    return id.isEmpty() ? kind : kind + "(" + id + ")";
+  }
+
+  private String condition(List<String> known) {
+    String one = dice.pick(known);
+    String other = dice.pick(known);
+    if (twists.contains(Twist.FAILING_CONDITIONS)) {
+      return " where 2 / " + one + " >= " + other;
+    }
+    return " where "
+        + dice.pick(
+            one + " != " + other,
+            one + " > 0",
+            "(" + one + " + " + other + ") % 2 == 0",
+            "(not (" + one + " < 1 and " + other + " < 2) or " + one + " == 0)");
+  }
+}

@@ -1,0 +1,267 @@
+package io.causeline.conformance;
+
+import io.causeline.truth.ActorKind;
+import io.causeline.truth.EventIds;
+import io.causeline.truth.Field;
+import io.causeline.truth.MessageType;
+import io.causeline.truth.Schema;
+import io.causeline.truth.Truth;
+import io.causeline.truth.TruthLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A small actor system that does random things and logs them: entities that move, a hot actor,
+ * workers that are spawned and stop, timers, futures, persistence callbacks and dead letters.
+ *
+ * <p>Every message has a key {@code k}, a small value {@code v} and a serial number {@code n}. A
+ * key's messages lie between its {@code Open} and its {@code Close}.
+ */
+final class RandomRun {
+  static final long START_MICROS = 1_800_000_000_000_000L;
+
+  /** The log goes on this long after its last event, so that every deadline falls inside it. */
+  static final long AFTERMATH_MICROS = 200_000_000;
+
+  private static final Schema SCHEMA = new Schema();
+  private static final List<MessageType> TYPES =
+      List.of(type("A"), type("B"), type("C", "app.Base"), type("D", "app.Base"), type("Noise"));
+  private static final MessageType OPEN = type("Open");
+  private static final MessageType CLOSE = type("Close");
+  private static final ActorKind ENTITY = SCHEMA.entity("E", Field.number("id"));
+  private static final ActorKind HUB = SCHEMA.actor("Hub", Field.number("id"));
+  private static final ActorKind WORKER = SCHEMA.actor("W", Field.number("id"));
+
+  private final Dice dice;
+  private final Set<Twist> twists;
+  private final long tickMicros;
+  private final int hubPercent;
+  private final List<TruthLog> logs = new ArrayList<>();
+  private final Map<Long, Life> entities = new HashMap<>();
+  private final List<Life> workers = new ArrayList<>();
+  private final List<Long> openKeys = new ArrayList<>();
+
+  /** Things that can happen next. Each returns false if it has to wait. */
+  private final List<BooleanSupplier> pending = new ArrayList<>();
+
+  /** Continuations that wait for an ask's reply. */
+  private final List<Asker> askers = new ArrayList<>();
+
+  private final Life hub;
+  private long now = START_MICROS;
+  private int events;
+  private long keys;
+  private long serial;
+
+  private static final class Life {
+    final TruthLog log;
+    final int lane;
+    boolean busy;
+    boolean stopped;
+
+    Life(TruthLog log, int lane) {
+      this.log = log;
+      this.lane = lane;
+    }
+  }
+
+  private record Asker(TruthLog log, int owner, long setUp) {}
+
+  private RandomRun(Dice dice, Set<Twist> twists, long tickMicros) {
+    this.dice = dice;
+    this.twists = twists;
+    this.tickMicros = tickMicros;
+    hubPercent = dice.pick(0, 10, 25, 50);
+    for (int left = dice.pick(1, 2, 3, 3, 4); left > 0; left--) {
+      logs.add(TruthLog.inMemory(logs.size(), "n" + (logs.size() + 1), SCHEMA, this::tick));
+    }
+    logs.forEach(log -> workers.add(new Life(log, log.start(WORKER, workers.size()))));
+    hub = new Life(logs.get(0), logs.get(0).start(HUB, 0));
+  }
+
+  /** A run with fewer events is the beginning of one with more. */
+  static Truth of(long seed, Set<Twist> twists, long tickMicros, int events) {
+    var run = new RandomRun(new Dice(seed, "run"), twists, tickMicros);
+    while (run.events < events) {
+      run.advance();
+    }
+    try {
+      run.now += AFTERMATH_MICROS;
+      for (TruthLog log : run.logs) {
+        log.close();
+      }
+      return Truth.of(run.logs);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static MessageType type(String name, String... supertypes) {
+    List<Field> fields = List.of(Field.number("k"), Field.prefixed("v", ""), Field.number("n"));
+    return SCHEMA.message("app." + name, List.of(supertypes), fields);
+  }
+
+  private long tick() {
+    events++;
+    boolean tied = twists.contains(Twist.TIED_CLOCKS) && dice.percent(70);
+    now += tied ? 0 : tickMicros * dice.pick(1, 1, 1, 2, 5);
+    if (twists.contains(Twist.LONG_PAUSES) && dice.percent(2)) {
+      now += dice.pick(6, 15, 70) * 1_000_000L;
+    }
+    return now;
+  }
+
+  private void advance() {
+    if (openKeys.isEmpty() || (openKeys.size() < 3 && dice.percent(4))) {
+      openKeys.add(keys++);
+      if (!twists.contains(Twist.UNTRUE_HISTORY) || dice.percent(70)) {
+        dice.pick(logs).rootSend(OPEN, keys - 1, 0, serial++);
+      }
+    } else if (pending.isEmpty() || dice.percent(8)) {
+      long key = dice.pick(openKeys);
+      route(dice.pick(logs).rootSend(dice.pick(TYPES), key, dice.below(3), serial++), key);
+    } else {
+      int next = dice.below(dice.percent(60) ? Math.min(2, pending.size()) : pending.size());
+      BooleanSupplier action = pending.remove(next);
+      if (!action.getAsBoolean()) {
+        pending.add(action);
+      }
+    }
+  }
+
+  private void later(Runnable action) {
+    pending.add(
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  private boolean isUsable(long key) {
+    return openKeys.contains(key) || (twists.contains(Twist.UNTRUE_HISTORY) && dice.percent(50));
+  }
+
+  /** A send has zero or more receives. */
+  private void route(long send, long key) {
+    for (int left = dice.pick(0, 1, 1, 1, 1, 1, 1, 1, 1, 2); left > 0; left--) {
+      if (!askers.isEmpty() && dice.percent(30)) {
+        Asker asker = askers.remove(dice.below(askers.size()));
+        later(() -> resume(asker, isUsable(key) ? send : EventIds.NONE, key));
+      } else if (dice.percent(hubPercent)) {
+        pending.add(() -> !isUsable(key) || deliver(hub, send, key));
+      } else if (dice.percent(30)) {
+        Life worker = dice.pick(workers);
+        pending.add(() -> !isUsable(key) || deliver(worker, send, key));
+      } else {
+        long id = dice.percent(60) ? key : dice.below(3);
+        pending.add(() -> !isUsable(key) || deliver(entity(id), send, key));
+      }
+    }
+  }
+
+  private Life entity(long id) {
+    Life life = entities.get(id);
+    if (life == null || life.stopped) {
+      TruthLog log = dice.pick(logs);
+      life = new Life(log, log.start(ENTITY, id));
+      entities.put(id, life);
+    }
+    return life;
+  }
+
+  private boolean deliver(Life to, long send, long key) {
+    if (to.busy) {
+      return false;
+    } else if (to.stopped) {
+      to.log.deadLetter(send);
+    } else {
+      act(to, to.log.receive(to.lane, send), key, dice.pick(0, 1, 1, 1, 2, 2, 3));
+    }
+    return true;
+  }
+
+  /** Other actors may run between the actions of one step. */
+  private void act(Life actor, long head, long key, int actions) {
+    actor.busy = actions > 0;
+    if (actions == 0) {
+      return;
+    }
+    if (dice.percent(25)) {
+      later(() -> act(actor, head, key, actions));
+      return;
+    }
+    int choice = dice.below(100);
+    if (choice < 4) {
+      actor.log.fail(actor.lane);
+    } else if (choice < 11 && !actor.equals(hub)) {
+      actor.log.stop(actor.lane);
+      actor.stopped = true;
+    } else if (choice < 14) {
+      spawn(actor, key);
+    } else if (choice < 18) {
+      long resumed = dice.percent(75) ? head : EventIds.NONE;
+      pending.add(() -> actor.stopped || aside(actor, resumed, key));
+    } else {
+      emit(actor.log, actor.lane, actor, key);
+    }
+    act(actor, head, key, choice < 4 || actor.stopped ? 0 : actions - 1);
+  }
+
+  private boolean aside(Life actor, long resumed, long key) {
+    if (actor.busy) {
+      return false;
+    }
+    act(actor, actor.log.aside(actor.lane, resumed), key, 1);
+    return true;
+  }
+
+  private void spawn(Life parent, long key) {
+    long spawn = parent.log.send(parent.lane, Schema.SPAWN);
+    later(
+        () -> {
+          int id = twists.contains(Twist.REUSED_NAMES) ? dice.below(2) : workers.size();
+          var child = new Life(parent.log, parent.log.start(WORKER, id, spawn));
+          workers.add(child);
+          emit(child.log, child.lane, child, key);
+        });
+  }
+
+  /** Sends a message, or sets up a continuation. */
+  private void emit(TruthLog log, int lane, @Nullable Life actor, long inherited) {
+    int choice = dice.below(100);
+    if (choice < 7) {
+      long setUp = log.send(lane, Schema.TIMER);
+      later(() -> emit(log, log.continuation(lane, setUp), null, inherited));
+    } else if (choice < 14) {
+      askers.add(new Asker(log, lane, log.send(lane, Schema.CALLBACK)));
+    } else if (choice < 20 && !askers.isEmpty()) {
+      Asker asker = askers.remove(dice.below(askers.size()));
+      long completion = log.send(lane, Schema.COMPLETION);
+      later(() -> resume(asker, completion, inherited));
+    } else if (!openKeys.isEmpty()) {
+      long key = dice.percent(80) && isUsable(inherited) ? inherited : dice.pick(openKeys);
+      if (choice < 24 && actor != null && openKeys.remove(key)) {
+        log.send(lane, CLOSE, key, 0, serial++);
+      } else {
+        route(log.send(lane, dice.pick(TYPES), key, dice.below(3), serial++), key);
+      }
+    }
+  }
+
+  private void resume(Asker asker, long reply, long key) {
+    if (reply != EventIds.NONE) {
+      int strand = asker.log.continuation(asker.owner, asker.setUp);
+      asker.log.join(strand, reply);
+      for (int left = dice.pick(1, 1, 2); left > 0; left--) {
+        emit(asker.log, strand, null, key);
+      }
+    }
+  }
+}

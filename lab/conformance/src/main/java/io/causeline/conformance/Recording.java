@@ -1,0 +1,120 @@
+package io.causeline.conformance;
+
+import io.causeline.replay.TruthPlayer;
+import io.causeline.truth.Truth;
+import io.causeline.wire.Actor;
+import io.causeline.wire.BatchReader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The records that faultless agents would make of a run, decoded so that faults can be added. */
+final class Recording {
+  /** By node, from 0. */
+  final List<List<Entry>> nodes = new ArrayList<>();
+
+  private final List<BatchReader> readers = new ArrayList<>();
+  private final Map<Object, Object> interned = new HashMap<>();
+  private final Map<List<Object>, Who> threads = new HashMap<>();
+
+  /** Whose record it is. */
+  record Who(Actor actor, Role role, Object id) {}
+
+  /** One record. The mutable parts are what faults change. */
+  static final class Entry {
+    final RecordKind kind;
+    final Who who;
+    final long step;
+    final boolean onStrand;
+    final long previous;
+    final long cause;
+    final int causeIndex;
+    final @Nullable Shape shape;
+    final List<@Nullable Object> values = new ArrayList<>();
+    long clock;
+
+    /** Its id as sent, or {@link Stamp#UNKNOWN} if it is dropped. */
+    long sentAs;
+
+    Entry(BatchReader reader, Who who, long step, @Nullable Shape shape) {
+      this.who = who;
+      this.step = step;
+      this.shape = shape;
+      kind = reader.kind();
+      onStrand = reader.onStrand();
+      previous = reader.previous();
+      cause = reader.cause();
+      causeIndex = reader.causeIndex();
+      clock = reader.clock();
+    }
+  }
+
+  Recording(Truth truth, CapturePlan plan) {
+    for (int i = 0; i < truth.nodes().size(); i++) {
+      nodes.add(new ArrayList<>());
+      readers.add(new BatchReader());
+    }
+    TruthPlayer.play(
+        truth,
+        plan,
+        (batches, watermark) -> {
+          for (int node = 0; node < batches.size(); node++) {
+            read(node, batches.get(node));
+          }
+        });
+  }
+
+  Entry entry(long record) {
+    return nodes.get(Stamp.node(record) - 1).get((int) Stamp.seq(record));
+  }
+
+  private void read(int node, byte[] batch) {
+    BatchReader reader = readers.get(node);
+    reader.open(batch);
+    var bytes = new ByteReader(batch);
+    while (reader.next()) {
+      Entry last = Stamp.isRecord(reader.sameActorAs()) ? entry(reader.sameActorAs()) : null;
+      Who who = last == null ? define(node, reader, bytes) : last.who;
+      Shape shape = reader.shape() == null ? null : intern(reader.shape());
+      var entry = new Entry(reader, who, reader.step(last == null ? 0 : last.step), shape);
+      if (shape != null) {
+        bytes.seek(reader.valuesOffset());
+        shape.fields().forEach(field -> entry.values.add(Values.read(bytes)));
+      }
+      nodes.get(node).add(entry);
+    }
+  }
+
+  /**
+   * Each epoch defines its actors afresh. A record's order or its cause leads to the earlier one.
+   */
+  private Who define(int node, BatchReader reader, ByteReader bytes) {
+    if (Stamp.isRecord(reader.previous())) {
+      return entry(reader.previous()).who;
+    }
+    if (reader.kind() == RecordKind.STRAND) {
+      return entry(reader.cause()).who;
+    }
+    bytes.seek(reader.idOffset());
+    Object id = Objects.requireNonNull(Values.read(bytes));
+    var who = new Who(new Actor(), intern(reader.role()), id);
+    return reader.kind() == RecordKind.START
+        ? who
+        : threads.computeIfAbsent(List.of(node, id), thread -> who);
+  }
+
+  @SuppressWarnings("unchecked") // Each value is its own key.
+  private <T> T intern(T value) {
+    return (T) interned.computeIfAbsent(value, first -> first);
+  }
+}

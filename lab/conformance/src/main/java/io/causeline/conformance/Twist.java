@@ -1,0 +1,53 @@
+package io.causeline.conformance;
+
+import java.util.EnumSet;
+import java.util.Set;
+
+/** What makes a case hard. With no twist, the engine must decide every trigger. */
+enum Twist {
+  /** Events share clock readings. */
+  TIED_CLOCKS(false),
+  /** Each node's clock is off, within the error that it states. */
+  SKEWED_CLOCKS(false),
+  /** Keys have events with no beginning, or after their end. */
+  UNTRUE_HISTORY(false),
+  /** A new actor takes an old name. */
+  REUSED_NAMES(false),
+  /** Conditions divide by zero. */
+  FAILING_CONDITIONS(false),
+  /** The run has pauses that outlast the step log. */
+  LONG_PAUSES(false),
+  /** A node's batches are held up until it is declared silent, and then all arrive. */
+  SILENT_NODE(false),
+  /** A second engine takes over every partition from a snapshot. */
+  HAND_OVER(false),
+  SMALL_BUDGET(true),
+  SHORT_STEP_LOG(true),
+  LOST_STEPS(true),
+  LOST_RECORDS(true),
+  LOST_BATCHES(true),
+  UNREADABLE_FIELDS(true),
+  /** A node dies with its last batches unsent. */
+  KILLED_NODE(true),
+  /** Some partitions are shed for a while. */
+  SHEDDING(true);
+
+  /** Whether a chain may rightly lack events because of it. */
+  final boolean cutsChains;
+
+  Twist(boolean cutsChains) {
+    this.cutsChains = cutsChains;
+  }
+
+  static Set<Twist> draw(Dice dice) {
+    Set<Twist> twists = EnumSet.noneOf(Twist.class);
+    for (int left = dice.pick(0, 0, 0, 1, 1, 1, 2, 4); left > 0; left--) {
+      twists.add(values()[dice.below(values().length)]);
+    }
+    // Skewing follows the events in causal order, which only distinct times give.
+    if (twists.contains(SKEWED_CLOCKS)) {
+      twists.remove(TIED_CLOCKS);
+    }
+    return twists;
+  }
+}
