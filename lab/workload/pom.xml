@@ -6,5 +6,6 @@
   <description>The freight domain that the dispatch application and the simulator share.</description>
   <dependencies>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-truth</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.causeline</groupId><artifactId>causeline-verifier</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>
