@@ -8,5 +8,6 @@
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-workload</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-truth</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-recorder</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>it.unimi.dsi</groupId><artifactId>fastutil-core</artifactId></dependency>
   </dependencies>
 </project>

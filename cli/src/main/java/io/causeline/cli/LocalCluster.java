@@ -91,6 +91,18 @@ final class LocalCluster {
     return ClusterOptions.client(monitors(), credentials(Access.ADMIN));
   }
 
+  /** The processor time that the monitors have used, as the system counts it. All must be up. */
+  Duration cpuTime() {
+    return processes().stream()
+        .map(
+            monitor ->
+                monitor
+                    .process()
+                    .flatMap(process -> process.info().totalCpuDuration())
+                    .orElseThrow(() -> Refusal.unavailable(monitor.address() + " is down")))
+        .reduce(Duration.ZERO, Duration::plus);
+  }
+
   boolean isRunning() {
     return processes().stream().anyMatch(monitor -> monitor.process().isPresent());
   }

@@ -40,6 +40,8 @@ import picocli.CommandLine.TypeConversionException;
       MonitorCommand.class,
       MonitorsCommand.class,
       CredentialsCommand.class,
+      SimCommand.class,
+      BenchCommand.class,
       VerifyCommand.class,
       WatchCommand.class,
       CollectCommand.class,

@@ -1,0 +1,157 @@
+package io.causeline.simulator;
+
+import io.causeline.workload.Generator;
+import io.causeline.workload.Layout;
+import io.causeline.workload.Message;
+import io.causeline.workload.Script;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** What a run really did, counted as it went. Workers' figures add up. */
+public final class Figures {
+  private enum Count {
+    REMOTE,
+    LONG_CHAINS,
+    LATE_RELEASES,
+    OPEN_MATCHES,
+    OPEN_AT_CLOSE,
+    ACTORS_AT_CLOSE,
+    SENT_BY_CLOSE,
+    CPU_NANOS
+  }
+
+  private static final int SENT = Count.values().length;
+  private static final int PLANTED = SENT + Layout.all().size();
+  private static final int SLOTS = PLANTED + Script.values().length;
+  static final int BYTES = SLOTS * Long.BYTES;
+
+  private static final long MINUTE_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private final long[] counts = new long[SLOTS];
+
+  void sent(Message message, boolean remote, int hops, long visited) {
+    counts[SENT + Layout.of(message).index()]++;
+    if (remote) {
+      add(Count.REMOTE, 1);
+    }
+    if (message instanceof Message.DockRelease && hops >= 6 && Long.bitCount(visited) >= 3) {
+      add(Count.LONG_CHAINS, 1);
+    } else if (message instanceof Message.Cancel
+        || message instanceof Message.Invoice
+        || message instanceof Message.Refund) {
+      add(Count.OPEN_MATCHES, -1);
+    }
+  }
+
+  /** Only the two rules that stay open for a shipment's life are counted as open matches. */
+  void received(Message message) {
+    if (message instanceof Message.Book || message instanceof Message.Debited) {
+      add(Count.OPEN_MATCHES, 1);
+    } else if (message instanceof Message.Confirm) {
+      add(Count.OPEN_MATCHES, -1);
+    }
+  }
+
+  void releasedAfterAck(long nanos) {
+    add(Count.LATE_RELEASES, nanos > MINUTE_NANOS ? 1 : 0);
+  }
+
+  /** Notes the state at the moment at which flows stop being started. */
+  void close(long liveActors) {
+    add(Count.ACTORS_AT_CLOSE, liveActors);
+    add(Count.OPEN_AT_CLOSE, get(Count.OPEN_MATCHES));
+    add(Count.SENT_BY_CLOSE, messages());
+  }
+
+  void finish(Generator generator, long cpuNanos) {
+    add(Count.CPU_NANOS, cpuNanos);
+    for (Script script : Script.values()) {
+      counts[PLANTED + script.ordinal()] += generator.planted(script);
+    }
+  }
+
+  void encode(ByteBuffer out) {
+    Arrays.stream(counts).forEach(out::putLong);
+  }
+
+  void addEncoded(ByteBuffer in) {
+    Arrays.setAll(counts, i -> counts[i] + in.getLong());
+  }
+
+  void add(Figures other) {
+    Arrays.setAll(counts, i -> counts[i] + other.counts[i]);
+  }
+
+  private void add(Count count, long amount) {
+    counts[count.ordinal()] += amount;
+  }
+
+  public long messages() {
+    return Arrays.stream(counts, SENT, PLANTED).sum();
+  }
+
+  /** How many flows followed that script. */
+  public long planted(Script script) {
+    return counts[PLANTED + script.ordinal()];
+  }
+
+  /** The figures by name, for a run that started flows for so long under those rules. */
+  public Map<String, Number> summary(double seconds, String rules) {
+    long releases = sentOf(List.of(Message.DockRelease.class));
+    List<Class<?>> named =
+        Layout.all().stream()
+            .<Class<?>>map(Layout::type)
+            .filter(
+                type ->
+                    Pattern.compile("(sends|receives|letter) " + type.getSimpleName() + "\\b")
+                        .matcher(rules)
+                        .find())
+            .toList();
+    Map<String, Number> summary = new LinkedHashMap<>();
+    summary.put("messages", messages());
+    summary.put("messagesPerSecond", Math.round(get(Count.SENT_BY_CLOSE) / seconds));
+    summary.put("betweenNodesShare", share(get(Count.REMOTE), messages()));
+    summary.put("matchedShare", share(sentOf(named), messages()));
+    summary.put("liveActors", get(Count.ACTORS_AT_CLOSE));
+    summary.put("openMatches", get(Count.OPEN_AT_CLOSE));
+    summary.put("flows", Arrays.stream(counts, PLANTED, SLOTS).sum());
+    summary.put("plantedBugs", plantedOf(Script.Outcome.BUG));
+    summary.put("nearMisses", plantedOf(Script.Outcome.NEAR_MISS));
+    summary.put("bugsToldToBusyActor", planted(Script.ACK_TO_BUSY_ACTOR));
+    summary.put("nearMissesToldToBusyActor", planted(Script.ACK_THROUGH_UNRELATED));
+    summary.put("releases", releases);
+    summary.put("releasesOverSixHopsAndThreeNodesShare", share(get(Count.LONG_CHAINS), releases));
+    summary.put("releasesAMinuteAfterAckShare", share(get(Count.LATE_RELEASES), releases));
+    summary.put(
+        "messagesPerWorkerCoreSecond",
+        Math.round(messages() * 1e9 / Math.max(1, get(Count.CPU_NANOS))));
+    return summary;
+  }
+
+  private long sentOf(List<Class<?>> types) {
+    return Layout.all().stream()
+        .filter(layout -> types.contains(layout.type()))
+        .mapToLong(layout -> counts[SENT + layout.index()])
+        .sum();
+  }
+
+  private long plantedOf(Script.Outcome outcome) {
+    return Arrays.stream(Script.values())
+        .filter(script -> script.outcome() == outcome)
+        .mapToLong(this::planted)
+        .sum();
+  }
+
+  private static double share(long part, long whole) {
+    return Math.round(1000.0 * part / Math.max(1, whole)) / 1000.0;
+  }
+
+  private long get(Count count) {
+    return counts[count.ordinal()];
+  }
+}

@@ -1,0 +1,84 @@
+package io.causeline.simulator;
+
+import io.causeline.recorder.RecorderConfig;
+import io.causeline.truth.TruthClock;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+
+/** Runs this process's part of a simulated actor cluster. */
+public final class Simulation {
+  /**
+   * What is particular to one process.
+   *
+   * @param firstWorker the first of the {@code workers} that it runs, counted in {@link Settings}
+   * @param truth the folder for the ground-truth logs
+   * @param recorder the recorder's settings for a node of the given name
+   */
+  public record Host(
+      int firstWorker, int workers, Path truth, Function<String, RecorderConfig> recorder) {}
+
+  /** How long a process waits for the others to start. */
+  public static final Duration START_LIMIT = Duration.ofMinutes(5);
+
+  private Simulation() {}
+
+  /** Addresses for the workers of a simulation that has one process. */
+  public static List<InetSocketAddress> freeLoopbackAddresses(int count) throws IOException {
+    List<InetSocketAddress> addresses = new ArrayList<>();
+    // Below the range from which the system gives ports to the recorders' own connections.
+    for (int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+        addresses.size() < count;
+        port++) {
+      try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        addresses.add((InetSocketAddress) probe.getLocalSocketAddress());
+      } catch (BindException inUse) {
+        // Try the next.
+      }
+    }
+    return addresses;
+  }
+
+  /** Returns when every process has finished or died, with the figures of those that finished. */
+  public static Figures run(Settings settings, Host host) throws IOException, InterruptedException {
+    TruthClock clock = TruthClock.of(host.truth());
+    ExecutorService threads = Executors.newFixedThreadPool(host.workers(), Simulation::daemon);
+    try {
+      CompletionService<Figures> results = new ExecutorCompletionService<>(threads);
+      for (int i = 0; i < host.workers(); i++) {
+        int worker = host.firstWorker() + i;
+        var unused = results.submit(() -> new Worker(settings, worker, host, clock).call());
+      }
+      for (int i = 1; i < host.workers(); i++) {
+        results.take().get();
+      }
+      return results.take().get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException || e.getCause() instanceof IllegalArgumentException) {
+        throw new IOException(e.getCause().getMessage(), e);
+      }
+      throw new IllegalStateException(e);
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private static Thread daemon(Runnable task) {
+    Thread thread = new Thread(task, "simulator");
+    thread.setDaemon(true);
+    return thread;
+  }
+}

@@ -1,0 +1,219 @@
+package io.causeline.simulator;
+
+import io.causeline.recorder.Recorder;
+import io.causeline.recorder.Sender;
+import io.causeline.truth.TruthClock;
+import io.causeline.truth.TruthLog;
+import io.causeline.workload.FreightTruth;
+import io.causeline.workload.Generator;
+import io.causeline.workload.Kind;
+import io.causeline.workload.Message;
+import io.causeline.workload.World;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+
+/**
+ * One thread that runs some nodes and its share of the load. A message between nodes waits for the
+ * next round of its loop, which stands in for the network's delay of about a millisecond.
+ */
+final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
+  private static final Duration GOODBYE_LIMIT = Duration.ofSeconds(20);
+  private static final Duration PLAN_LIMIT = Duration.ofSeconds(60);
+
+  /** Longer than any timer of a healthy flow. */
+  private static final long QUIET_NANOS = Duration.ofMillis(1_500).toNanos();
+
+  /** Bounds a round, so that a worker that is behind still serves its sockets. */
+  private static final int EVENTS_PER_ROUND = 500;
+
+  private static final long ROUND_NANOS = 500_000;
+  private static final long SKEW_MICROS_MAX = 5_000_000;
+
+  private record Timer(long dueNanos, Runnable task) {}
+
+  private final Settings settings;
+  private final int self;
+  private final World world;
+  private final Placement placement;
+  private final Generator generator;
+  private final Figures figures = new Figures();
+  private final List<Node> nodes = new ArrayList<>();
+  private final Queue<Envelope> inbox = new ArrayDeque<>();
+  private final Queue<Timer> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
+  private final Sender sender = Sender.start();
+  private final Mesh mesh;
+
+  Worker(Settings settings, int self, Simulation.Host host, TruthClock clock) throws IOException {
+    this.settings = settings;
+    this.self = self;
+    int workers = settings.workers().size();
+    world = new World(settings.seed(), settings.load().rate(), settings.actors());
+    placement = new Placement(settings.nodes());
+    generator = new Generator(world, settings.load(), self, workers);
+    for (int number = self; number < settings.nodes(); number += workers) {
+      String name = "sim-" + number;
+      long skewMicros = World.mix(settings.seed() + number) % SKEW_MICROS_MAX;
+      Recorder recorder = sender.open(host.recorder().apply(name).withClockSkew(skewMicros));
+      TruthLog truth = TruthLog.create(host.truth(), number, name, FreightTruth.SCHEMA, clock);
+      nodes.add(new Node(number, world, recorder, truth, this, figures));
+    }
+    for (Node node : nodes) {
+      if (!node.recorder().awaitPlan(PLAN_LIMIT)) {
+        sender.close();
+        throw new IOException("no monitor took the simulated nodes in");
+      }
+    }
+    mesh =
+        new Mesh(
+            settings,
+            self,
+            nodes.stream().mapToInt(node -> node.recorder().nodeId()).toArray(),
+            this);
+  }
+
+  /** Runs to the end, and returns the figures of all the workers that got there. */
+  @Override
+  public Figures call() throws IOException {
+    try (sender;
+        mesh) {
+      mesh.connect(Simulation.START_LIMIT);
+      settings.faults().forEach(this::plan);
+      after(
+          millis(settings.load().seconds()),
+          () -> figures.close(nodes.stream().mapToLong(Node::liveActors).sum()));
+      run();
+      for (Node node : nodes) {
+        node.closeTruth();
+      }
+      sender.close(GOODBYE_LIMIT);
+    }
+    figures.add(mesh.peerFigures());
+    return figures;
+  }
+
+  private void run() throws IOException {
+    long start = System.nanoTime();
+    long lastBusy = start;
+    long cpuAtStart = cpuNanos();
+    boolean announced = false;
+    while (true) {
+      long now = System.nanoTime();
+      while (!timers.isEmpty() && timers.element().dueNanos() - now <= 0) {
+        timers.remove().task().run();
+      }
+      generator.advanceTo((now - start) / 1e9, EVENTS_PER_ROUND, this::inject);
+      int round = inbox.size();
+      for (int i = 0; i < round; i++) {
+        Envelope envelope = inbox.remove();
+        node(envelope.node()).deliver(envelope);
+      }
+      if (round > 0) {
+        lastBusy = now;
+      } else if (now - lastBusy > QUIET_NANOS && timers.isEmpty() && generator.isDone()) {
+        if (!announced) {
+          figures.finish(generator, cpuNanos() - cpuAtStart);
+          mesh.announceDone(figures);
+          announced = true;
+        } else if (mesh.isDone()) {
+          return;
+        }
+      }
+      mesh.poll(System.nanoTime() - now > ROUND_NANOS ? 0 : 1);
+    }
+  }
+
+  private void inject(long key, Message message) {
+    int first = Math.floorMod(World.mix(key), nodes.size());
+    for (int i = 0; i < nodes.size(); i++) {
+      Node node = nodes.get((first + i) % nodes.size());
+      if (!node.isDead()) {
+        node.inject(message);
+        return;
+      }
+    }
+  }
+
+  private void plan(Settings.Fault fault) {
+    long atMs = millis(fault.atSeconds());
+    boolean here = settings.workerOf(fault.node()) == self;
+    if (fault.isKill()) {
+      int[] monitorIds = here ? new int[] {node(fault.node()).recorder().nodeId()} : new int[0];
+      if (here) {
+        after(atMs, node(fault.node())::kill);
+      }
+      after(atMs, () -> removeLater(new int[] {fault.node()}, monitorIds));
+    } else if (here) {
+      after(atMs, node(fault.node())::pause);
+      after(atMs + millis(fault.forSeconds()), node(fault.node())::resume);
+    }
+  }
+
+  /** Does what a cluster's failure detector would: tells the monitors, and moves the entities. */
+  private void removeLater(int[] deadNodes, int[] monitorIds) {
+    after(
+        millis(settings.removalSeconds()),
+        () -> {
+          nodes.stream()
+              .filter(node -> !node.isDead())
+              .limit(2)
+              .forEach(witness -> IntStream.of(monitorIds).forEach(witness.recorder()::peerGone));
+          IntStream.of(deadNodes).forEach(placement::remove);
+        });
+  }
+
+  @Override
+  public void onDeath(int worker, int[] monitorIds) {
+    removeLater(
+        IntStream.range(0, settings.nodes())
+            .filter(node -> settings.workerOf(node) == worker)
+            .toArray(),
+        monitorIds);
+  }
+
+  @Override
+  public void onEnvelope(Envelope envelope) {
+    inbox.add(envelope);
+  }
+
+  @Override
+  public int locate(Kind kind, long id) {
+    return placement.nodeOf(kind, id);
+  }
+
+  @Override
+  public void post(Envelope envelope) {
+    int worker = settings.workerOf(envelope.node());
+    if (worker == self) {
+      inbox.add(envelope);
+    } else {
+      mesh.send(worker, envelope);
+    }
+  }
+
+  @Override
+  public void after(long delayMs, Runnable task) {
+    timers.add(new Timer(System.nanoTime() + delayMs * 1_000_000, task));
+  }
+
+  private Node node(int number) {
+    return nodes.get(number / settings.workers().size());
+  }
+
+  private static long millis(double seconds) {
+    return Math.round(seconds * 1_000);
+  }
+
+  private static long cpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+}
