@@ -6,5 +6,6 @@
   <description>Records a node's events and ships them. Knows no actor runtime.</description>
   <dependencies>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-wire</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.87</version><scope>test</scope></dependency>
   </dependencies>
 </project>

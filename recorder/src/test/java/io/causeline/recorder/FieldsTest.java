@@ -1,0 +1,131 @@
+package io.causeline.recorder;
+
+import static io.causeline.wire.Values.UNREADABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.CapturePlan.Capture;
+import io.causeline.wire.EventKind;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+@SuppressWarnings({"UnusedVariable", "UnusedMethod"}) // They are read as a rule would read them.
+class FieldsTest {
+  private interface Command {}
+
+  private record Primitives(int count, float weight, double price, char grade, boolean paid)
+      implements Command {}
+
+  private record Order(@Nullable Object customer, Optional<String> note, List<String> items)
+      implements Command {}
+
+  private record Customer(String email) {}
+
+  private static class Base implements Command {
+    private final String id = "42";
+
+    int total() {
+      return 7;
+    }
+
+    String broken() {
+      throw new AssertionError("the application's own failure");
+    }
+  }
+
+  private static final class Derived extends Base {
+    private final long shipmentId_ = 9;
+  }
+
+  private enum Signal implements Command {
+    HALT {
+      @Override
+      public String toString() {
+        throw new AssertionError("no application code may run");
+      }
+    }
+  }
+
+  private final List<byte[]> batches = new ArrayList<>();
+
+  @Test
+  void readsPrimitivesInTheirNormalForm() {
+    assertThat(read(new Primitives(3, 0.1f, 2.0, 'A', true), "count weight price grade paid"))
+        .containsExactly(3L, new BigDecimal("0.1"), 2L, "A", true);
+  }
+
+  @Test
+  void readsInheritedPrivateFieldsAndOnlyTheMethodsNamed() {
+    assertThat(read(new Derived(), "id total() total broken() shipment_id shipmentId"))
+        .containsExactly(42L, 7L, UNREADABLE, UNREADABLE, 9L, 9L);
+  }
+
+  @Test
+  void followsAPathThroughWhateverClassesItFinds() {
+    Order order = new Order(new Customer("a@b"), Optional.of("x"), List.of("p", "q"));
+    assertThat(read(order, "customer.email customer.phone customer note note.get() items.size()"))
+        .containsExactly("a@b", UNREADABLE, UNREADABLE, UNREADABLE, "x", 2L);
+    assertThat(read(new Order(null, Optional.empty(), List.of()), "customer customer.email"))
+        .containsExactly(null, UNREADABLE);
+  }
+
+  @Test
+  void anEnumIsKnownByItsClassAndName() {
+    assertThat(read(Signal.HALT, "name")).containsExactly("HALT");
+    assertThat(record(plan(List.of(), List.of()), Signal.HALT).message()).isEqualTo("Signal");
+  }
+
+  @Test
+  void showsOnlyTheFieldsThatAMessageHas() {
+    Entry entry = record(plan(List.of("email", "shipment"), List.of()), new Customer("a@b"));
+    assertThat(entry.fields()).containsOnlyKeys("email");
+    assertThat(entry.shape()).isNotNull().extracting("types").isEqualTo(List.of());
+  }
+
+  @Test
+  void hashedValuesNeverLeaveButStillJoin() {
+    CapturePlan plan =
+        new CapturePlan(
+            1, List.of("email"), List.of("email"), List.of("Account"), List.of(), List.of());
+    Entry entry = record(plan, new Customer("ann@example.com"));
+    assertThat(entry.fields()).containsEntry("email", entry.actorId());
+    assertThat(record(plan, new Customer("bob@example.com")).fields()).isNotEqualTo(entry.fields());
+    assertThat(batches)
+        .noneMatch(batch -> new String(batch, StandardCharsets.ISO_8859_1).contains("example"));
+  }
+
+  @Test
+  void aHashNeedsAKeyAndDependsOnIt() {
+    KeyedHash hash = new KeyedHash(new byte[] {1});
+    assertThat(hash.of(42)).isEqualTo(hash.of("42"));
+    assertThat(hash.of(42)).isNotEqualTo(new KeyedHash(new byte[] {2}).of(42));
+    assertThat(new KeyedHash(null).of(42)).isEqualTo(UNREADABLE);
+  }
+
+  private List<@Nullable Object> read(Command message, String paths) {
+    List<String> fields = List.of(paths.split(" "));
+    Capture capture = new Capture(EventKind.RECEIVE, null, "Command", fields);
+    Entry entry = record(plan(List.of(), List.of(capture)), message);
+    return fields.stream().<@Nullable Object>map(entry.fields()::get).toList();
+  }
+
+  private static CapturePlan plan(List<String> shown, List<Capture> captures) {
+    return new CapturePlan(1, shown, List.of(), List.of(), List.of(), captures);
+  }
+
+  private Entry record(CapturePlan plan, Object message) {
+    MemoryNode node = new MemoryNode(1, plan, 64, System::nanoTime, batches::add);
+    ActorState actor = new ActorState("Account", "ann@example.com", null, () -> "");
+    node.recorder().step(new Context(), actor, message, 0, 0);
+    node.flush();
+    Transcript transcript = new Transcript();
+    transcript.add(batches.get(batches.size() - 1));
+    return transcript.entries().get(0);
+  }
+}
