@@ -79,8 +79,7 @@ final class Catalog {
   private List<String> kindsByGlob(ActorState actor) {
     List<String> kinds = new ArrayList<>();
     for (CapturePlan.Kind kind : plan.kinds()) {
-      if ((kind.by() == CapturePlan.By.NAME && Glob.matches(kind.pattern(), actor.id))
-          || (kind.by() == CapturePlan.By.PATH && Glob.matches(kind.pattern(), actor.path.get()))) {
+      if (kind.by() != CapturePlan.By.CLASS && kind.fits(actor.id, actor.path, List.of())) {
         kinds.add(kind.name());
       }
     }
@@ -94,8 +93,9 @@ final class Catalog {
     String ownKind = key.entityType() != null ? key.entityType() : simpleName;
     Set<String> kinds = new LinkedHashSet<>(List.of(ownKind));
     kinds.addAll(key.kindsByGlob());
+    List<String> classNames = Supertypes.of(key.type()).stream().map(Class::getName).toList();
     for (CapturePlan.Kind kind : plan.kinds()) {
-      if (kind.by() == CapturePlan.By.CLASS && Supertypes.include(key.type(), kind.pattern())) {
+      if (kind.by() == CapturePlan.By.CLASS && kind.fits("", () -> "", classNames)) {
         kinds.add(kind.name());
       }
     }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +88,7 @@ class RingTest {
     threads.forEach(Thread::start);
     while (threads.stream().anyMatch(Thread::isAlive)) {
       node.flush();
-      Thread.yield();
+      LockSupport.parkNanos(1);
     }
     node.flush();
 
@@ -121,7 +122,7 @@ class RingTest {
     for (int step = 1; step <= 100_000; step++) {
       node.recorder().step(context, actor, step % 3 == 0 ? new Numbered(step, id) : "plain", 0, 0);
       if (step % 50 == 0) {
-        Thread.yield();
+        LockSupport.parkNanos(1);
       }
     }
   }

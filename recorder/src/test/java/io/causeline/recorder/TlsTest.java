@@ -19,6 +19,8 @@ import java.util.Base64;
 import java.util.Date;
 import javax.net.ssl.SSLServerSocket;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
@@ -116,6 +118,8 @@ class TlsTest {
             Date.from(Instant.now().plusSeconds(600)),
             new X500Name(subject),
             holder.getPublic())
+        .addExtension(
+            Extension.basicConstraints, true, new BasicConstraints(subject.equals("CN=ca")))
         .build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer.getPrivate()))
         .getEncoded();
   }

@@ -28,7 +28,7 @@ final class PlanReader {
   Role role(ActorClass actor, String name) {
     Set<String> kinds = new LinkedHashSet<>(List.of(actor.kind()));
     for (CapturePlan.Kind declared : plan.kinds()) {
-      if (fits(declared, actor, name)) {
+      if (declared.fits(name, () -> actor.parentPath() + "/" + name, List.of(actor.className()))) {
         kinds.add(declared.name());
       }
     }
@@ -62,14 +62,6 @@ final class PlanReader {
         captures,
         new Shape(name, types, List.copyOf(fields), plan.version()),
         new Shape(name, List.of(), shown, plan.version()));
-  }
-
-  private static boolean fits(CapturePlan.Kind kind, ActorClass actor, String name) {
-    if (kind.by() == CapturePlan.By.CLASS) {
-      return TypeNames.matches(kind.pattern(), actor.className());
-    }
-    String subject = kind.by() == CapturePlan.By.NAME ? name : actor.parentPath() + "/" + name;
-    return subject.matches(java.util.regex.Pattern.quote(kind.pattern()).replace("*", "\\E.*\\Q"));
   }
 
   private static boolean names(@Nullable String written, Message.Type type) {

@@ -1,6 +1,7 @@
 package io.causeline.wire;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,17 @@ public record CapturePlan(
       new CapturePlan(0, List.of(), List.of(), List.of(), List.of(), List.of());
 
   /** A declared kind. {@code pattern} is a glob, or a type name where it goes by class. */
-  public record Kind(String name, By by, String pattern) {}
+  public record Kind(String name, By by, String pattern) {
+
+    /** Whether an actor is of this kind, given the binary names of its class and supertypes. */
+    public boolean fits(String actorName, Supplier<String> path, List<String> classNames) {
+      return switch (by) {
+        case NAME -> Glob.matches(pattern, actorName);
+        case PATH -> Glob.matches(pattern, path.get());
+        case CLASS -> classNames.stream().anyMatch(type -> TypeNames.matches(pattern, type));
+      };
+    }
+  }
 
   /** What a kind's pattern is compared with. */
   public enum By {

@@ -1,6 +1,6 @@
-package io.causeline.recorder;
+package io.causeline.wire;
 
-/** Matches names and paths: {@code *} is any run of characters, and {@code ?} is any one. */
+/** Matches names and paths: {@code *} is any run of characters. */
 final class Glob {
   private Glob() {}
 
@@ -15,7 +15,7 @@ final class Glob {
       if (wanted == '*') {
         afterStar = ++inGlob;
         retryAt = inText;
-      } else if (wanted == '?' || wanted == text.charAt(inText)) {
+      } else if (wanted == text.charAt(inText)) {
         inGlob++;
         inText++;
       } else if (afterStar >= 0) {
