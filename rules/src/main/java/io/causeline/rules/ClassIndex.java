@@ -8,17 +8,36 @@ import io.github.classgraph.FieldInfo;
 import io.github.classgraph.MethodInfo;
 import io.github.classgraph.ScanResult;
 import io.github.classgraph.TypeSignature;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** An application's classes, read from their files. None is loaded, so none of its code runs. */
 final class ClassIndex implements AutoCloseable {
+  private static final List<Class<?>> PLAIN =
+      List.of(
+          String.class,
+          Character.class,
+          Boolean.class,
+          Byte.class,
+          Short.class,
+          Integer.class,
+          Long.class,
+          Float.class,
+          Double.class,
+          BigInteger.class,
+          BigDecimal.class,
+          UUID.class,
+          Enum.class);
+
   private final ScanResult scan;
   private final Map<String, List<ClassInfo>> bySimpleName;
 
@@ -68,6 +87,9 @@ final class ClassIndex implements AutoCloseable {
     String segment = path.get(0);
     TypeSignature member = members.get(segment);
     String owner = TypeNames.simpleName(type.getName());
+    if (member == null && readByConvention(type, segment, members.keySet())) {
+      return Optional.empty();
+    }
     if (member == null) {
       String what = segment.endsWith("()") ? " has no method '" : " has no field '";
       String hint =
@@ -84,11 +106,13 @@ final class ClassIndex implements AutoCloseable {
           : Optional.of(owner + "." + segment + " is " + member + ", which cannot be read so");
     }
     ClassInfo inner = scan.getClassInfo(reference.getFullyQualifiedClassName());
-    if (inner == null || inner.isExternalClass()) {
-      return Optional.empty();
-    }
+    boolean unseen = inner == null || inner.isExternalClass();
     if (rest.isEmpty()) {
-      return withSubtypes(inner).anyMatch(ClassInfo::isEnum)
+      boolean plain =
+          unseen
+              ? mayBePlain(reference.getFullyQualifiedClassName())
+              : withSubtypes(inner).anyMatch(ClassInfo::isEnum);
+      return plain
           ? Optional.empty()
           : Optional.of(
               owner
@@ -96,7 +120,7 @@ final class ClassIndex implements AutoCloseable {
                   + segment
                   + " holds an object, not a plain value; name a field inside it");
     }
-    return withSubtypes(inner).anyMatch(subtype -> obstacle(subtype, rest).isEmpty())
+    return unseen || withSubtypes(inner).anyMatch(subtype -> obstacle(subtype, rest).isEmpty())
         ? Optional.empty()
         : obstacle(inner, rest);
   }
@@ -104,6 +128,19 @@ final class ClassIndex implements AutoCloseable {
   @Override
   public void close() {
     scan.close();
+  }
+
+  /** Agents also read an enum's name, and protobuf's {@code shipId_} as {@code ship_id}. */
+  private static boolean readByConvention(ClassInfo type, String name, Set<String> members) {
+    String stored = name.replace("_", "") + "_";
+    return (type.isEnum() && (name.equals("name") || name.equals("name()")))
+        || members.stream().anyMatch(stored::equalsIgnoreCase);
+  }
+
+  /** Of the classes that are not on the classpath, only the JDK's can be ruled out. */
+  private static boolean mayBePlain(String className) {
+    Class<?> type = Class.forName(Object.class.getModule(), className);
+    return type == null || type.isEnum() || PLAIN.stream().anyMatch(type::isAssignableFrom);
   }
 
   private boolean isCompanion(ClassInfo type) {
@@ -121,8 +158,10 @@ final class ClassIndex implements AutoCloseable {
   private static Map<String, TypeSignature> members(ClassInfo type) {
     Map<String, TypeSignature> members = new TreeMap<>();
     for (FieldInfo field : type.getFieldInfo()) {
-      if (!field.isStatic()) {
-        members.putIfAbsent(field.getName(), field.getTypeDescriptor());
+      // Scala keeps an object's values in static fields, and prefixes some with their owner's name.
+      if (!field.isStatic() || field.getClassName().endsWith("$")) {
+        members.putIfAbsent(
+            field.getName().replaceFirst(".*\\$\\$", ""), field.getTypeDescriptor());
       }
     }
     for (MethodInfo method : type.getMethodInfo()) {

@@ -4,6 +4,7 @@ import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -57,6 +58,12 @@ public final class Explanation {
                 + ": unbounded look-back: the earlier events of 'when' are kept for the whole run."
                 + " Add a history with 'until'");
       }
+      for (Selector selector : rule.selectors()) {
+        if (hasTrailingCondition(selector)) {
+          warnings.add(
+              rule.name() + ": 'where' applies only to the last alternative of " + selector.text());
+        }
+      }
       for (Clause clause : rule.clauses()) {
         String place = rule.name() + ", clause " + clause.number() + ": ";
         warnings(rule, clause).forEach(warning -> warnings.add(place + warning));
@@ -67,12 +74,12 @@ public final class Explanation {
 
   private static List<String> warnings(Rule rule, Clause clause) {
     List<String> warnings = new ArrayList<>();
-    if (clause.withinMicros() == Clause.NONE && !freesKeys(rule)) {
-      if (!clause.relation().backward()) {
-        warnings.add(
-            "an idle actor never uses up its steps, so the match can stay open. Add a time, as in"
-                + " 'within 5 steps or 30s'");
-      } else if (rule.history() == null) {
+    if (clause.withinMicros() == Clause.NONE && clause.withinSteps() != Clause.NONE) {
+      warnings.add(
+          "an idle actor never uses up its steps, so the match can stay open. Add a time, as in"
+              + " 'within 5 steps or 30s'");
+    } else if (clause.withinMicros() == Clause.NONE && !freesKeys(rule)) {
+      if (rule.history() == null) {
         warnings.add(
             "unbounded look-back: state only grows, and one loss leaves suspects unchecked from"
                 + " then on. Add 'within', or a history");
@@ -89,6 +96,16 @@ public final class Explanation {
           "'" + rule.variables().get(variable) + "' is used only once, so it matches any value");
     }
     return warnings;
+  }
+
+  /** Whether the only condition comes last, and reads as if it were meant for all alternatives. */
+  private static boolean hasTrailingCondition(Selector selector) {
+    List<Pattern> all = selector.alternatives();
+    Condition last = all.get(all.size() - 1).where();
+    return last != null
+        && all.size() > 1
+        && all.stream().filter(pattern -> pattern.where() != null).count() == 1
+        && !Collections.disjoint(last.variables(), selector.alwaysBound());
   }
 
   /** The clause's own variables that nothing compares, counts or joins. */
@@ -118,21 +135,20 @@ public final class Explanation {
   }
 
   private static String state(Rule rule, Clause clause) {
-    String lifetime = lifetime(rule, clause.withinMicros());
     if (clause.relation().backward()) {
-      return "keeps each matching event " + lifetime;
+      return "keeps each matching event " + lifetime(rule, clause.withinMicros());
     }
-    if (clause.relation() == Relation.CONCURRENT_WITH) {
-      return "keeps each trigger and matching event " + lifetime;
+    List<String> ends = new ArrayList<>();
+    if (clause.withinSteps() != Clause.NONE) {
+      ends.add("until step " + (clause.withinSteps() + 1) + " begins");
     }
-    if (clause.withinSteps() == Clause.NONE) {
-      return "keeps each trigger until it is settled, at most " + lifetime;
+    if (clause.withinMicros() != Clause.NONE) {
+      ends.add("for " + Durations.format(clause.withinMicros()));
     }
-    boolean otherwiseBounded = clause.withinMicros() != Clause.NONE || freesKeys(rule);
-    return "keeps each trigger until it is settled or step "
-        + (clause.withinSteps() + 1)
-        + " begins"
-        + (otherwiseBounded ? ", at most " + lifetime : "");
+    String window = ends.isEmpty() ? lifetime(rule, Clause.NONE) : String.join(", or ", ends);
+    return clause.relation().forward()
+        ? "keeps each unsettled trigger " + window
+        : "keeps each trigger and matching event " + window;
   }
 
   private static String lifetime(Rule rule, long withinMicros) {

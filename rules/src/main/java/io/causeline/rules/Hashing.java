@@ -1,6 +1,7 @@
 package io.causeline.rules;
 
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The field paths, and the actor kinds whose ids, leave the application only as a keyed hash. */
@@ -22,12 +23,13 @@ public record Hashing(List<String> fields, List<String> actorKinds) {
     return kind != null && actorKinds.contains(kind);
   }
 
-  /** {@code card} covers {@code card()}, {@code payment.card} and {@code card.number} too. */
+  /** {@code cardId} covers every way to read it: {@code pay.getCardId()}, {@code card_id.value}. */
   static boolean covers(String declared, String path) {
     return dotted(path).contains(dotted(declared));
   }
 
   private static String dotted(String path) {
-    return "." + path.replace("()", "") + ".";
+    String fields = path.replaceAll("(^|\\.)get(\\p{Lu}[^.]*\\(\\))", "$1$2").replace("()", "");
+    return "." + fields.replace("_", "").toLowerCase(Locale.ROOT) + ".";
   }
 }

@@ -34,12 +34,16 @@ public record Rule(
 
   /** Every pattern of the rule, in the order written. */
   public List<Pattern> patterns() {
+    return selectors().stream().flatMap(selector -> selector.alternatives().stream()).toList();
+  }
+
+  List<Selector> selectors() {
     List<Selector> selectors = new ArrayList<>();
     if (history != null) {
       selectors.addAll(history.selectors());
     }
     selectors.addAll(when);
     clauses.forEach(clause -> selectors.addAll(clause.selectors()));
-    return selectors.stream().flatMap(selector -> selector.alternatives().stream()).toList();
+    return selectors;
   }
 }

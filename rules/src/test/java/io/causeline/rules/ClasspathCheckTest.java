@@ -20,7 +20,7 @@ class ClasspathCheckTest {
     EXPRESS
   }
 
-  record Price(long amount) {}
+  record Price(long amount, String taxCode_, List<String> parts) {}
 
   record Book(long shipment, Price price, Service service) implements Command {}
 
@@ -39,6 +39,7 @@ class ClasspathCheckTest {
         "Dock sends Book(shipment: s, price.amount: a, service: v, price().amount(): b)",
         "Dock sends ClasspathCheckTest$Book(label(): l)",
         "Dock sends io.causeline.rules.ClasspathCheckTest.Command(shipment: s)",
+        "Dock sends Service(name: n) or Dock sends Price(tax_code: n)",
         "Dock sends String"
       })
   void acceptsWhatAnAgentCanRead(String pattern) throws RuleException {
@@ -56,6 +57,7 @@ class ClasspathCheckTest {
           Dock sends Book(price.amuont: a) | Price has no field 'amuont'; did you mean 'amount'?
           Dock sends Book(label: l)        | to call the method, write 'label()'
           Dock sends Book(price: p)        | not a plain value
+          Dock sends Price(parts: p)       | not a plain value
           Dock sends Book(shipment.id: p)  | Book.shipment is long
           """)
   void refusesWhatNoAgentCouldRead(String pattern, String cause) {

@@ -19,7 +19,7 @@ class ExplanationTest {
             "    keeps each matching event until any sends Delivered(shipment: s)",
             "rule settle",
             "    key: g, x",
-            "    keeps each trigger until it is settled, at most for 2s");
+            "    keeps each unsettled trigger for 2s");
     assertThat(Explanation.warnings(rules)).isEmpty();
   }
 
@@ -31,6 +31,7 @@ class ExplanationTest {
           when A(a) stops must be preceded by B(a) stops                          | unbounded look-back
           history from A(a) starts when A(a) stops must be preceded by B(a) stops | or an 'until'
           when A(a) fails then A(a) stops must cause B(a) stops within 1s         | earlier events of 'when'
+          when A(a) stops or B(a) stops where a > 1 must cause C(a) stops within 1s | last alternative
           when A(a) stops must cause B stops within 1s                            | empty key
           when A(a) stops must cause B(a) stops within 2 steps                    | idle actor
           when A(a) stops must cause B(a) sends M(x: b) within 1s                 | 'b' is used only once

@@ -149,14 +149,14 @@ class RuleCompilerTest {
             show card
             hash field card
             rule a { when A sends M(x: x) must be preceded by any starts }
-            rule b { when A sends M(pay.card(): c) must be preceded by B receives N(card.id: c) }
+            rule b { when A sends M(pay.getCard(): c) must be preceded by B receives N(card.id: c) }
             """);
     CapturePlan plan = rules.capturePlan(7);
     assertThat(plan.version()).isEqualTo(7);
-    assertThat(plan.hashedFields()).containsExactly("card", "card.id", "pay.card()");
+    assertThat(plan.hashedFields()).containsExactly("card", "card.id", "pay.getCard()");
     assertThat(plan.captures())
         .containsExactly(
-            new Capture(EventKind.SEND, "A", "M", List.of("x", "pay.card()")),
+            new Capture(EventKind.SEND, "A", "M", List.of("x", "pay.getCard()")),
             new Capture(EventKind.START, null, null, List.of()),
             new Capture(EventKind.RECEIVE, "B", "N", List.of("card.id")));
     assertThat(rules.without(Set.of("b")).capturePlan(8).captures())
