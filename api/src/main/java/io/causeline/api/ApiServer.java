@@ -23,11 +23,16 @@ public final class ApiServer implements AutoCloseable {
       throw Refusal.badInput("listening on " + config.listen() + " needs credentials");
     }
     Webhooks webhooks = new Webhooks(config.webhooks(), backend);
-    Javalin server = WebServer.create(config.listen(), credentials);
-    new ReadRoutes(backend).addTo(server);
-    new WriteRoutes(backend).addTo(server);
-    server.get("/metrics", http -> Metrics.write(http, backend.status(), webhooks.failing()));
-    WebServer.start(server, config.listen());
+    Javalin server =
+        WebServer.start(
+            config.listen(),
+            credentials,
+            routes -> {
+              new ReadRoutes(backend).addTo(routes);
+              new WriteRoutes(backend).addTo(routes);
+              routes.get(
+                  "/metrics", http -> Metrics.write(http, backend.status(), webhooks.failing()));
+            });
     webhooks.start();
     return new ApiServer(server, webhooks);
   }

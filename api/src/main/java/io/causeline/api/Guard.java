@@ -6,6 +6,7 @@ import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import java.security.cert.X509Certificate;
+import java.util.Set;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -30,7 +31,7 @@ final class Guard implements Handler {
     http.header("X-Content-Type-Options", "nosniff");
     http.header("Cross-Origin-Resource-Policy", "same-origin");
     http.header("Referrer-Policy", "no-referrer");
-    boolean changes = http.method() != HandlerType.GET && http.method() != HandlerType.HEAD;
+    boolean changes = !Set.of(HandlerType.GET, HandlerType.HEAD).contains(http.method());
     if (tls) {
       checkRole(http, changes);
     } else {

@@ -8,7 +8,7 @@ import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
-import io.javalin.Javalin;
+import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,17 +40,17 @@ final class ReadRoutes {
     this.feed = new Feed(backend.ledger());
   }
 
-  void addTo(Javalin server) {
-    server.get("/api/v1/status", http -> http.json(backend.status()));
-    server.get("/api/v1/ready", http -> awaitCurrent());
-    server.get("/api/v1/changes", this::changes);
-    server.get("/api/v1/stream", this::stream);
-    server.get("/api/v1/groups", http -> http.json(archive().groups()));
-    server.get("/api/v1/reports", this::reports);
-    server.get("/api/v1/reports/{id}", this::report);
-    server.get("/api/v1/gaps", this::gaps);
-    server.get("/api/v1/gaps/{id}", this::gap);
-    server.get("/api/v1/rules", this::rules);
+  void addTo(RoutesConfig routes) {
+    routes.get("/api/v1/status", http -> http.json(backend.status()));
+    routes.get("/api/v1/ready", http -> awaitCurrent());
+    routes.get("/api/v1/changes", this::changes);
+    routes.get("/api/v1/stream", this::stream);
+    routes.get("/api/v1/groups", http -> http.json(archive().groups()));
+    routes.get("/api/v1/reports", this::reports);
+    routes.get("/api/v1/reports/{id}", this::report);
+    routes.get("/api/v1/gaps", this::gaps);
+    routes.get("/api/v1/gaps/{id}", this::gap);
+    routes.get("/api/v1/rules", this::rules);
   }
 
   private Archive archive() {

@@ -19,15 +19,15 @@ public final class WebGateway implements AutoCloseable {
 
   public WebGateway(ApiClient cluster, int port) {
     var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
-    server = WebServer.create(listen, null);
-    server.get(
-        "/api/v1/*",
-        http -> {
-          checkToken(http);
-          String query = http.queryString() == null ? "" : "?" + http.queryString();
-          http.contentType("application/json").result(cluster.relay(http.path() + query));
-        });
-    WebServer.start(server, listen);
+    server =
+        WebServer.start(
+            listen, null, routes -> routes.get("/api/v1/*", http -> relay(http, cluster)));
+  }
+
+  private void relay(Context http, ApiClient cluster) {
+    checkToken(http);
+    String query = http.queryString() == null ? "" : "?" + http.queryString();
+    http.contentType("application/json").result(cluster.relay(http.path() + query));
   }
 
   /** The page keeps the token for its own origin. A cookie would reach every port of the host. */

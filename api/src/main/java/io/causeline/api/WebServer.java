@@ -5,11 +5,14 @@ import io.causeline.ledger.UnavailableException;
 import io.causeline.report.Json;
 import io.causeline.wire.protocol.Credentials;
 import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
 import io.javalin.util.JavalinBindException;
 import java.net.InetSocketAddress;
+import java.util.function.Consumer;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -23,33 +26,35 @@ import org.jspecify.annotations.Nullable;
 final class WebServer {
   private WebServer() {}
 
-  static Javalin create(InetSocketAddress listen, @Nullable Credentials credentials) {
-    Javalin server =
-        Javalin.create(
-            setup -> {
-              setup.showJavalinBanner = false;
-              setup.startupWatcherEnabled = false;
-              setup.http.disableCompression();
-              setup.jsonMapper(new JavalinJackson(Json.MAPPER, false));
-              setup.staticFiles.add("/web");
-              setup.jetty.addConnector(
-                  (jetty, http) -> connector(jetty, http, listen, credentials));
-            });
-    server.before(new Guard(listen.getHostString(), credentials != null));
-    server.exception(Refusal.class, (cause, http) -> refuse(http, cause.httpStatus(), cause));
-    server.exception(RefusedException.class, (cause, http) -> refuse(http, 400, cause));
-    server.exception(UnavailableException.class, (cause, http) -> refuse(http, 503, cause));
-    server.exception(
-        HttpResponseException.class, (cause, http) -> refuse(http, cause.getStatus(), cause));
-    return server;
-  }
-
-  static void start(Javalin server, InetSocketAddress listen) {
+  static Javalin start(
+      InetSocketAddress listen, @Nullable Credentials credentials, Consumer<RoutesConfig> paths) {
     try {
-      server.start();
+      return Javalin.create(
+              setup -> {
+                setup.startup.showJavalinBanner = false;
+                setup.startup.showOldJavalinVersionWarning = false;
+                setup.startup.startupWatcherEnabled = false;
+                setup.http.compressionStrategy = CompressionStrategy.NONE;
+                setup.jsonMapper(new JavalinJackson(Json.MAPPER, false));
+                setup.staticFiles.add("/web");
+                setup.jetty.addConnector(
+                    (jetty, http) -> connector(jetty, http, listen, credentials));
+                setup.routes.before(new Guard(listen.getHostString(), credentials != null));
+                answerFailures(setup.routes);
+                paths.accept(setup.routes);
+              })
+          .start();
     } catch (JavalinBindException e) {
       throw Refusal.badInput("cannot listen on " + listen + ": the port is in use");
     }
+  }
+
+  private static void answerFailures(RoutesConfig routes) {
+    routes.exception(Refusal.class, (cause, http) -> refuse(http, cause.httpStatus(), cause));
+    routes.exception(RefusedException.class, (cause, http) -> refuse(http, 400, cause));
+    routes.exception(UnavailableException.class, (cause, http) -> refuse(http, 503, cause));
+    routes.exception(
+        HttpResponseException.class, (cause, http) -> refuse(http, cause.getStatus(), cause));
   }
 
   private static ServerConnector connector(

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.report.Json;
-import io.javalin.Javalin;
+import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.Map;
@@ -29,24 +29,24 @@ final class WriteRoutes {
     this.ledger = backend.ledger();
   }
 
-  void addTo(Javalin server) {
-    post(server, "rules", Requests.ApplyRules.class, this::applyRules);
-    post(server, "switches", Requests.SetSwitch.class, this::setSwitch);
-    post(server, "nodes/gone", Requests.Named.class, node -> backend.nodeGone(node.name()));
+  void addTo(RoutesConfig routes) {
+    post(routes, "rules", Requests.ApplyRules.class, this::applyRules);
+    post(routes, "switches", Requests.SetSwitch.class, this::setSwitch);
+    post(routes, "nodes/gone", Requests.Named.class, node -> backend.nodeGone(node.name()));
     post(
-        server,
+        routes,
         "reports/delete",
         Requests.DeleteReports.class,
         reports -> ledger.deleteReports(reports.ids()).thenApply(Requests.Deleted::new));
-    post(server, "monitors/add", Requests.Named.class, it -> ledger.addMonitor(member(it.name())));
-    post(server, "monitors/remove", Requests.Named.class, it -> ledger.removeMonitor(it.name()));
+    post(routes, "monitors/add", Requests.Named.class, it -> ledger.addMonitor(member(it.name())));
+    post(routes, "monitors/remove", Requests.Named.class, it -> ledger.removeMonitor(it.name()));
     post(
-        server,
+        routes,
         "monitors/replace",
         Requests.Replace.class,
         it -> ledger.replaceMonitor(it.name(), member(it.with())));
     post(
-        server, "monitors/recover", Requests.Recover.class, it -> ledger.recoverWithout(it.lost()));
+        routes, "monitors/recover", Requests.Recover.class, it -> ledger.recoverWithout(it.lost()));
   }
 
   private CompletableFuture<RuleFile> applyRules(Requests.ApplyRules file) {
@@ -81,8 +81,8 @@ final class WriteRoutes {
   }
 
   private static <T> void post(
-      Javalin server, String path, Class<T> type, Function<T, CompletableFuture<?>> change) {
-    server.post(
+      RoutesConfig routes, String path, Class<T> type, Function<T, CompletableFuture<?>> change) {
+    routes.post(
         "/api/v1/" + path,
         http -> {
           try {

@@ -68,7 +68,7 @@ final class DemoCommand implements Callable<Integer> {
     Out.line("Starting an unmodified Pekko application on " + NODES + " JVMs...");
     startApplication(cluster.agentFlag(), port + monitorPorts, dir);
     Out.line("Web page: " + client.webAddress());
-    Out.paragraph("Other commands take --dir " + dir + ". Ctrl-C stops everything.");
+    Out.paragraph("Ctrl-C stops everything. Until then, other commands take --dir " + dir);
 
     printUntilApplicationEnds(client);
     if (stopping) {

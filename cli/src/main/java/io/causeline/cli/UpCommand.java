@@ -14,7 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,6 +25,8 @@ import picocli.CommandLine.Option;
 final class UpCommand implements Callable<Integer> {
   private static final int FIRST_PORT = 7400;
   private static final int PORT_BLOCK = 100;
+  private static final int PORT_TRIES = 200;
+  private static final int EPHEMERAL_PORTS = 32_768;
   private static final int LAST_PORT = 65_535;
   private static final long HEAP_MIB_LEAST = 128;
   private static final long HEAP_MIB_USUAL_MOST = 2048;
@@ -38,7 +40,7 @@ final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--port",
       paramLabel = "P",
-      description = "Its first port; each monitor takes 4. Default: free ones, from 7400.")
+      description = "Its first port; each monitor takes 4. Default: any free ones.")
   @Nullable Integer port;
 
   @Option(names = "--rules", paramLabel = "FILE", description = "Rules to install.")
@@ -144,8 +146,11 @@ final class UpCommand implements Callable<Integer> {
     return Math.max(HEAP_MIB_LEAST, Math.min(HEAP_MIB_USUAL_MOST, machineMib / 3 / count));
   }
 
+  /** Chosen at random, so that clusters which start at one moment do not choose alike. */
   static int freePorts(int count) {
-    return IntStream.iterate(FIRST_PORT, it -> it + count <= LAST_PORT, it -> it + PORT_BLOCK)
+    return ThreadLocalRandom.current()
+        .ints(PORT_TRIES, FIRST_PORT / PORT_BLOCK, EPHEMERAL_PORTS / PORT_BLOCK)
+        .map(block -> block * PORT_BLOCK)
         .filter(first -> LocalMonitor.portsAreFree(first, count))
         .findFirst()
         .orElseThrow(() -> Refusal.unavailable("no ports are free"));

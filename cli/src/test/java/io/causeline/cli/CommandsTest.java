@@ -1,0 +1,109 @@
+package io.causeline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.report.Event;
+import io.causeline.report.Report;
+import io.causeline.wire.protocol.Credentials;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What needs no running cluster. */
+class CommandsTest {
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      status                                      | --dir D or --cluster
+      status --dir $D                             | holds no cluster
+      status --cluster nowhere                    | host:port
+      up --dir $D --monitors 26                   | from 1 to 25
+      up --dir $D --memory 512                    | such as 512m
+      up --dir $D --memory 1m                     | at least
+      up --dir $D --port 65530                    | --port must be
+      up --dir $D --webhook ftp://localhost/x     | http or https
+      up --dir $D --rules $D/none.rules           | none.rules
+      off rule --dir $D                           | 'rule NAME'
+      reports abc --follow --dir $D               | only one of
+      reports delete --dir $D                     | give one of
+      reports delete --dir $D --rule=             | cannot be empty
+      credentials $D --host a/b                   | not a host name
+      """)
+  void badInputExitsWithTwoAndItsCause(String line, String cause) {
+    StringWriter err = new StringWriter();
+    int exit =
+        Main.commandLine()
+            .setErr(new PrintWriter(err))
+            .execute(line.replace("$D", dir.toString()).split(" "));
+
+    assertThat(exit).isEqualTo(Exit.BAD_INPUT);
+    assertThat(err.toString()).contains(cause);
+    assertThat(LocalCluster.existsIn(dir)).isFalse();
+  }
+
+  @Test
+  void credentialsArePrivateAndARenewalKeepsTheHashKey() throws IOException {
+    Authority.issueMissing(dir, List.of());
+    String hashKey = Files.readString(dir.resolve("agent/hash.key"));
+    Files.move(dir.resolve("agent"), dir.resolve("old-agent"));
+
+    assertThat(Authority.issueMissing(dir, List.of())).containsExactly(Credentials.Access.AGENT);
+    assertThat(dir.resolve("agent/hash.key")).hasContent(hashKey);
+    assertThat(dir.resolve("monitor/hash.key")).doesNotExist();
+    assertThat(Files.getPosixFilePermissions(dir.resolve("admin/key.pem")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void usersTextCannotActOnATerminal() {
+    String hostile = "x\u001b[2J\n\u009b\u202e";
+    Event event =
+        new Event(
+            "e",
+            Event.Kind.SEND,
+            hostile,
+            hostile,
+            hostile,
+            null,
+            1L,
+            false,
+            hostile,
+            Map.of(hostile, hostile),
+            Instant.EPOCH);
+    Report report =
+        new Report(
+            "id",
+            "rule",
+            1,
+            "must",
+            hostile,
+            Map.of("s", hostile),
+            "e",
+            List.of(),
+            hostile,
+            true,
+            null,
+            Instant.EPOCH,
+            null,
+            List.of(event),
+            List.of());
+
+    assertThat(ReportText.of(report))
+        .doesNotContain("\u001b", "\u009b", "\u202e", "[2J\n")
+        .contains("x\\u001b[2J\\u000a", "<== trigger");
+  }
+}
