@@ -36,7 +36,7 @@ public final class Durations {
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(
-                        "unknown unit '" + unitName + "'; times are in us, ms, s, m, h or d"));
+                        "unknown unit '" + unitName + "'; a time has one of us, ms, s, m, h or d"));
     BigDecimal micros = Literals.number(amount).multiply(BigDecimal.valueOf(unit.micros()));
     if (micros.compareTo(BigDecimal.valueOf(TimeUnit.DAYS.toMicros(Limits.WINDOW_DAYS))) > 0) {
       throw new IllegalArgumentException("a time is at most " + Limits.WINDOW_DAYS + " days");

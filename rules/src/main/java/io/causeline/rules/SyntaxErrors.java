@@ -74,14 +74,29 @@ public final class SyntaxErrors extends BaseErrorListener {
         hint = Spelling.hint(text, keywords(vocabulary, all));
       }
     }
-    return found + (hint.isEmpty() ? "; expected " + choices(parser, expected) : hint);
+    return found + (hint.isEmpty() ? "; " + advice(parser, text, expected) : hint);
+  }
+
+  /** Where a list of tokens would not show the way, says what the part should look like. */
+  private static String advice(Parser parser, String found, List<Integer> expected) {
+    String part = parser.getRuleNames()[parser.getContext().getRuleIndex()];
+    if (found.equals("/")) {
+      return "a comment starts with '#'";
+    } else if (part.equals("window")) {
+      return "a window is a number and a unit, as in 30s or 5 steps";
+    } else if (part.equals("type")) {
+      return "expected a message's class name";
+    } else if (part.equals("actor") && found.equals(":")) {
+      return "an actor and a verb come before the message, as in 'any sends M(id: x)'";
+    }
+    return "expected " + choices(parser, expected);
   }
 
   private static String describe(Token token) {
     if (token.getType() == Token.EOF) {
       return "end of file";
     }
-    return token.getText().equals("\n") ? "end of line" : "'" + token.getText() + "'";
+    return "'" + token.getText() + "'";
   }
 
   private static String strayCause(String character) {
@@ -120,7 +135,6 @@ public final class SyntaxErrors extends BaseErrorListener {
               case "IDENTIFIER" -> "a name";
               case "NUMBER" -> "a number";
               case "STRING" -> "quoted text";
-              case "'\\n'" -> "the end of the line";
               default -> shown;
             });
       }
