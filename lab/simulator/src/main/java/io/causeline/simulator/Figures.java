@@ -18,6 +18,8 @@ public final class Figures {
     REMOTE,
     LONG_CHAINS,
     LATE_RELEASES,
+    STEADY_RELEASES,
+    STEADY_LATE_RELEASES,
     OPEN_MATCHES,
     OPEN_AT_CLOSE,
     ACTORS_AT_CLOSE,
@@ -33,11 +35,15 @@ public final class Figures {
   private static final long MINUTE_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final long[] counts = new long[SLOTS];
+  private boolean steady;
 
   void sent(Message message, boolean remote, int hops, long visited) {
     counts[SENT + Layout.of(message).index()]++;
     if (remote) {
       add(Count.REMOTE, 1);
+    }
+    if (steady && message instanceof Message.DockRelease) {
+      add(Count.STEADY_RELEASES, 1);
     }
     if (message instanceof Message.DockRelease && hops >= 6 && Long.bitCount(visited) >= 3) {
       add(Count.LONG_CHAINS, 1);
@@ -58,11 +64,20 @@ public final class Figures {
   }
 
   void releasedAfterAck(long nanos) {
-    add(Count.LATE_RELEASES, nanos > MINUTE_NANOS ? 1 : 0);
+    if (nanos > MINUTE_NANOS) {
+      add(Count.LATE_RELEASES, 1);
+      add(Count.STEADY_LATE_RELEASES, steady ? 1 : 0);
+    }
+  }
+
+  /** The run is now as old as the longest wait, so flows of every length are ending. */
+  void reachSteadyState() {
+    steady = true;
   }
 
   /** Notes the state at the moment at which flows stop being started. */
   void close(long liveActors) {
+    steady = false;
     add(Count.ACTORS_AT_CLOSE, liveActors);
     add(Count.OPEN_AT_CLOSE, get(Count.OPEN_MATCHES));
     add(Count.SENT_BY_CLOSE, messages());
@@ -127,6 +142,11 @@ public final class Figures {
     summary.put("releases", releases);
     summary.put("releasesOverSixHopsAndThreeNodesShare", share(get(Count.LONG_CHAINS), releases));
     summary.put("releasesAMinuteAfterAckShare", share(get(Count.LATE_RELEASES), releases));
+    if (get(Count.STEADY_RELEASES) > 0) {
+      summary.put(
+          "releasesAMinuteAfterAckSteadyShare",
+          share(get(Count.STEADY_LATE_RELEASES), get(Count.STEADY_RELEASES)));
+    }
     summary.put(
         "messagesPerWorkerCoreSecond",
         Math.round(messages() * 1e9 / Math.max(1, get(Count.CPU_NANOS))));

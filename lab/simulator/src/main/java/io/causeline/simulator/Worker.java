@@ -88,6 +88,9 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
         mesh) {
       mesh.connect(Simulation.START_LIMIT);
       settings.faults().forEach(this::plan);
+      if (settings.load().seconds() > World.LONGEST_WAIT_SECONDS) {
+        after(millis(World.LONGEST_WAIT_SECONDS), figures::reachSteadyState);
+      }
       after(
           millis(settings.load().seconds()),
           () -> figures.close(nodes.stream().mapToLong(Node::liveActors).sum()));

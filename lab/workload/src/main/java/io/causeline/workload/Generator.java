@@ -23,7 +23,7 @@ public final class Generator {
 
   // The messages that each outside event sets off, on average.
   private static final double ORDER_COST = 11;
-  private static final double ARRIVAL_COST = 18.9;
+  private static final double ARRIVAL_COST = 17.9;
   private static final double TELEMETRY_COST = 6;
 
   /** The slowest script ends this long after its order, and so does its deadline. */

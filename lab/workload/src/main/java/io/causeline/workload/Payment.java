@@ -47,7 +47,6 @@ final class Payment extends Actor {
       if (script == Script.ACK_AFTER_RELEASE) {
         acknowledge(context);
       }
-      meter(context);
       tell(context, Kind.BANK, id, new Transfer(id, 1));
     } else if (message instanceof Transferred transferred) {
       transferred(script, transferred.attempt(), context);

@@ -7,8 +7,11 @@ import io.causeline.workload.Message.Service;
  * seed and a shipment's number, so actors on different machines agree without talking.
  */
 public final class World {
+  /** No truck comes later than this after its booking. */
+  public static final double LONGEST_WAIT_SECONDS = 71;
+
   /** Messages in an average flow, with its share of background traffic. */
-  static final double MESSAGES_PER_FLOW = 42;
+  static final double MESSAGES_PER_FLOW = 41;
 
   private static final double MEAN_FLOW_SECONDS = 15;
   private static final int BUSY_KINDS = 7;
@@ -134,7 +137,7 @@ public final class World {
     return switch (Script.of(shipment)) {
       case PLAIN ->
           draw(shipment, Choice.LONG_WAIT) < 0.11
-              ? 61 + 10 * draw
+              ? LONGEST_WAIT_SECONDS - 10 * draw
               : Math.min(55, -9 * Math.log(1 - draw));
       case BONDED_TRUCK_EARLY -> 0;
       default -> 2 * draw;
