@@ -57,6 +57,9 @@ final class ArchiveReader implements Archive {
   /** Walks the index that is likely to be the shortest, and probes the others. */
   @Override
   public Page search(Search search, @Nullable String page, int limit) {
+    if (page != null && !page.matches("[0-9a-f]{16}.+")) {
+      throw new RefusedException("the page is not one that an earlier answer gave as its next");
+    }
     List<String> indexes = new ArrayList<>();
     Optional.ofNullable(search.key()).map(Layout::byKey).ifPresent(indexes::add);
     Optional.ofNullable(search.actor()).map(Layout::byActor).ifPresent(indexes::add);

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
 
 /**
  * The ledger's files.
@@ -29,7 +31,6 @@ import org.apache.ratis.util.FileUtils;
  */
 final class DataFolder implements AutoCloseable {
   private static final long FORMAT = 1;
-  private static final long FREE_BYTES_MIN = 64 << 20;
 
   private final Path dir;
   private final FileChannel lock;
@@ -50,6 +51,9 @@ final class DataFolder implements AutoCloseable {
     FileUtils.deleteFully(dir.resolve("scratch"));
     Files.createDirectories(dir.resolve("scratch"));
     Files.createDirectories(dir.resolve("logs"));
+    // By default each process that is killed would leave a copy in the system's temporary folder.
+    NativeLibraryLoader.getInstance().loadLibrary(this.dir.resolve("scratch").toString());
+    RocksDB.loadLibrary();
     sync(this.dir);
     sync(this.dir.resolve(".."));
   }
@@ -128,11 +132,11 @@ final class DataFolder implements AutoCloseable {
     return dir.resolve("scratch").resolve(UUID.randomUUID().toString());
   }
 
-  void requireSpace() throws IOException {
-    if (dir.toFile().getUsableSpace() < FREE_BYTES_MIN) {
+  void requireSpace(long bytes) throws IOException {
+    if (dir.toFile().getUsableSpace() < bytes) {
       throw new IOException(
           "the disk that holds %s is full; the ledger needs %d MB free"
-              .formatted(dir, FREE_BYTES_MIN >> 20));
+              .formatted(dir, bytes >> 20));
     }
   }
 

@@ -24,9 +24,6 @@ import org.rocksdb.WriteOptions;
 
 /** An ordered map from text to bytes on RocksDB, with atomic writes and consistent reads. */
 final class Database implements AutoCloseable {
-  static {
-    RocksDB.loadLibrary();
-  }
 
   private static final BloomFilter FILTER = new BloomFilter(10);
   private static final ReadOptions LATEST = new ReadOptions();

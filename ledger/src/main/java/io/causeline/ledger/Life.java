@@ -21,6 +21,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
@@ -39,12 +40,17 @@ final class Life implements AutoCloseable {
     ExitUtils.disableSystemExit();
   }
 
+  /** About 2.5 s. Counted in checks, so that a pause of this process does not count. */
+  private static final int STALLED_CHECKS_MAX = 25;
+
   private final Voter self;
   private final RaftServer server;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private volatile @Nullable RaftMachine machine;
   private volatile RaftServer.@Nullable Division division;
+  private long lastCommitted;
+  private int stalledChecks;
 
   Life(
       Member member,
@@ -117,6 +123,27 @@ final class Life implements AutoCloseable {
   boolean leading() {
     RaftServer.Division group = division;
     return group != null && group.getInfo().isLeaderReady() && group.getInfo().isAlive();
+  }
+
+  /**
+   * Gives up the lead if entries have waited in vain for a majority. Ratis looks for its majority
+   * only when it has nothing else to do, so under steady writes it would lead a minority for ever.
+   */
+  void resignIfStalled() throws IOException {
+    RaftServer.Division group = Objects.requireNonNull(division);
+    long committed = group.getRaftLog().getLastCommittedIndex();
+    boolean waiting =
+        group.getInfo().isLeader() && group.getRaftLog().getNextIndex() > committed + 1;
+    if (!waiting || committed != lastCommitted) {
+      lastCommitted = committed;
+      stalledChecks = 0;
+    } else if (++stalledChecks == STALLED_CHECKS_MAX) {
+      stalledChecks = 0;
+      var unused =
+          server.transferLeadershipAsync(
+              new TransferLeadershipRequest(
+                  client, self.id(), groupId(), calls.incrementAndGet(), null, 1_000));
+    }
   }
 
   @Nullable Voter leader() {

@@ -11,16 +11,20 @@ import javax.net.ssl.X509TrustManager;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 
 /** Trusts the cluster's monitors, on any host, and no one else. */
-final class MonitorTrust extends X509ExtendedTrustManager {
+public final class MonitorTrust extends X509ExtendedTrustManager {
   private final X509TrustManager authority;
 
-  private MonitorTrust(X509TrustManager authority) {
-    this.authority = authority;
+  private MonitorTrust(Credentials own) {
+    authority = (X509TrustManager) own.trust().getTrustManagers()[0];
+  }
+
+  public static MonitorTrust of(Credentials own) {
+    return new MonitorTrust(own);
   }
 
   static GrpcTlsConfig mutualTls(Credentials own) {
-    MonitorTrust trust = new MonitorTrust((X509TrustManager) own.trust().getTrustManagers()[0]);
-    return new GrpcTlsConfig(own.keys().getKeyManagers()[0], trust, true);
+
+    return new GrpcTlsConfig(own.keys().getKeyManagers()[0], of(own), true);
   }
 
   @Override

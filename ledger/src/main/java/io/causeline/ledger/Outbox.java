@@ -38,6 +38,8 @@ final class Outbox {
   private long number;
   private @Nullable Voter sentTo;
   private long sentAtNanos;
+  private boolean sentUrgently;
+  private boolean full;
   private CompletableFuture<?> delivery = CompletableFuture.completedFuture(null);
   private volatile long outSinceNanos;
 
@@ -48,9 +50,14 @@ final class Outbox {
   /** A write whose result is completed by someone else before it is sent is dropped. */
   void add(byte[] command, boolean urgent, CompletableFuture<Long> result) {
     queued.add(new Write(command, urgent, result));
-    if (out.isEmpty()) {
+    if (out.isEmpty() || urgent) {
       pump();
     }
+  }
+
+  /** Whether a store with these sessions has reached past the start of this process. */
+  boolean isKnownTo(Map<Long, Receipt> sessions) {
+    return sessions.containsKey(session);
   }
 
   void onApplied(Map<Long, Receipt> sessions) {
@@ -82,8 +89,12 @@ final class Outbox {
     if (out.isEmpty()) {
       fill();
     }
+    // A batch that holds up a read is sent again, to be logged at once.
+    boolean urgent =
+        full || queued.stream().anyMatch(Write::urgent) || out.stream().anyMatch(Write::urgent);
     boolean due =
         !leader.equals(sentTo)
+            || (urgent && !sentUrgently)
             || delivery.isCompletedExceptionally()
             || System.nanoTime() - sentAtNanos > RESEND_NANOS;
     if (due && !out.isEmpty()) {
@@ -92,7 +103,7 @@ final class Outbox {
           Codec.write(Map.of("session", session, "number", number, "commands", commands));
       sentTo = leader;
       sentAtNanos = System.nanoTime();
-      boolean urgent = !queued.isEmpty() || out.stream().anyMatch(Write::urgent);
+      sentUrgently = urgent;
       delivery = courier.send(leader, batch, urgent);
     }
   }
@@ -118,6 +129,7 @@ final class Outbox {
     }
     if (!out.isEmpty()) {
       number++;
+      full = !queued.isEmpty();
       sentTo = null;
       outSinceNanos = System.nanoTime();
     }

@@ -9,9 +9,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
@@ -26,9 +28,13 @@ import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import org.apache.ratis.util.NetUtils;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The calls that monitors make to each other beside Raft's own, on the same port. */
 final class Peers implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+
   /** The last part is the protocol's version. */
   private static final String SERVICE = "causeline.ledger.v1";
 
@@ -60,6 +66,7 @@ final class Peers implements AutoCloseable {
   static final byte[] NOTHING = {};
 
   private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final Set<String> distrusted = ConcurrentHashMap.newKeySet();
   private final @Nullable GrpcTlsConfig tls;
 
   Peers(@Nullable GrpcTlsConfig tls) {
@@ -100,6 +107,12 @@ final class Peers implements AutoCloseable {
 
           @Override
           public void onError(Throwable error) {
+            if (error.getCause() instanceof SSLException cause && distrusted.add(address)) {
+              LOG.warn(
+                  "no TLS with {}; do both have a monitor's credentials from one authority?",
+                  address,
+                  cause);
+            }
             // gRPC would otherwise wait ever longer before it tries a dead monitor again.
             channel.resetConnectBackoff();
             result.completeExceptionally(error);

@@ -54,17 +54,17 @@ public final class RaftLedger implements Ledger {
 
   /** Opens the data and the port, and joins the cluster in the background. */
   public static Ledger open(LedgerConfig config) throws IOException {
-    return open(config, RaftSettings.ENTRIES_KEPT);
+    return open(config, Limits.DEFAULT);
   }
 
-  static Ledger open(LedgerConfig config, int entriesKept) throws IOException {
+  static Ledger open(LedgerConfig config, Limits limits) throws IOException {
     InetSocketAddress address = NetUtils.createSocketAddr(config.self().ledgerAddress());
     if (config.credentials() == null
         && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
       throw new IOException(
           config.self().ledgerAddress() + " is not on loopback, so the ledger needs credentials");
     }
-    RaftLedger ledger = new RaftLedger(config, entriesKept);
+    RaftLedger ledger = new RaftLedger(config, limits);
     try {
       ledger.supervisor.begin();
     } catch (IOException | RuntimeException e) {
@@ -76,7 +76,7 @@ public final class RaftLedger implements Ledger {
     return ledger;
   }
 
-  private RaftLedger(LedgerConfig config, int entriesKept) throws IOException {
+  private RaftLedger(LedgerConfig config, Limits limits) throws IOException {
     GrpcTlsConfig tls =
         config.credentials() == null
             ? null
@@ -85,7 +85,7 @@ public final class RaftLedger implements Ledger {
     views = new Views(config.founders());
     replica = new Replica(folder, this::onStored);
     peers = new Peers(tls);
-    supervisor = new Supervisor(config, folder, replica, peers, tls, entriesKept, events);
+    supervisor = new Supervisor(config, folder, replica, peers, tls, limits, events);
   }
 
   @Override
@@ -253,7 +253,7 @@ public final class RaftLedger implements Ledger {
   private void onStored(Store.Summary summary) {
     events.execute(
         () -> {
-          views.onStored(summary.view());
+          views.onStored(summary.view(), outbox.isKnownTo(summary.sessions()));
           outbox.onApplied(summary.sessions());
         });
   }

@@ -17,9 +17,6 @@ import org.apache.ratis.util.TimeDuration;
 final class RaftSettings {
   static final SizeInBytes ENTRY_MAX = SizeInBytes.valueOf("6MB");
 
-  /** Entries kept for followers that lag: a few minutes' worth. One further behind gets a copy. */
-  static final int ENTRIES_KEPT = 4096;
-
   private RaftSettings() {}
 
   static RaftProperties of(InetSocketAddress address, Path logDir, int entriesKept) {

@@ -35,8 +35,14 @@ final class Supervisor implements AutoCloseable {
   /** Longer than an ordinary election. */
   private static final long LEADERLESS_MILLIS = 1_500;
 
+  /** Longer than a leader stays one without a majority. */
+  private static final long IGNORED_MILLIS = 4_000;
+
   /** How long a wait may last that nothing shows to be hopeless. */
   private static final long PATIENCE_MILLIS = 10_000;
+
+  /** Spaces out lives that fail before they get anywhere. */
+  private static final long RETRY_MILLIS = 1_000;
 
   private final LedgerConfig config;
   private final DataFolder folder;
@@ -45,7 +51,7 @@ final class Supervisor implements AutoCloseable {
   private final StoreTransfer transfer;
   private final Leadership leadership;
   private final @Nullable GrpcTlsConfig tls;
-  private final int entriesKept;
+  private final Limits limits;
 
   /** Every address at which a monitor has been heard of. */
   private final Set<String> addresses = new HashSet<>();
@@ -63,6 +69,7 @@ final class Supervisor implements AutoCloseable {
   private boolean voted;
   private long calmAtNanos;
   private long waitedAtNanos;
+  private long unledAtNanos;
 
   Supervisor(
       LedgerConfig config,
@@ -70,14 +77,14 @@ final class Supervisor implements AutoCloseable {
       Replica replica,
       Peers peers,
       @Nullable GrpcTlsConfig tls,
-      int entriesKept,
+      Limits limits,
       Executor timers) {
     this.config = config;
     this.folder = folder;
     this.replica = replica;
     this.peers = peers;
     this.tls = tls;
-    this.entriesKept = entriesKept;
+    this.limits = limits;
     transfer = new StoreTransfer(replica, folder, peers);
     leadership = new Leadership(() -> life, config.clock(), timers);
     config.founders().forEach(founder -> addresses.add(founder.ledgerAddress()));
@@ -128,9 +135,11 @@ final class Supervisor implements AutoCloseable {
   void step() {
     try {
       Life current = life;
+      folder.requireSpace(limits.freeBytesMin().getAsLong());
       if (current == null) {
-        folder.requireSpace();
-        begin();
+        if (voted || calmMillis() > RETRY_MILLIS) {
+          begin();
+        }
       } else if (current.entered()) {
         serve(current);
       } else {
@@ -144,17 +153,17 @@ final class Supervisor implements AutoCloseable {
   }
 
   void begin() throws IOException {
-    replica.reopen();
-    reach = replica.reach();
-    promised = folder.promised();
     accepted = null;
     committed = false;
     voted = false;
     calmAtNanos = System.nanoTime();
+    replica.reopen();
+    reach = replica.reach();
+    promised = folder.promised();
     Map<Call, Peers.Handler> handlers = new EnumMap<>(leadership.handlers());
     handlers.putAll(transfer.handlers());
     handlers.put(Call.STANDING, request -> Codec.write(standing()));
-    life = new Life(config.self(), folder, tls, Peers.service(handlers), entriesKept);
+    life = new Life(config.self(), folder, tls, Peers.service(handlers), limits.entriesKept());
   }
 
   @Override
@@ -163,7 +172,7 @@ final class Supervisor implements AutoCloseable {
   }
 
   private void seek(Life current) throws IOException {
-    folder.requireSpace();
+
     List<Standing> answers = survey();
     Standing leader = leaderAmong(answers).orElse(null);
     if (accepted != null) {
@@ -266,7 +275,8 @@ final class Supervisor implements AutoCloseable {
     if (ending != null) {
       throw new IOException(ending);
     }
-    folder.requireSpace();
+
+    current.resignIfStalled();
     boolean votes = replica.membership().voters().contains(current.self());
     if (votes && current.leader() != null) {
       if (!voted && replica.applied().index() >= 0) {
@@ -283,6 +293,7 @@ final class Supervisor implements AutoCloseable {
       waitedAtNanos = calmAtNanos;
     } else if (votes && calmMillis() < LEADERLESS_MILLIS) {
       problem = "the monitors are electing a leader";
+      unledAtNanos = System.nanoTime();
     } else {
       regroup(current, votes);
     }
@@ -293,10 +304,13 @@ final class Supervisor implements AutoCloseable {
     List<Standing> answers = survey();
     Standing leader = leaderAmong(answers).orElse(null);
     if (leader == null) {
+      unledAtNanos = System.nanoTime();
       Recovery plan = Recovery.plan(answers, 0);
       problem = plan.problem();
-      long inGroup = answers.stream().filter(one -> !one.idle()).count();
-      boolean hopeless = inGroup <= Membership.names(replica.membership().voters()).size() / 2;
+      List<Voter> voters = replica.membership().voters();
+      long alive =
+          answers.stream().filter(one -> !one.idle() && voters.contains(one.self())).count();
+      boolean hopeless = alive <= Membership.names(voters).size() / 2;
       boolean copying = answers.stream().anyMatch(one -> one.phase() == Phase.COPYING);
       boolean invited = answers.stream().anyMatch(one -> one.idle() && isOwn(one.accepted()));
       if (!plan.possible() || copying || invited) {
@@ -312,6 +326,11 @@ final class Supervisor implements AutoCloseable {
         || !leader.admitted().contains(current.self().name())
         || (voted && !leader.voters().contains(current.self()))) {
       throw new IOException("this monitor has lost its vote");
+    }
+    // Ratis never restarts a sender that has failed, as one does when a follower's log ends just
+    // where the leader's begins. This leader has shown that it keeps a majority without this life.
+    if (votes && millisSince(unledAtNanos) > IGNORED_MILLIS) {
+      throw new IOException("the leader sends this monitor nothing");
     }
     problem =
         votes

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +19,6 @@ final class Views {
 
   private final List<Consumer<View>> listeners = new CopyOnWriteArrayList<>();
   private volatile View shown;
-  private @Nullable View stored;
 
   Views(List<Member> founders) {
     shown =
@@ -53,17 +51,20 @@ final class Views {
     return () -> listeners.remove(listener);
   }
 
-  void onStored(View state) {
-    stored = state;
-    onHealth(shown.health());
+  /** What an old disk holds stays hidden until the monitor has caught up once. */
+  void onStored(View state, boolean caughtUp) {
+    if (caughtUp || shown.clusterId() != 0) {
+      show(state.rosterTime() >= shown.rosterTime() ? state : shown, shown.health());
+    }
   }
 
-  /** What an old disk holds stays hidden until the monitor has caught up once. */
   void onHealth(View.Health health) {
+    show(shown, health);
+  }
+
+  private void show(View state, View.Health health) {
     View old = shown;
-    boolean visible = health.ready() || old.clusterId() != 0;
-    View state =
-        visible && stored != null && stored.rosterTime() >= old.rosterTime() ? stored : old;
+
     if (state.rosterTime() == old.rosterTime()
         && state.members().equals(old.members())
         && health.equals(old.health())) {

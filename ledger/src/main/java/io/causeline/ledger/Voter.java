@@ -1,5 +1,9 @@
 package io.causeline.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -18,7 +22,10 @@ record Voter(String name, String life, String address) {
   static Voter of(RaftPeer peer) {
     String id = peer.getId().toString();
     int split = id.indexOf('@');
-    return new Voter(id.substring(split + 1), id.substring(0, split), peer.getAddress());
+    return new Voter(
+        URLDecoder.decode(id.substring(split + 1), UTF_8),
+        id.substring(0, split),
+        peer.getAddress());
   }
 
   /** Everyone with a say: during a change, both the new and the old voters. */
@@ -30,8 +37,9 @@ record Voter(String name, String life, String address) {
         .toList();
   }
 
+  /** Encoded, because Ratis puts it in a JMX name, which allows no colon. */
   RaftPeerId id() {
-    return RaftPeerId.valueOf(life + "@" + name);
+    return RaftPeerId.valueOf(life + "@" + URLEncoder.encode(name, UTF_8));
   }
 
   RaftPeer peer() {

@@ -30,7 +30,7 @@ final class LedgerProcess {
     Ledger ledger =
         RaftLedger.open(
             new LedgerConfig(Path.of(args[0]), self, members, null, TestCluster::now),
-            Integer.parseInt(args[4]));
+            new Limits(Integer.parseInt(args[4]), Limits.DEFAULT.freeBytesMin()));
     AtomicInteger next = new AtomicInteger(Integer.parseInt(args[2]));
     int each = Integer.parseInt(args[3]);
     var unused =

@@ -48,7 +48,10 @@ class RecoveryTest {
       cluster.backUp(2);
       cluster.startAll().stop(3, 4);
       for (int i = 102; i < 203; i++) {
-        cluster.get(0).submit(Samples.reports(i, i + 1)).get();
+        var stored = cluster.get(0).submit(Samples.reports(i, i + 1));
+        // A read hurries the entry along.
+        assertThat(cluster.get(0).archive().report(Samples.id(i))).isPresent();
+        stored.get();
       }
       cluster.stop(0, 1, 2);
       cluster.restore(2);
@@ -76,11 +79,13 @@ class RecoveryTest {
     try (TestCluster cluster = new TestCluster(dir, 5).startAll()) {
       long clusterId = cluster.get(0).view().clusterId();
       cluster.get(0).submit(Samples.reports(0, 10)).get();
-      cluster.stop(0, 1, 2);
-      cluster.awaitProblem(3, "waiting for m0, m1, m2");
-      cluster.wipe(0);
-      cluster.wipe(1);
-      var held = cluster.get(3).submit(Samples.reports(10, 20));
+      int leader = cluster.leader();
+      cluster.stop((leader + 1) % 5, (leader + 2) % 5, (leader + 3) % 5);
+      var held = cluster.get(leader).submit(Samples.reports(10, 20));
+      cluster.awaitProblem(leader, "there is no majority");
+      assertThat(held).isNotDone();
+      cluster.wipe((leader + 1) % 5);
+      cluster.wipe((leader + 2) % 5);
 
       cluster.startAll();
 

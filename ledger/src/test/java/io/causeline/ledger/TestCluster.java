@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -27,12 +28,13 @@ import org.jspecify.annotations.Nullable;
 /** Ledgers in this process, on real sockets and disks. Monitor {@code i} is named "mi". */
 final class TestCluster implements AutoCloseable {
   /** Small, so that tests reach log compaction. */
-  static final int ENTRIES_KEPT = 32;
+  int entriesKept = 32;
 
   private final Path root;
   private final int size;
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
   private final Map<Integer, Ledger> running = new ConcurrentHashMap<>();
+  final Set<Integer> fullDisks = ConcurrentHashMap.newKeySet();
   @Nullable Path credentials;
 
   TestCluster(Path root, int size) {
@@ -81,7 +83,10 @@ final class TestCluster implements AutoCloseable {
     for (int i : monitors) {
       LedgerConfig config =
           new LedgerConfig(dir(i), member(i), founders, credentials, TestCluster::now);
-      running.put(i, RaftLedger.open(config, ENTRIES_KEPT));
+      running.put(
+          i,
+          RaftLedger.open(
+              config, new Limits(entriesKept, () -> fullDisks.contains(i) ? Long.MAX_VALUE : 0)));
     }
   }
 

@@ -1,0 +1,211 @@
+package io.causeline.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.causeline.ledger.RuleSet.Definition;
+import io.causeline.report.Findings;
+import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
+import io.causeline.report.NodeState.Status;
+import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
+import io.causeline.report.Times;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the writes mean, on a cluster of one. */
+@Timeout(90)
+class LedgerTest {
+  private TestCluster cluster;
+  private Ledger ledger;
+
+  @BeforeEach
+  void start(@TempDir Path dir) throws Exception {
+    cluster = new TestCluster(dir, 1).startAll();
+    ledger = cluster.get(0);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aRepeatChangesNothingAndGrowthMovesAReportToTheEndOfTheFeed() throws Exception {
+    ledger.submit(Samples.reports(0, 3)).get();
+    Report first = ledger.archive().report(Samples.id(0)).orElseThrow();
+    ledger.submit(Samples.reports(0, 3)).get();
+    assertThat(ledger.view().sequence()).isEqualTo(3);
+
+    ledger.submit(Samples.findings(List.of(Samples.report(0, 14)), List.of())).get();
+
+    var grown = ledger.archive().reportsAfter(3, 10);
+    assertThat(grown).hasSize(1);
+    assertThat(grown.get(0).value().events()).hasSize(14).startsWith(first.events().get(0));
+    assertThat(grown.get(0).value().acknowledgedAt()).isNotNull().isEqualTo(first.acknowledgedAt());
+    assertThat(ledger.archive().changesAfter(0, 2).stream().map(Archive.Change::sequence))
+        .containsExactly(2L, 3L);
+    assertThat(ledger.view().reports()).isEqualTo(3);
+    assertThat(ledger.view().health().warning()).contains("one disk");
+  }
+
+  @Test
+  void aSuspectLeavesItsGapForGoodOnceReportedOrCleared() throws Exception {
+    Gap open = Samples.gap("g", null, Samples.report(1), Samples.report(2), Samples.report(3));
+    ledger.submit(Samples.findings(List.of(), List.of(open))).get();
+    assertThat(ledger.view().openGaps()).isEqualTo(1);
+    long seen = ledger.view().sequence();
+
+    List<String> cleared = List.of(Samples.id(2));
+    ledger
+        .submit(new Findings(List.of(Samples.report(1)), List.of(), cleared, Map.of(), Map.of()))
+        .get();
+    assertThat(ledger.archive().gapsAfter(seen, 10)).hasSize(1);
+    Gap closed = Samples.gap("g", Samples.START.plusSeconds(5));
+    ledger.submit(Samples.findings(List.of(), List.of(closed, open))).get();
+
+    assertThat(ledger.archive().gap("g")).contains(closed.withSuspects(List.of(Samples.report(3))));
+    assertThat(ledger.view().openGaps()).isZero();
+    assertThat(ledger.view().gaps()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsAreFoundByAnyMixOfFiltersUntilDeleted() throws Exception {
+    ledger.submit(Samples.reports(0, 40)).get();
+    Archive archive = ledger.archive();
+
+    assertThat(keys(new Search(null, "3", null, null, null, null))).containsExactly(3L);
+    assertThat(keys(new Search("even", "3", null, null, null, null))).isEmpty();
+    assertThat(keys(new Search("odd", null, "Dock/D-3", null, null, null)))
+        .containsExactly(33L, 23L, 13L, 3L);
+    assertThat(keys(new Search(null, null, "Dock/D", null, null, null))).isEmpty();
+    assertThat(
+            keys(
+                new Search(
+                    "even",
+                    null,
+                    null,
+                    null,
+                    Samples.START.plusMillis(4),
+                    Samples.START.plusMillis(10))))
+        .containsExactly(10L, 8L, 6L, 4L);
+
+    assertThat(ledger.deleteReports(List.of(Samples.id(39), Samples.id(1), "none")).get())
+        .isEqualTo(2);
+
+    assertThat(keys(Search.ALL)).hasSize(38).startsWith(38L).endsWith(2L, 0L);
+    Archive.Group odd = archive.groups().get(1);
+    assertThat(archive.groups()).extracting(Archive.Group::count).containsExactly(20L, 18L);
+    assertThat(odd.example()).isEqualTo(Samples.id(37));
+    assertThat(odd.first()).isEqualTo(Samples.START.plusMillis(3));
+    assertThat(odd.shape()).endsWith("Shipment receives Message0", "Dock sends Message0");
+    assertThat(keys(new Search(null, null, null, odd.id(), null, null))).hasSize(18);
+  }
+
+  @Test
+  void aRuleKeepsItsSerialUntilItChangesOrIsSwitchedBackOn() throws Exception {
+    Definition a = new Definition("a", "1");
+    RuleSet one = ledger.applyRules("one", List.of(a, new Definition("b", "1"))).get();
+    assertThat(ledger.applyRules("one", List.of(a, new Definition("b", "1"))).get()).isEqualTo(one);
+    RuleCounts counts = new RuleCounts(2, 1, 1, 0, List.of(), List.of());
+    Findings counted =
+        new Findings(List.of(), List.of(), List.of(), Map.of(), Map.of("a", counts, "b", counts));
+    ledger.submit(counted).get();
+
+    RuleSet two = ledger.applyRules("two", List.of(a, new Definition("b", "2"))).get();
+    assertThat(two.rules().get(0)).isEqualTo(one.rules().get(0));
+    assertThat(two.rules().get(1).serial()).isEqualTo(3);
+    assertThat(ledger.view().counts()).isEqualTo(Map.of("a", counts));
+    assertThat(ledger.view().earlierRules()).endsWith(one);
+
+    ledger.switchRule("a", false).get();
+    Gap off = ledger.archive().gapsAfter(0, 10).get(0).value();
+    assertThat(off.to()).isNull();
+    RuleSet.Installed back = ledger.switchRule("a", true).get().rules().get(0);
+    assertThat(List.of(back.serial(), back.since())).containsExactly(4, 4);
+    Gap closed = ledger.archive().gap(off.id()).orElseThrow();
+    assertThat(closed.from()).isEqualTo(off.from());
+    assertThat(closed.to()).isEqualTo(Times.instant(back.installedAt()));
+    assertThatThrownBy(() -> ledger.switchRule("c", false).get())
+        .hasCauseInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void aNodeJoinsOnceAndLaterThanEveryEarlierEntry() throws Exception {
+    long before = ledger.view().rosterTime();
+    NodeState node = ledger.registerNode("run", "n").get();
+    assertThat(node.joinedAt()).isGreaterThan(before);
+    assertThat(ledger.registerNode("run", "n").get()).isEqualTo(node);
+    assertThat(ledger.view().nodeByRun()).containsEntry("run", node.id());
+
+    ledger.setNodeStatus(node.id(), Status.GONE, 7).get();
+    ledger.setNodeStatus(node.id(), Status.LIVE, 8).get();
+    assertThat(ledger.view().roster().get(0).status()).isEqualTo(Status.GONE);
+
+    before = ledger.view().rosterTime();
+    ledger.submit(Samples.reports(0, 0)).get();
+    assertThat(ledger.view().rosterTime()).isGreaterThan(before);
+  }
+
+  @Test
+  void progressNeverShowsAheadOfTheOversizedFindingsThatItVouchesFor() throws Exception {
+    List<Report> reports = new ArrayList<>(Samples.reports(0, 900).reports());
+    reports.add(Samples.report(900, 15_000));
+    Report[] suspects =
+        IntStream.range(1000, 2200).mapToObj(Samples::report).toArray(Report[]::new);
+    long through = TestCluster.now();
+    List<Long> reportsShown = new ArrayList<>();
+    ledger.onChange(
+        view -> {
+          if (view.checkedThrough().get(0) == through) {
+            reportsShown.add(view.reports());
+          }
+        });
+
+    List<Gap> gaps = List.of(Samples.gap("g", null, suspects));
+    ledger.submit(new Findings(reports, gaps, List.of(), Map.of(0, through), Map.of())).get();
+
+    assertThat(reportsShown).containsOnly(901L);
+    assertThat(ledger.archive().gap("g").orElseThrow().suspects()).hasSize(1200);
+    Report huge = ledger.archive().report(Samples.id(900)).orElseThrow();
+    assertThat(huge.complete()).isFalse();
+    assertThat(huge.events()).anyMatch(event -> event.id().equals(huge.trigger()));
+  }
+
+  @Test
+  void aBadWriteIsRefusedAndTheLedgerGoesOn() throws Exception {
+    Findings bad = new Findings(List.of(), List.of(), List.of(), Map.of(60, 1L), Map.of());
+    assertThatThrownBy(() -> ledger.submit(bad).get()).hasCauseInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> ledger.applyRules("x".repeat(4 << 20), List.of()).get())
+        .hasMessageContaining("larger than 3 MB");
+    assertThatThrownBy(() -> ledger.removeMonitor("m0").get()).hasMessageContaining("only monitor");
+    assertThatThrownBy(() -> ledger.archive().search(Search.ALL, "2", 10))
+        .isInstanceOf(RefusedException.class);
+    ledger.advanceCursor("hook", 5).get();
+    ledger.advanceCursor("hook", 3).get();
+    assertThat(ledger.view().cursors()).containsEntry("hook", 5L);
+  }
+
+  /** Pages through a search, three at a time. */
+  private List<Object> keys(Search search) {
+    List<Object> keys = new ArrayList<>();
+    String next = null;
+    do {
+      Archive.Page page = ledger.archive().search(search, next, 3);
+      page.reports()
+          .forEach(report -> keys.add(Objects.requireNonNull(report.bindings().get("s"))));
+      next = page.next();
+    } while (next != null);
+    return keys;
+  }
+}

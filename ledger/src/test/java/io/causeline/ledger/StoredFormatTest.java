@@ -1,0 +1,115 @@
+package io.causeline.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.causeline.report.Findings;
+import io.causeline.report.NodeState;
+import io.causeline.report.Report;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A data folder kept from format 1 must open in every later release. */
+@Timeout(90)
+class StoredFormatTest {
+  private static final Path KEPT = Path.of("src/test/resources/format-1.zip");
+
+  @TempDir Path dir;
+
+  @Test
+  void keptDataOpensWithWhatOnlyItsLogHolds() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 1);
+        var zip = FileSystems.newFileSystem(KEPT)) {
+      TestCluster.copy(zip.getPath("m0"), cluster.dir(0));
+
+      Ledger ledger = cluster.startAll().get(0);
+
+      cluster.assertAllServe(4);
+      Report stored = ledger.archive().report(Samples.id(1)).orElseThrow();
+      assertThat(stored.events()).isEqualTo(Samples.report(1).events());
+      assertThat(
+              ledger
+                  .archive()
+                  .search(new Search("odd", "1", "Dock/D-1", null, null, null), null, 9)
+                  .reports())
+          .containsExactly(stored);
+      assertThat(ledger.archive().groups())
+          .extracting(Archive.Group::count)
+          .containsExactly(2L, 2L);
+      assertThat(ledger.archive().gap("g")).contains(Samples.gap("g", null, Samples.report(8)));
+      View view = ledger.view();
+      assertThat(view.roster())
+          .extracting(NodeState::status)
+          .containsOnly(NodeState.Status.SILENT)
+          .hasSize(2);
+      assertThat(view.rules().version()).isEqualTo(4);
+      assertThat(view.nodesOff()).isEqualTo(Set.of("n0", "n1"));
+      assertThat(view.fleetOff()).isTrue();
+      assertThat(view.cursors()).containsEntry("hook", 1L);
+    }
+  }
+
+  @Test
+  void aNewerFormatIsRefusedByName() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 1)) {
+      Files.createFile(Files.createDirectories(cluster.dir(0)).resolve("format-2"));
+      assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("has stored format 2");
+    }
+  }
+
+  /** How the kept folder was made. Its store has the first round, and only its log the second. */
+  @Test
+  @EnabledIfSystemProperty(named = "keepFormat", matches = "true")
+  void keep() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 1).startAll();
+        var zip = FileSystems.newFileSystem(KEPT, Map.of("create", true))) {
+      writeEveryCommand(cluster.get(0), 0);
+      cluster.stop(0);
+      cluster.startAll();
+      Path store = cluster.dir(0).resolve("store-2");
+      TestCluster.copy(store, dir.resolve("earlier"));
+      writeEveryCommand(cluster.get(0), 1);
+      cluster.stop(0);
+      FileUtils.deleteFully(store);
+      TestCluster.copy(dir.resolve("earlier"), store);
+      FileUtils.deleteFully(cluster.dir(0).resolve("scratch"));
+      for (Path file : DataFolder.list(store)) {
+        if (file.getFileName().toString().startsWith("LOG")) {
+          Files.delete(file);
+        }
+      }
+      TestCluster.copy(cluster.dir(0), zip.getPath("m0"));
+    }
+  }
+
+  private static void writeEveryCommand(Ledger ledger, int round) throws Exception {
+    ledger.applyRules("rules " + round, List.of(new RuleSet.Definition("r" + round, "f"))).get();
+    ledger.switchRule("r" + round, false).get();
+    int node = ledger.registerNode("run" + round, "n" + round).get().id();
+    ledger.setNodeStatus(node, NodeState.Status.SILENT, 1).get();
+    ledger.switchNode("n" + round, false).get();
+    ledger.switchFleet(round == 0).get();
+    ledger.advanceCursor("hook", round).get();
+    ledger.addMonitor(TestCluster.member(9, 1)).get();
+    ledger.removeMonitor("m9").get();
+    ledger
+        .submit(
+            new Findings(
+                Samples.reports(2 * round, 2 * round + 3).reports(),
+                List.of(Samples.gap("g", null, Samples.report(8), Samples.report(9))),
+                List.of(Samples.id(9)),
+                Map.of(0, 1L),
+                Map.of()))
+        .get();
+    ledger.deleteReports(List.of(Samples.id(2 * round + 2))).get();
+  }
+}
