@@ -1,0 +1,56 @@
+package io.causeline.agent;
+
+import io.causeline.agent.hooks.AllHooks;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.weave.Weaver;
+import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.Sender;
+import java.io.IOException;
+import java.lang.instrument.Instrumentation;
+import java.util.Map;
+import java.util.Set;
+
+/** Opens the recorder and installs the hooks. */
+public final class Installer {
+  /** The JVM runs its own shutdown slots in order, and the application's hooks in slot 1. */
+  private static final int LAST_SHUTDOWN_SLOT = 9;
+
+  private static boolean installed;
+
+  private Installer() {}
+
+  public static void install(String options, Instrumentation instrumentation)
+      throws IOException, ReflectiveOperationException {
+    if (installed) {
+      Node.warn("the agent is attached twice; only the first -javaagent argument counts");
+      return;
+    }
+    RecorderConfig config = RecorderConfig.parse(options);
+    Sender sender = Sender.start();
+    Node.use(sender.open(config));
+    installed = true;
+    try {
+      runLastAtExit(sender::close, instrumentation);
+      Weaver.install(AllHooks.list(), instrumentation);
+    } catch (Throwable failure) {
+      Node.blind("the hooks could not be installed: " + failure);
+    }
+  }
+
+  /**
+   * An ordinary hook would say goodbye while the framework's own hook is still running actors, and
+   * their last steps would vanish behind a clean exit.
+   */
+  private static void runLastAtExit(Runnable task, Instrumentation instrumentation)
+      throws ReflectiveOperationException {
+    String access = "jdk.internal.access";
+    Map<String, Set<Module>> exports = Map.of(access, Set.of(Installer.class.getModule()));
+    instrumentation.redefineModule(
+        Object.class.getModule(), Set.of(), exports, Map.of(), Set.of(), Map.of());
+    Object javaLang =
+        Class.forName(access + ".SharedSecrets").getMethod("getJavaLangAccess").invoke(null);
+    Class.forName(access + ".JavaLangAccess")
+        .getMethod("registerShutdownHook", int.class, boolean.class, Runnable.class)
+        .invoke(javaLang, LAST_SHUTDOWN_SLOT, false, task);
+  }
+}

@@ -1,0 +1,35 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.weave.Site;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Lists the hooks: each is a nested class of advice that names its own target. */
+public final class AllHooks {
+  private static final List<Site> SITES =
+      sitesIn(
+          SystemHooks.class,
+          LifecycleHooks.class,
+          MessageHooks.class,
+          StashHooks.class,
+          TimerHooks.class,
+          ScalaFutureHooks.class,
+          StageHooks.class,
+          ArteryHooks.class);
+
+  private AllHooks() {}
+
+  public static List<Site> list() {
+    return SITES;
+  }
+
+  private static List<Site> sitesIn(Class<?>... groups) {
+    List<Site> sites = new ArrayList<>();
+    for (Class<?> group : groups) {
+      for (Class<?> advice : group.getDeclaredClasses()) {
+        sites.add(new Site(sites.size(), advice));
+      }
+    }
+    return List.copyOf(sites);
+  }
+}

@@ -1,0 +1,126 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Parcel;
+import io.causeline.agent.trace.Peer;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.StampEntry;
+import io.causeline.agent.weave.Hook;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Recorder;
+import io.causeline.wire.Stamp;
+import java.nio.ByteBuffer;
+import net.bytebuddy.asm.Advice.Argument;
+import net.bytebuddy.asm.Advice.OnMethodEnter;
+import net.bytebuddy.asm.Advice.OnMethodExit;
+import net.bytebuddy.asm.Advice.This;
+import org.jspecify.annotations.Nullable;
+
+/** Remoting. Envelopes are pooled, so each hook overwrites the stamp whether it has one or not. */
+public final class ArteryHooks {
+  private static final String ASSOCIATION = "remote.artery.Association";
+  private static final String OUTBOUND = "remote.artery.ReusableOutboundEnvelope";
+  private static final String INBOUND = "remote.artery.ReusableInboundEnvelope";
+
+  private ArteryHooks() {}
+
+  /** The send happens here, even if the peer is quarantined and no envelope is ever made. */
+  @Hook(in = ASSOCIATION, method = "send")
+  public static final class RemoteSend extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static Frame enter(@Argument(0) Object message) {
+      return Frame.sendAndRelay(message);
+    }
+  }
+
+  @Hook(in = OUTBOUND, method = "init")
+  public static final class Outbound {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Parcel envelope) {
+      envelope.causelineCarry(Stamp.NONE, 0, null);
+      Frames.current().top().send(envelope.causelineMessage(), envelope);
+      // A pooled envelope must not keep the message alive.
+      envelope.causelineCarry(envelope.causelineRecord(), envelope.causelineTick(), null);
+    }
+  }
+
+  /** System messages are copied, to be sent again until they are acknowledged. */
+  @Hook(in = OUTBOUND, method = "copy")
+  public static final class OutboundCopy extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static Frame enter(@This Carrier original) {
+      return Frame.relay(original);
+    }
+  }
+
+  @Hook(in = "remote.MessageSerializer$", method = "serializeForArtery")
+  public static final class Encode {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@Argument(1) Object envelope, @Argument(3) Object buffer) {
+      Recorder recorder = Node.recorder();
+      if (recorder.nodeId() != StampEntry.NO_NODE && envelope instanceof Carrier stamp) {
+        StampEntry.write(bytesOf(buffer), recorder.clusterTag(), recorder.nodeId(), stamp);
+      }
+    }
+  }
+
+  @Hook(in = INBOUND, method = "init")
+  public static final class Decode {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(
+        @This Carrier envelope,
+        @Argument(2) long peerUid,
+        @Argument(6) @Nullable Object buffer,
+        @Argument(7) @Nullable Object association) {
+      envelope.causelineCarry(Stamp.NONE, 0, null);
+      // Until this node is registered, it cannot tell its own cluster's stamps from another's.
+      if (buffer != null && Node.recorder().nodeId() != StampEntry.NO_NODE) {
+        ByteBuffer frame = bytesOf(buffer);
+        int node = StampEntry.read(frame, Node.recorder().clusterTag(), envelope);
+        if (association instanceof Holder peer) {
+          Peer.heard(peer, peerUid, node, frame.limit());
+        }
+      }
+    }
+  }
+
+  @Hook(in = "remote.artery.MessageDispatcher", method = "dispatch")
+  public static final class Dispatch extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static Frame enter(@Argument(0) Parcel envelope) {
+      if (envelope.causelineMessage() instanceof Carrier signal) {
+        signal.causelineCarry(
+            envelope.causelineRecord(),
+            envelope.causelineTick(),
+            signal.causelinePayload() == BuiltIn.DEATH_NOTICE ? BuiltIn.DEATH_NOTICE : null);
+      }
+      return Frame.relay(envelope);
+    }
+  }
+
+  @Hook(in = ASSOCIATION, method = "quarantine", arity = 3)
+  public static final class Quarantine {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@Argument(1) Object uid) {
+      if (Reflect.orNull(uid) instanceof Long known) {
+        Peer.quarantined(known);
+      }
+    }
+  }
+
+  @Hook(in = "cluster.ClusterRemoteWatcher", method = "memberRemoved")
+  public static final class MemberRemoved {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@Argument(0) Object member) {
+      Peer.removed((Long) Reflect.call(member, "uniqueAddress", "longUid"));
+    }
+  }
+
+  private static ByteBuffer bytesOf(Object envelopeBuffer) {
+    return (ByteBuffer) Reflect.call(envelopeBuffer, "byteBuffer");
+  }
+}

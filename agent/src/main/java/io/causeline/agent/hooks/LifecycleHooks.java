@@ -1,0 +1,176 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Activation;
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Cell;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.weave.Hook;
+import io.causeline.agent.weave.Hook.Probed;
+import io.causeline.recorder.BuiltIn;
+import java.util.Objects;
+import net.bytebuddy.asm.Advice.Argument;
+import net.bytebuddy.asm.Advice.OnMethodEnter;
+import net.bytebuddy.asm.Advice.OnMethodExit;
+import net.bytebuddy.asm.Advice.This;
+
+/** Spawning, identity, failure and death. */
+public final class LifecycleHooks {
+  private LifecycleHooks() {}
+
+  /** A top-level actor's cell is made later by its supervisor, so its spawn is noted here. */
+  @Hook(in = "actor.RepointableActorRef", method = Hook.CONSTRUCTOR, probed = Probed.CLASSIC)
+  public static final class SpawnLater {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Holder reference) {
+      reference.causelineHold(new Cell(reference, Frames.current().top()));
+    }
+  }
+
+  @Hook(in = "actor.ActorCell", method = Hook.CONSTRUCTOR, probed = Probed.CLASSIC)
+  public static final class Spawn {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Holder actorCell, @Argument(1) Object self) {
+      actorCell.causelineHold(
+          self instanceof Holder spawned
+              ? spawned.causelineHeld()
+              : new Cell(self, Frames.current().top()));
+    }
+  }
+
+  @Hook(in = "actor.ActorCell", method = "systemInvoke", probed = Probed.CLASSIC)
+  public static final class Signal extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static Frame enter(@This Holder actorCell, @Argument(0) Object message) {
+      return Activation.signal((Cell) Objects.requireNonNull(actorCell.causelineHeld()), message);
+    }
+  }
+
+  /** Runs first in every classic actor's constructor, before the actor can send. */
+  @Hook(in = "actor.Actor", method = "$init$", probed = Probed.CLASSIC)
+  public static final class ClassicActor {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@Argument(0) Object actor) {
+      Frame frame = Frames.current().top();
+      Cell cell = frame.cell();
+      if (cell != null && !Framework.nameOf(actor.getClass()).equals(TypedActor.ADAPTER)) {
+        cell.identify(actor.getClass());
+        Activation.identified(frame, cell);
+      }
+    }
+  }
+
+  @Hook(in = TypedActor.ADAPTER, method = Hook.CONSTRUCTOR, probed = Probed.TYPED)
+  public static final class TypedActor {
+    static final String ADAPTER = "actor.typed.internal.adapter.ActorAdapter";
+
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@Argument(0) Object behavior) {
+      Frame frame = Frames.current().top();
+      Cell cell = frame.cell();
+      if (cell != null) {
+        cell.identifyTyped(behavior);
+        Activation.identified(frame, cell);
+      }
+    }
+  }
+
+  @Hook(
+      in = {"actor.typed.javadsl.AbstractBehavior", "actor.typed.scaladsl.AbstractBehavior"},
+      method = Hook.CONSTRUCTOR,
+      probed = Probed.TYPED)
+  public static final class BehaviorMade {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Object behavior) {
+      Cell cell = Frames.current().top().cell();
+      if (cell != null) {
+        cell.refine(behavior.getClass());
+      }
+    }
+  }
+
+  /** These are made before their actor is, so it is their start that shows whose they are. */
+  @Hook(
+      in = {
+        "persistence.typed.javadsl.EventSourcedBehavior",
+        "persistence.typed.state.javadsl.DurableStateBehavior"
+      },
+      method = "apply")
+  public static final class PersistentBehaviorStarted {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@This Object behavior) {
+      BehaviorMade.exit(behavior);
+    }
+  }
+
+  @Hook(in = "actor.dungeon.FaultHandling", method = "handleInvokeFailure", probed = Probed.CLASSIC)
+  public static final class Failure {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@Argument(1) Throwable failure) {
+      fail(failure);
+    }
+  }
+
+  /** A typed supervisor deals with a failure inside the step, where the cell never sees it. */
+  @Hook(
+      in = "actor.typed.internal.AbstractSupervisor",
+      method = "isInstanceOfTheThrowableClass",
+      probed = Probed.TYPED)
+  public static final class SupervisedFailure {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@Argument(0) Throwable failure) {
+      fail(failure);
+    }
+  }
+
+  @Hook(in = "dispatch.sysmsg.Terminate", method = Hook.CONSTRUCTOR, probed = Probed.CLASSIC)
+  public static final class StopRequest {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Carrier request) {
+      Frame frame = Frames.current().top();
+      frame.send(BuiltIn.SIGNAL, request);
+      // Naming the sender lets an actor that stops itself see that this is no message.
+      request.causelineCarry(request.causelineRecord(), request.causelineTick(), frame.cell());
+    }
+  }
+
+  /** An actor's first notice of its own death, which its parent always gets, marks its end. */
+  @Hook(
+      in = "dispatch.sysmsg.DeathWatchNotification",
+      method = Hook.CONSTRUCTOR,
+      probed = Probed.CLASSIC)
+  public static final class DeathNotice {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Carrier notice, @Argument(0) Object dead) {
+      Frame frame = Frames.current().top();
+      Activation activation = frame.activation();
+      Cell cell = frame.cell();
+      if (activation != null && cell != null && cell.is(dead)) {
+        activation.stop();
+      }
+      frame.send(BuiltIn.DEATH_NOTICE, notice);
+    }
+  }
+
+  /** A shard may stop other entities while it delivers a message to one. */
+  @Hook(in = "cluster.sharding.Shard", method = "passivate", arity = 2)
+  public static final class Passivation extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static Frame enter() {
+      return Frame.originate();
+    }
+  }
+
+  private static void fail(Throwable failure) {
+    Activation activation = Frames.current().top().activation();
+    if (activation != null) {
+      Throwable cause = failure;
+      while (Framework.owns(cause.getClass()) && cause.getCause() != null) {
+        cause = cause.getCause();
+      }
+      activation.fail(cause);
+    }
+  }
+}

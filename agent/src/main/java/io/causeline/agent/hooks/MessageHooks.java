@@ -1,0 +1,155 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Activation;
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Cell;
+import io.causeline.agent.trace.DeadLetters;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Parcel;
+import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.weave.Hook;
+import io.causeline.agent.weave.Hook.Probed;
+import java.util.Objects;
+import net.bytebuddy.asm.Advice.Argument;
+import net.bytebuddy.asm.Advice.OnMethodEnter;
+import net.bytebuddy.asm.Advice.OnMethodExit;
+import net.bytebuddy.asm.Advice.Return;
+import net.bytebuddy.asm.Advice.This;
+import org.jspecify.annotations.Nullable;
+
+/** Sends, receives, and the transport between them inside one JVM. */
+public final class MessageHooks {
+  private MessageHooks() {}
+
+  /**
+   * Envelopes are stamped as they reach a cell, not as they are made: one that a mailbox rebuilds
+   * must stay blank instead of passing for a new send.
+   */
+  @Hook(
+      in = {"actor.ActorCell", "actor.UnstartedCell"},
+      method = "sendMessage",
+      arity = 1,
+      probed = Probed.CLASSIC)
+  public static final class Send {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@Argument(0) Parcel envelope) {
+      if (envelope.causelinePayload() == null && Stamps.isBlank(envelope)) {
+        Frames.current().top().send(envelope.causelineMessage(), envelope);
+      }
+    }
+  }
+
+  @Hook(in = "dispatch.Envelope", method = "copy", probed = Probed.CLASSIC)
+  public static final class Copy {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Carrier original, @Return Carrier copy) {
+      Stamps.copy(original, copy);
+    }
+  }
+
+  @Hook(in = "actor.ActorCell", method = "invoke", probed = Probed.CLASSIC)
+  public static final class Receive extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static Frame enter(@This Holder actorCell, @Argument(0) Parcel envelope) {
+      Cell cell = (Cell) Objects.requireNonNull(actorCell.causelineHeld());
+      return Activation.receive(actorCell, cell, envelope);
+    }
+  }
+
+  /** Here a typed actor has adapted the message, and a state machine has checked its timer. */
+  @Hook(
+      in = {"actor.typed.internal.adapter.ActorAdapter", "actor.FSM"},
+      method = {"handleMessage", "processMsg"},
+      probed = Probed.TYPED)
+  public static final class Deliver {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@Argument(0) @Nullable Object message) {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null && message != null) {
+        activation.deliver(message);
+      }
+    }
+  }
+
+  /** A classic router makes a new envelope for each routee, on the sender's thread. */
+  @Hook(in = "routing.RoutedActorCell", method = "sendMessage", arity = 1, probed = Probed.CLASSIC)
+  public static final class Route extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static Frame enter(@Argument(0) Parcel envelope) {
+      Send.enter(envelope);
+      return Frame.relay(envelope);
+    }
+  }
+
+  @Hook(in = "pattern.PromiseActorRef", method = "$bang", probed = Probed.CLASSIC)
+  public static final class Reply extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static @Nullable Frame enter(@Argument(0) @Nullable Object message) {
+      return message == null ? null : Frame.reply(message);
+    }
+  }
+
+  /** Targets with no mailbox: a message adapter, a stream's stage, a selection of any size. */
+  @Hook(
+      in = {"actor.FunctionRef", "actor.IgnoreActorRef", "actor.ActorSelection"},
+      method = {"$bang", "tell"},
+      probed = Probed.CLASSIC)
+  public static final class Tell extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static @Nullable Frame enter(@Argument(0) @Nullable Object message) {
+      return message == null ? null : Frame.sendAndRelay(message);
+    }
+  }
+
+  /** A closed or a full mailbox gives the envelope's message to dead letters. */
+  @Hook(
+      in = {
+        "dispatch.Mailboxes$$anon$1$$anon$2",
+        "dispatch.BoundedNodeMessageQueue",
+        "dispatch.BoundedQueueBasedMessageQueue",
+        "dispatch.BoundedDequeBasedMessageQueue",
+        "dispatch.BoundedControlAwareMailbox$MessageQueue"
+      },
+      method = {"enqueue", "enqueueFirst"},
+      probed = Probed.CLASSIC)
+  public static final class Overflow extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static Frame enter(@Argument(1) Carrier envelope) {
+      return Frame.relay(envelope);
+    }
+  }
+
+  @Hook(
+      in = {"actor.DeadLetterActorRef", "actor.EmptyLocalActorRef"},
+      method = "$bang",
+      probed = Probed.CLASSIC)
+  public static final class DeadLetter extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static @Nullable Frame enter(@Argument(0) @Nullable Object message) {
+      return message == null ? null : DeadLetters.arrive(message);
+    }
+  }
+
+  /** Shard regions, shards, singleton proxies and mediators hold messages back in these. */
+  @Hook(in = "util.MessageBuffer$Node", method = Hook.CONSTRUCTOR, probed = Probed.CLASSIC)
+  public static final class Buffer {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Parcel node) {
+      Frame frame = Frames.current().top();
+      // An application's own buffer is its state, and what it sends from there is a new send.
+      if (frame.isFrameworks()) {
+        frame.send(node.causelineMessage(), node);
+      }
+    }
+  }
+
+  @Hook(in = "util.MessageBuffer$Node", method = "apply", probed = Probed.CLASSIC)
+  public static final class Unbuffer extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static @Nullable Frame enter(@This Carrier node) {
+      return node.causelinePayload() == null ? null : Frame.relay(node);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.ProbeRunner;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.weave.Hook;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import net.bytebuddy.asm.Advice.OnMethodExit;
+import net.bytebuddy.asm.Advice.This;
+
+/** An actor system's start: the checks that say whether this node can be recorded exactly. */
+public final class SystemHooks {
+  /** How long the first actor system waits for the rules, so that no step of it goes unchecked. */
+  private static final Duration RULES_WAIT = Duration.ofSeconds(3);
+
+  private static final Pattern KNOWN = Pattern.compile("Pekko 1\\.[0-7]\\..*|Akka 2\\.6\\..*");
+  private static final AtomicBoolean FIRST = new AtomicBoolean(true);
+
+  /** One class for each copy of the framework in this JVM. */
+  private static final Set<Class<?>> CHECKED =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+  private SystemHooks() {}
+
+  @Hook(in = "actor.ActorSystemImpl", method = Hook.CONSTRUCTOR)
+  public static final class SystemMade {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Object system) {
+      Class<?> scheduler = Reflect.call(system, "scheduler").getClass();
+      if (!Framework.isA(scheduler, "actor.LightArrayRevolverScheduler")) {
+        Node.blind("the scheduler " + scheduler.getName() + " is not covered");
+      }
+      if (CHECKED.add(system.getClass())) {
+        String product = system.getClass().getName().startsWith("akka.") ? "Akka " : "Pekko ";
+        String version = product + Reflect.call(system, "settings", "ConfigVersion");
+        if (KNOWN.matcher(version).matches()) {
+          ProbeRunner.probe(system.getClass(), AllHooks.list());
+        } else {
+          Node.blind(version + " is not a version that the agent knows");
+        }
+      }
+      if (!ProbeRunner.isProbing()
+          && FIRST.getAndSet(false)
+          && !Node.recorder().awaitPlan(RULES_WAIT)) {
+        Node.warn("no monitor has answered yet; this node is unchecked until one does");
+      }
+    }
+  }
+
+  @Hook(in = "remote.Remoting", method = Hook.CONSTRUCTOR)
+  public static final class ClassicRemoting {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit() {
+      Node.blind("classic remoting is not covered, only Artery");
+    }
+  }
+}

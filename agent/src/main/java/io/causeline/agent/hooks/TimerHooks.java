@@ -1,0 +1,109 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Activation;
+import io.causeline.agent.trace.Firing;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.weave.Hook;
+import io.causeline.agent.weave.Hook.Probed;
+import net.bytebuddy.asm.Advice.Argument;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
+import net.bytebuddy.asm.Advice.Enter;
+import net.bytebuddy.asm.Advice.OnMethodEnter;
+import net.bytebuddy.asm.Advice.OnMethodExit;
+import net.bytebuddy.asm.Advice.Return;
+import org.jspecify.annotations.Nullable;
+
+/** The scheduler, and the actors' timers on top of it. */
+public final class TimerHooks {
+  private static final String SCHEDULER = "actor.LightArrayRevolverScheduler";
+  private static final String CLASSIC_TIMERS = "actor.TimerSchedulerImpl";
+  private static final String TYPED_TIMERS = "actor.typed.internal.TimerSchedulerImpl";
+
+  private TimerHooks() {}
+
+  @Hook(
+      in = SCHEDULER,
+      method = "scheduleOnce",
+      arity = 3,
+      first = "FiniteDuration",
+      runnableAt = 1,
+      probed = Probed.CLASSIC)
+  public static final class Once {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @ToArguments(@ToArgument(1))
+    public static Runnable enter(@Argument(1) Runnable task) {
+      return Firing.wrap(task);
+    }
+  }
+
+  @Hook(
+      in = SCHEDULER,
+      method = {"schedule", "scheduleWithFixedDelay"},
+      arity = 4,
+      first = "FiniteDuration",
+      runnableAt = 2,
+      probed = Probed.CLASSIC)
+  public static final class Repeatedly {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @ToArguments(@ToArgument(value = 2, index = 0))
+    public static Object[] enter(@Argument(2) Runnable task) {
+      // The scheduler's own timer for each round is not the application's.
+      return new Object[] {Firing.wrap(task), Frame.originate()};
+    }
+
+    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    public static void exit(@Enter Object @Nullable [] entered) {
+      if (entered != null) {
+        Frame.leave((Frame) entered[1]);
+      }
+    }
+  }
+
+  /** The timer fires with only a key, so its message is noted here, to name the send. */
+  @Hook(
+      in = {CLASSIC_TIMERS, TYPED_TIMERS},
+      method = "startTimer",
+      probed = Probed.CLASSIC)
+  public static final class Start {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@Argument(1) Object message) {
+      Frames.current().top().startingTimer(message);
+    }
+
+    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    public static void exit() {
+      Frames.current().top().startingTimer(null);
+    }
+  }
+
+  @Hook(
+      in = {CLASSIC_TIMERS, TYPED_TIMERS},
+      method = "interceptTimerMsg",
+      probed = Probed.CLASSIC)
+  public static final class LookUp {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@Return @Nullable Object message) {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null && message != null) {
+        activation.deliver(message);
+      }
+    }
+  }
+
+  /** Arming the receive timeout again must not count as a send by a handler that only stashed. */
+  @Hook(
+      in = "actor.dungeon.ReceiveTimeout",
+      method = "checkReceiveTimeout",
+      probed = Probed.CLASSIC)
+  public static final class ReceiveTimeout {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter() {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null) {
+        activation.settle();
+      }
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package io.causeline.agent.probe;
+
+import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.pekko.actor.AbstractActorWithStash;
+import org.apache.pekko.actor.AbstractActorWithTimers;
+import org.apache.pekko.actor.ActorRef;
+import org.apache.pekko.actor.ActorSystem;
+import org.apache.pekko.actor.Props;
+import org.apache.pekko.pattern.Patterns;
+import org.apache.pekko.routing.RoundRobinPool;
+import org.apache.pekko.util.MessageBuffer;
+import scala.concurrent.ExecutionContext;
+import scala.concurrent.Future;
+import scala.concurrent.Promise;
+
+/** A silent, local actor system that uses each feature of the framework that has a hook. */
+public final class Probe {
+  /** Generous, because the application is starting on the same cores. */
+  static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private static final String SETTINGS =
+      """
+      pekko {
+        loggers = [], loglevel = off, stdout-loglevel = off, log-dead-letters = off
+        extensions = [], library-extensions = []
+        daemonic = on, jvm-shutdown-hooks = off, jvm-exit-on-fatal-error = off
+        coordinated-shutdown { run-by-jvm-shutdown-hook = off, exit-jvm = off }
+        actor {
+          provider = local, serialize-messages = off, serialize-creators = off
+          default-dispatcher.fork-join-executor { parallelism-min = 1, parallelism-max = 1 }
+          internal-dispatcher.fork-join-executor { parallelism-min = 1, parallelism-max = 1 }
+        }
+      }
+      """;
+
+  /** The probe's messages. */
+  enum Note {
+    ASK,
+    TICK,
+    FAIL
+  }
+
+  private Probe() {}
+
+  public static void run(boolean typed)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    ClassLoader loader = Probe.class.getClassLoader();
+    Config config =
+        ConfigFactory.parseString(SETTINGS).withFallback(ConfigFactory.defaultReference(loader));
+    ActorSystem system = ActorSystem.create("causeline-probe", config, loader);
+    try {
+      ActorRef pool = system.actorOf(new RoundRobinPool(1).props(Props.create(Stasher.class)));
+      await(pool, Note.ASK);
+      Patterns.gracefulStop(pool, PATIENCE).toCompletableFuture().get();
+      pool.tell(Note.ASK, ActorRef.noSender());
+      system.actorSelection("/user/nobody").tell(Note.ASK, pool);
+      MessageBuffer.empty().append(Note.ASK, pool).forEach((message, sender) -> {});
+      ExecutionContext direct = ExecutionContext.fromExecutor(Runnable::run);
+      Future<Note> merged = Future.successful(Note.ASK).flatMap(Future::successful, direct);
+      Promise.<Note>apply().completeWith(merged);
+      if (typed) {
+        TypedProbe.run(system);
+      }
+    } finally {
+      system.terminate();
+    }
+  }
+
+  static void await(ActorRef target, Note question)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    Patterns.ask(target, question, PATIENCE)
+        .thenApply(reply -> reply)
+        .toCompletableFuture()
+        .get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  /** Holds the question back until its child has failed, been restarted, and heard its timers. */
+  public static final class Stasher extends AbstractActorWithStash {
+    private boolean ready;
+
+    @Override
+    public void preStart() {
+      ActorRef child = getContext().actorOf(Props.create(Ticker.class));
+      child.tell(Note.FAIL, getSelf());
+      getContext().watchWith(child, Note.TICK);
+    }
+
+    @Override
+    public Receive createReceive() {
+      return receiveBuilder()
+          .matchEquals(Note.ASK, note -> ready, note -> getSender().tell(note, getSelf()))
+          .matchEquals(
+              Note.ASK,
+              note -> {
+                stash();
+                getContext().getChildren().forEach(child -> child.tell(Note.TICK, getSelf()));
+              })
+          .matchEquals(
+              Note.TICK,
+              note -> {
+                ready = true;
+                unstashAll();
+              })
+          .build();
+    }
+  }
+
+  /** Fails when told to, and stops when a timer that it was told to start has fired. */
+  public static final class Ticker extends AbstractActorWithTimers {
+    @Override
+    public Receive createReceive() {
+      return receiveBuilder()
+          .matchEquals(
+              Note.FAIL,
+              note -> {
+                throw new IllegalStateException("as planned");
+              })
+          .matchEquals(
+              Note.TICK,
+              note -> getTimers().startTimerWithFixedDelay(note, Note.ASK, Duration.ofMillis(1)))
+          .matchEquals(Note.ASK, note -> getContext().stop(getSelf()))
+          .build();
+    }
+  }
+}

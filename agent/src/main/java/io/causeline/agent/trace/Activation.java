@@ -1,0 +1,362 @@
+package io.causeline.agent.trace;
+
+import io.causeline.agent.trace.Cell.Role;
+import io.causeline.agent.trace.Frame.Mode;
+import io.causeline.agent.trace.Frame.Relays;
+import io.causeline.agent.trace.Messages.Kind;
+import io.causeline.recorder.ActorState;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Context;
+import io.causeline.wire.Stamp;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An actor's turn on a thread, and what has been recorded of it so far.
+ *
+ * <p>A step is recorded as it begins, unless it may yet turn out to be none: the actor has a stash,
+ * or the message is a timer's that may be stale. Then it is recorded at its first send or its end.
+ */
+public final class Activation {
+  /** The thread that a root names when the framework made the message. */
+  private static final String FRAMEWORK_THREAD = "(framework)";
+
+  private enum Owed {
+    NOTHING,
+    START,
+    STEP,
+    /** A step, if the framework goes on to hand the actor a message. */
+    STEP_IF_DELIVERED
+  }
+
+  private final Frame frame;
+  private Owed owed = Owed.NOTHING;
+  private boolean inStep;
+  private boolean failed;
+
+  /** The object that the handler was given, which an adapter may have made from the payload. */
+  private @Nullable Object delivered;
+
+  /** Where the current message waits, if it has been stashed. */
+  private @Nullable Carrier stashed;
+
+  Activation(Frame frame) {
+    this.frame = frame;
+  }
+
+  /** Enters an actor to handle an envelope. {@code actorCell} is the framework's own object. */
+  public static Frame receive(Object actorCell, Cell cell, Parcel envelope) {
+    Frames stack = Frames.current();
+    Frame outer = stack.top();
+    Frame frame = stack.next();
+    Object message = envelope.causelineMessage();
+    frame.cell = cell;
+    Stamps.copy(envelope, frame);
+    if (frame.payload == null && outer.cell == cell) {
+      // A selection's last hop calls the actor again, with a new envelope.
+      Stamps.copy(outer, frame);
+    }
+    if (cell.state == null) {
+      return relay(frame, cell, message);
+    }
+    frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
+    frame.activation.begin(actorCell, message);
+    return frame;
+  }
+
+  /** Enters an actor to handle a system message. */
+  public static Frame signal(Cell cell, Object message) {
+    Frame frame = Frames.current().next();
+    frame.cell = cell;
+    frame.causelineCarry(Stamp.NONE, Stamps.NO_PAST, null);
+    if (message instanceof Carrier stamped && stamped.causelinePayload() != cell) {
+      Stamps.copy(stamped, frame);
+    }
+    if (cell.role == Role.UNIDENTIFIED) {
+      return frame.push(Mode.LOST, Relays.NOTHING);
+    } else if (cell.state == null) {
+      return frame.push(Mode.FRAMEWORK, Relays.SAME);
+    }
+    frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
+    if (frame.payload == BuiltIn.DEATH_NOTICE) {
+      // The notice is received later, as the message that this frame makes of it.
+      frame.activation.enterBetweenSteps();
+    } else {
+      frame.activation.enterForMessage();
+    }
+    return frame;
+  }
+
+  /** Goes on with an actor's creation, now that its class is known. */
+  public static void identified(Frame frame, Cell cell) {
+    if (cell.state == null) {
+      // A router's or a supervisor's children were spawned by whoever spawned it.
+      Stamps.copy(cell, frame);
+      frame.push(Mode.FRAMEWORK, Relays.SAME);
+    } else if (!cell.started) {
+      frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
+      frame.activation.owed = Owed.START;
+    }
+  }
+
+  private static Frame relay(Frame frame, Cell cell, Object message) {
+    if (frame.payload == null) {
+      frame.payload = Messages.unwrap(message);
+    }
+    // A shard hands on what the application's own extractor takes out of the message.
+    boolean extracts =
+        cell.role == Role.SHARD && Messages.kindOf(frame.payload) == Kind.APPLICATION;
+    return frame.push(Mode.FRAMEWORK, extracts ? Relays.ANY : Relays.SAME);
+  }
+
+  /** Notes the message that the handler is about to get. */
+  public void deliver(Object message) {
+    if (owed == Owed.STEP_IF_DELIVERED) {
+      if (Messages.kindOf(message) == Kind.TIMER) {
+        return;
+      }
+      beginStep(Messages.unwrap(message), message);
+    }
+    delivered = message;
+  }
+
+  /** Notes that the handler puts a message in a stash, where {@code place} will hold it. */
+  public void stash(Object message, Carrier place) {
+    Object content = Messages.unwrap(message);
+    Kind kind = Messages.kindOf(content);
+    if (kind == Kind.INTERNAL) {
+      place.causelineCarry(Stamp.NONE, Stamps.NO_PAST, content);
+    } else if (!isCurrent(content) && (kind == Kind.APPLICATION || !inStep)) {
+      frame.send(content, place);
+    } else {
+      stashCurrent(place);
+    }
+  }
+
+  /** Notes that the handler puts the message that it was given in a stash. */
+  public void stashCurrent(Carrier place) {
+    if (owed == Owed.STEP && stashed == null) {
+      Stamps.copy(frame, place);
+      stashed = place;
+    } else if (inStep) {
+      frame.send(Objects.requireNonNull(frame.payload), place);
+    }
+  }
+
+  /** Withdraws the step if its message is dropped unhandled, and says whether it did. */
+  public boolean drop(Object message) {
+    boolean dropped = owed == Owed.STEP && isCurrent(Messages.unwrap(message));
+    if (dropped) {
+      enterBetweenSteps();
+    }
+    return dropped;
+  }
+
+  /** Puts a stamp on {@code place} that names what the actor is doing, to come back to later. */
+  public void mark(Carrier place) {
+    open();
+    Node.recorder().mark(frame.context);
+    place.causelineCarry(frame.context.stampId(), frame.context.stampBits(), null);
+  }
+
+  /** Whether the step in hand is stashed, and so has left nothing to come back to. */
+  public boolean isPutAside() {
+    return stashed != null;
+  }
+
+  /** Comes back to what {@link #mark} named: it causes whatever is sent from here on. */
+  public void returnTo(Carrier mark, BuiltIn why) {
+    settle();
+    inStep = false;
+    Node.recorder()
+        .enter(frame.context, state(), why, mark.causelineRecord(), mark.causelineTick());
+  }
+
+  /** Records a failure, once however many supervisors see it. */
+  public void fail(Throwable failure) {
+    if (!failed) {
+      open();
+      failed = true;
+      Node.recorder().fail(frame.context, state(), failure);
+    }
+  }
+
+  /** Records the actor's end. */
+  public void stop() {
+    if (!cell().stopped) {
+      open();
+      cell().stopped = true;
+      Node.recorder().stop(frame.context, state());
+    }
+  }
+
+  /** Ends the handling of the current message: records its step, or leaves it to its stash. */
+  public void settle() {
+    if (stashed != null || owed == Owed.STEP_IF_DELIVERED) {
+      enterBetweenSteps();
+    } else if (owed == Owed.STEP || (owed == Owed.START && !waitsForSetUp())) {
+      open();
+    }
+  }
+
+  /** Records whatever is owed, because something is about to be sent. */
+  void open() {
+    if (owed == Owed.NOTHING) {
+      return;
+    } else if (owed == Owed.START) {
+      start();
+    } else if (owed == Owed.STEP) {
+      recordStep();
+    } else {
+      // An adapter has failed or sends by itself, before the actor has been handed anything.
+      enterForMessage();
+      owed = Owed.STEP_IF_DELIVERED;
+    }
+  }
+
+  void resume(Parcel node) {
+    settle();
+    Stamps.copy(node, frame);
+    Object message = node.causelineMessage();
+    if (frame.payload == null || Messages.kindOf(frame.payload) == Kind.INTERNAL) {
+      enterBetweenSteps();
+    } else {
+      beginStep(frame.payload, message);
+    }
+  }
+
+  void clear() {
+    owed = Owed.NOTHING;
+    inStep = false;
+    failed = false;
+    delivered = null;
+    stashed = null;
+  }
+
+  private void begin(Object actorCell, Object message) {
+    Kind kind = Messages.kindOf(message);
+    Object payload = frame.payload;
+    if (kind == Kind.APPLICATION) {
+      beginStep(message, message);
+    } else if (kind == Kind.INTERNAL) {
+      enterForMessage();
+    } else if (kind == Kind.SELECTION) {
+      frame.push(Mode.FRAMEWORK, Relays.ANY);
+    } else if (kind == Kind.TERMINATED) {
+      beginTerminated(actorCell, message);
+    } else if (kind == Kind.TIMER
+        || (kind == Kind.ADAPTER && payload == null)
+        || (kind == Kind.RECEIVE_TIMEOUT && cell().typed)) {
+      owed = Owed.STEP_IF_DELIVERED;
+    } else {
+      beginStep(payload == null ? Messages.unwrap(message) : payload, message);
+    }
+  }
+
+  /** The watcher may have asked for a message of its own instead, or have stopped watching. */
+  private void beginTerminated(Object actorCell, Object terminated) {
+    Object expected = Reflect.call(actorCell, "terminatedQueued");
+    Object watch = Reflect.orNull(Reflect.lookUp(expected, Reflect.call(terminated, "actor")));
+    if (watch == null) {
+      enterBetweenSteps();
+    } else {
+      Object message = Objects.requireNonNullElse(Reflect.orNull(watch), terminated);
+      beginStep(Messages.unwrap(message), message);
+    }
+  }
+
+  private void beginStep(Object payload, Object message) {
+    Cell cell = cell();
+    if (!cell.started) {
+      start();
+    }
+    frame.payload = payload;
+    delivered = message;
+    inStep = true;
+    failed = false;
+    if (cell.mayStash) {
+      owed = Owed.STEP;
+    } else {
+      recordStep();
+    }
+  }
+
+  private void recordStep() {
+    owed = Owed.NOTHING;
+    Object payload = Objects.requireNonNull(frame.payload);
+    Context context = frame.context;
+    cell().fixType();
+    if (Stamps.hasNoPast(frame.record, frame.tick)) {
+      Node.recorder().root(context, FRAMEWORK_THREAD, payload);
+      frame.causelineCarry(context.stampId(), context.stampBits(), payload);
+    }
+    Node.recorder().step(context, state(), payload, frame.record, frame.tick);
+    reached();
+    Carrier place = stashed;
+    if (place != null) {
+      // The handler both stashes and sends: an ordinary step, which sends the message to itself.
+      stashed = null;
+      frame.send(payload, place);
+    }
+  }
+
+  private void start() {
+    owed = Owed.NOTHING;
+    Cell cell = cell();
+    cell.started = true;
+    if (!cell.isEntity() && Stamps.hasNoPast(cell.record, cell.tick)) {
+      Node.recorder().root(frame.context, cell.spawner, BuiltIn.SPAWN);
+      cell.causelineCarry(frame.context.stampId(), frame.context.stampBits(), null);
+    }
+    long spawn = cell.record == Stamp.NONE ? Stamp.UNKNOWN : cell.record;
+    Node.recorder().start(frame.context, state(), spawn, cell.tick);
+    reached();
+  }
+
+  /**
+   * Notes the step that the actor has reached, to which whatever it sends between steps belongs.
+   */
+  private void reached() {
+    Context context = frame.context;
+    Node.recorder().mark(context);
+    cell().record = context.stampId();
+    cell().tick = context.stampBits();
+  }
+
+  private boolean waitsForSetUp() {
+    return frame.payload == null && cell().startsLate();
+  }
+
+  /** Enters the actor for a message that is no step, and that orders only if an actor sent it. */
+  private void enterForMessage() {
+    enter(Stamps.hasNoPast(frame.record, frame.tick) ? cell() : frame);
+  }
+
+  private void enterBetweenSteps() {
+    enter(cell());
+  }
+
+  private void enter(Slot cause) {
+    stashed = null;
+    inStep = false;
+    if (cell().started) {
+      owed = Owed.NOTHING;
+      long record = cause.record == Stamp.NONE ? Stamp.UNKNOWN : cause.record;
+      Node.recorder().enter(frame.context, state(), BuiltIn.SIGNAL, record, cause.tick);
+    } else {
+      owed = Owed.START;
+    }
+  }
+
+  private boolean isCurrent(Object content) {
+    return inStep && delivered != null && content == Messages.unwrap(delivered);
+  }
+
+  private Cell cell() {
+    return Objects.requireNonNull(frame.cell);
+  }
+
+  private ActorState state() {
+    return Objects.requireNonNull(cell().state);
+  }
+}

@@ -1,0 +1,149 @@
+package io.causeline.agent.trace;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the class that wrote a behavior or a callback. The framework wraps both in layers of its
+ * own, so the search looks through those for the first function or behavior that is not one.
+ */
+public final class Authors {
+  private static final int DEPTH_MAX = 24;
+
+  private static final List<String> WRAPPING =
+      List.of(
+          "actor.typed.Behavior",
+          "actor.typed.SuperviseBehavior",
+          "actor.typed.javadsl.",
+          "actor.typed.scaladsl.",
+          "actor.typed.internal.",
+          "persistence.typed.",
+          "dispatch.",
+          "pattern.",
+          "japi.",
+          "util.");
+
+  /** Actors of the framework's own that share those packages. */
+  private static final List<String> NOT_WRAPPING =
+      List.of(
+          "actor.typed.internal.routing.",
+          "actor.typed.internal.pubsub.",
+          "actor.typed.internal.receptionist.",
+          "actor.typed.internal.EventStreamExtension",
+          "actor.typed.internal.adapter.EventStreamAdapter");
+
+  /**
+   * @param author the class to credit unless it wraps another, or null if it only ever wraps
+   * @param inner where a wrapper may keep what it wraps, behaviors first
+   */
+  private record Layer(@Nullable Class<?> author, List<Field> inner) {}
+
+  private static final Layer DATA = new Layer(null, List.of());
+
+  private static final ClassValue<Layer> LAYERS =
+      new ClassValue<>() {
+        @Override
+        protected Layer computeValue(Class<?> type) {
+          String name = Framework.nameOf(type);
+          boolean wraps =
+              Framework.isPlatform(type.getName())
+                  || (Framework.startsWithAny(name, WRAPPING)
+                      && !Framework.startsWithAny(name, NOT_WRAPPING));
+          if (!isCode(type)) {
+            return DATA;
+          }
+          if (wraps) {
+            return new Layer(null, innerFields(type));
+          }
+          // Scala inlines a wrapper's lambda into its callers, such as sharding and singletons.
+          boolean inlined =
+              type.isHidden() && !name.isEmpty() && !Framework.startsWithAny(name, NOT_WRAPPING);
+          List<Field> inner = inlined ? innerFields(type) : List.of();
+          return new Layer(host(type), inner.stream().filter(Authors::holdsBehavior).toList());
+        }
+      };
+
+  private Authors() {}
+
+  /** Null if there is nothing inside but the framework's and the platform's wrappers. */
+  public static @Nullable Class<?> of(Object code) {
+    return search(code, DEPTH_MAX);
+  }
+
+  /** Whether running this function runs any of the application's code. */
+  static boolean isApplication(Object function) {
+    Class<?> author = of(function);
+    return author != null && !Framework.owns(author);
+  }
+
+  private static @Nullable Class<?> search(@Nullable Object code, int depthLeft) {
+    if (code == null || depthLeft == 0) {
+      return null;
+    }
+    Layer layer = LAYERS.get(code.getClass());
+    Class<?> author = null;
+    for (int i = 0; author == null && i < layer.inner().size(); i++) {
+      author = search(Reflect.read(layer.inner().get(i), code), depthLeft - 1);
+    }
+    return author != null ? author : layer.author();
+  }
+
+  /** Behaviors, functions, and the lists in which the Java builders keep their handlers. */
+  private static boolean isCode(Class<?> type) {
+    String name = type.getName();
+    if (name.startsWith("scala.concurrent.impl.") || name.startsWith("scala.collection.")) {
+      // Promises and collections are functions in name only.
+      return name.equals("scala.collection.immutable.$colon$colon");
+    }
+    return isFunction(type)
+        || Framework.isA(type, "actor.typed.Behavior")
+        || Framework.nameOf(type).endsWith("Builder$Case");
+  }
+
+  private static boolean isFunction(Class<?> type) {
+    String name = type.getName();
+    if (type == Runnable.class
+        || name.startsWith("scala.Function")
+        || name.startsWith("java.util.function.")
+        || (type.isInterface() && Framework.nameOf(type).startsWith("japi."))) {
+      return true;
+    }
+    for (Class<?> implemented : type.getInterfaces()) {
+      if (isFunction(implemented)) {
+        return true;
+      }
+    }
+    return type.getSuperclass() != null && isFunction(type.getSuperclass());
+  }
+
+  private static List<Field> innerFields(Class<?> type) {
+    Class<?> base = type.getSuperclass();
+    List<Field> fields = new ArrayList<>(base == null ? List.of() : innerFields(base));
+    for (Field field : type.getDeclaredFields()) {
+      Class<?> held = field.getType();
+      if (!held.isPrimitive()
+          && !Modifier.isStatic(field.getModifiers())
+          && field.trySetAccessible()) {
+        fields.add(holdsBehavior(field) ? 0 : fields.size(), field);
+      }
+    }
+    return List.copyOf(fields);
+  }
+
+  private static boolean holdsBehavior(Field field) {
+    return Framework.isA(field.getType(), "actor.typed.Behavior");
+  }
+
+  /** The named class in whose source a lambda or an anonymous class stands. */
+  public static Class<?> host(Class<?> type) {
+    String name = type.getName().replaceFirst("\\$(\\$Lambda|\\$anon|\\d).*", "");
+    try {
+      return Class.forName(name, false, type.getClassLoader());
+    } catch (ClassNotFoundException e) {
+      return type;
+    }
+  }
+}

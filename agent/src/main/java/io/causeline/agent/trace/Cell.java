@@ -1,0 +1,179 @@
+package io.causeline.agent.trace;
+
+import io.causeline.recorder.ActorState;
+import io.causeline.recorder.BuiltIn;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the agent knows about one of the framework's actors. As a carrier, it holds the spawn, and
+ * once the actor has started, the step that it has reached.
+ */
+public final class Cell extends Slot implements Supplier<String> {
+  /** What an actor is, as far as recording goes. */
+  enum Role {
+    /** Its class is not known yet. */
+    UNIDENTIFIED,
+    APPLICATION,
+    /** The framework's, but it holds messages back and mixes them: ordered, with unknown causes. */
+    OPAQUE,
+    /** The framework's. It passes stamps on and leaves no record. */
+    RELAY,
+    /** A relay whose children are entities. */
+    SHARD,
+    /** A relay that stands in for its one child. */
+    BACKOFF
+  }
+
+  private static final List<String> OPAQUE =
+      List.of("stream.impl.", "actor.typed.delivery.", "cluster.sharding.typed.delivery.");
+
+  private static final List<String> STREAM_KEEPERS =
+      List.of("stream.impl.StreamSupervisor", "stream.impl.MaterializerGuardian");
+
+  private record Traits(Role role, boolean stashes) {}
+
+  private static final ClassValue<Traits> TRAITS =
+      new ClassValue<>() {
+        @Override
+        protected Traits computeValue(Class<?> type) {
+          return new Traits(roleOf(type), Framework.isA(type, "actor.StashSupport"));
+        }
+      };
+
+  private final Object self;
+
+  /** The shard's child that this actor is, or is supervised by. */
+  private final @Nullable Object entity;
+
+  /** The name of the thread that spawned it, for a spawn that has no past. */
+  final String spawner = Thread.currentThread().getName();
+
+  Role role = Role.UNIDENTIFIED;
+
+  /** Null unless the actor is recorded. */
+  @Nullable ActorState state;
+
+  boolean started;
+  boolean stopped;
+  boolean typed;
+
+  /** Whether a step must wait to be recorded until it is known not to be stashed. */
+  boolean mayStash;
+
+  private boolean typeIsFinal;
+
+  /** Notes that whatever {@code spawning} stands for spawns the actor with this reference. */
+  public Cell(Object self, Frame spawning) {
+    this.self = self;
+    Cell parent = spawning.cell;
+    if (parent != null && parent.role == Role.SHARD) {
+      entity = self;
+    } else {
+      entity = parent != null && parent.role == Role.BACKOFF ? parent.entity : null;
+    }
+    spawning.send(BuiltIn.SPAWN, this);
+  }
+
+  public boolean is(Object reference) {
+    return self == reference;
+  }
+
+  boolean isEntity() {
+    return entity != null;
+  }
+
+  public void noteStash() {
+    mayStash = true;
+  }
+
+  /** Learns a classic actor's class. */
+  public void identify(Class<?> type) {
+    if (role == Role.UNIDENTIFIED) {
+      Traits traits = TRAITS.get(type);
+      mayStash |= traits.stashes();
+      become(traits.role(), type);
+    }
+  }
+
+  /** Learns a typed actor's first behavior. */
+  public void identifyTyped(Object behavior) {
+    if (role != Role.UNIDENTIFIED) {
+      return;
+    }
+    typed = true;
+    Class<?> author = Authors.of(behavior);
+    if (author != null) {
+      become(TRAITS.get(author).role(), author);
+    } else {
+      boolean users = entity != null || get().startsWith("/user");
+      become(users ? Role.APPLICATION : Role.RELAY, behavior.getClass());
+    }
+  }
+
+  /** Learns the class of a behavior object that a typed actor's set-up has made. */
+  public void refine(Class<?> type) {
+    if (state != null && role == Role.APPLICATION && !typeIsFinal && !Framework.owns(type)) {
+      typeIsFinal = true;
+      state.setType(type.isAnonymousClass() ? Authors.host(type) : type);
+    }
+  }
+
+  /** An actor keeps the kind with which it took its first step. */
+  void fixType() {
+    typeIsFinal = true;
+  }
+
+  /** A typed system's guardian is set up only when the system has started. */
+  boolean startsLate() {
+    return typed && name(self).equals("user") && get().equals("/user");
+  }
+
+  /** The actor's path. */
+  @Override
+  public String get() {
+    return (String) Reflect.call(self, "path", "toStringWithoutAddress");
+  }
+
+  private void become(Role found, Class<?> type) {
+    // Artery's streams are remoting, which is transport.
+    boolean artery = found == Role.OPAQUE && name(self).matches("remote(Control)?-\\d+-.*");
+    role = artery ? Role.RELAY : found;
+    if (role == Role.APPLICATION && entity != null) {
+      Object entityType = Reflect.call(entity, "path", "parent", "parent", "name");
+      state = new ActorState(decode(entityType), decode(name(entity)), type, this);
+    } else if (role == Role.APPLICATION) {
+      state = new ActorState(null, name(self), type, this);
+    } else if (role == Role.OPAQUE) {
+      state = ActorState.opaque(name(self), type, this);
+    }
+  }
+
+  private static String name(Object reference) {
+    return (String) Reflect.call(Reflect.call(reference, "path"), "name");
+  }
+
+  private static String decode(Object pathElement) {
+    return URLDecoder.decode((String) pathElement, StandardCharsets.UTF_8);
+  }
+
+  private static Role roleOf(Class<?> type) {
+    String name = Framework.nameOf(type);
+    if (name.isEmpty()) {
+      boolean plugin =
+          Framework.isA(type, "persistence.journal.WriteJournalBase")
+              || Framework.isA(type, "persistence.snapshot.SnapshotStore");
+      return plugin ? Role.RELAY : Role.APPLICATION;
+    } else if (name.equals("cluster.sharding.Shard")) {
+      return Role.SHARD;
+    } else if (name.startsWith("pattern.") && name.contains("Backoff")) {
+      return Role.BACKOFF;
+    }
+    return Framework.startsWithAny(name, OPAQUE) && !Framework.startsWithAny(name, STREAM_KEEPERS)
+        ? Role.OPAQUE
+        : Role.RELAY;
+  }
+}

@@ -1,0 +1,50 @@
+package io.causeline.agent.trace;
+
+import io.causeline.agent.trace.Messages.Kind;
+import io.causeline.wire.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/** Records the application's messages that end in dead letters. */
+public final class DeadLetters {
+  private DeadLetters() {}
+
+  /**
+   * Notes a message's arrival at dead letters or a missing actor, and starts on its transport to
+   * whoever listens for those.
+   */
+  public static @Nullable Frame arrive(Object message) {
+    boolean notice = Messages.kindOf(message) == Kind.UNDELIVERED;
+    Object lost = notice ? Messages.contentOf(message) : message;
+    if (lost == null) {
+      return null;
+    }
+    Frame frame = notice ? noticed(lost) : Frame.sendAndRelay(lost);
+    Object payload = frame.payload;
+    if (payload != null && Messages.kindOf(payload) == Kind.APPLICATION) {
+      if (Stamps.hasNoPast(frame.record, frame.tick)) {
+        Node.recorder().root(frame.context, Thread.currentThread().getName(), payload);
+        frame.causelineCarry(frame.context.stampId(), frame.context.stampBits(), payload);
+      }
+
+      Node.recorder().deadLetter(frame.context, payload, frame.record, frame.tick);
+    }
+    return frame;
+  }
+
+  /**
+   * The message was sent earlier. Its stamp is known only if that is what the thread is handling.
+   */
+  private static Frame noticed(Object lost) {
+    Frame outer = Frames.current().top();
+    Activation activation = outer.activation();
+    Object content = Messages.unwrap(lost);
+    Frame frame = outer.stack.next();
+    if ((activation != null && activation.drop(lost)) || outer.passesOn(content)) {
+      frame.causelineCarry(
+          outer.record, outer.tick, outer.payload == null ? content : outer.payload);
+    } else {
+      frame.causelineCarry(Stamp.NONE, 0, content);
+    }
+    return frame.push(Frame.Mode.FRAMEWORK, Frame.Relays.ANY);
+  }
+}

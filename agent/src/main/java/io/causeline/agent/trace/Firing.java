@@ -1,0 +1,88 @@
+package io.causeline.agent.trace;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A timer's task, wrapped so that each firing runs as a continuation. */
+public final class Firing implements Runnable {
+  private static final List<String> MARKERS =
+      List.of("actor.SchedulerTask", "actor.Scheduler$TaskRunOnClose");
+
+  /** The interfaces of a task that its scheduler looks for, and that a wrapper must not hide. */
+  private static final ClassValue<Class<?>[]> MARKERS_OF =
+      new ClassValue<>() {
+        @Override
+        protected Class<?>[] computeValue(Class<?> type) {
+          Set<Class<?>> found = new LinkedHashSet<>();
+          collectMarkers(type, found);
+          return found.toArray(new Class<?>[0]);
+        }
+      };
+
+  private final Continuation continuation;
+  private final Runnable task;
+
+  private Firing(Continuation continuation, Runnable task) {
+    this.continuation = continuation;
+    this.task = task;
+  }
+
+  /** Sets the task up as a continuation of whatever the thread is doing. */
+  public static Runnable wrap(Runnable task) {
+    Continuation continuation = Continuation.timer();
+    if (continuation == null) {
+      return task;
+    }
+    Firing firing = new Firing(continuation, task);
+    Class<?>[] markers = MARKERS_OF.get(task.getClass());
+    return markers.length == 0 ? firing : firing.disguisedAs(markers);
+  }
+
+  @Override
+  public void run() {
+    Frame frame = null;
+    try {
+      frame = continuation.begin(null);
+    } catch (Throwable failure) {
+      Node.hookFailed(failure);
+    }
+    try {
+      task.run();
+    } finally {
+      try {
+        Continuation.end(frame);
+      } catch (Throwable failure) {
+        Node.hookFailed(failure);
+      }
+    }
+  }
+
+  private Runnable disguisedAs(Class<?>[] markers) {
+    return (Runnable)
+        Proxy.newProxyInstance(
+            markers[0].getClassLoader(),
+            markers,
+            (proxy, method, arguments) -> {
+              try {
+                return method.invoke(method.getName().equals("run") ? this : task, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+
+  private static void collectMarkers(Class<?> type, Set<Class<?>> found) {
+    if (MARKERS.contains(Framework.nameOf(type))) {
+      found.add(type);
+    }
+    for (Class<?> implemented : type.getInterfaces()) {
+      collectMarkers(implemented, found);
+    }
+    if (type.getSuperclass() != null) {
+      collectMarkers(type.getSuperclass(), found);
+    }
+  }
+}

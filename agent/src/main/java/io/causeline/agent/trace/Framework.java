@@ -1,0 +1,68 @@
+package io.causeline.agent.trace;
+
+import java.util.List;
+
+/** Names that hold for both Pekko and Akka, which differ only in their root package. */
+public final class Framework {
+  private static final List<String> ROOTS = List.of("org.apache.pekko.", "akka.");
+
+  /** The probe's actors and messages count as the framework's, so they leave no record. */
+  private static final String PROBE = "io.causeline.probe.";
+
+  private static final ClassValue<String> NAMES =
+      new ClassValue<>() {
+        @Override
+        protected String computeValue(Class<?> type) {
+          String name = type.getName();
+          for (String root : ROOTS) {
+            if (name.startsWith(root)) {
+              return name.substring(root.length());
+            }
+          }
+          return name.startsWith(PROBE) ? name : "";
+        }
+      };
+
+  private Framework() {}
+
+  /** The class's name below the root package; empty if it is not the framework's. */
+  public static String nameOf(Class<?> type) {
+    return NAMES.get(type);
+  }
+
+  public static boolean owns(Class<?> type) {
+    return !nameOf(type).isEmpty();
+  }
+
+  /** Whether the class is the JDK's or the Scala library's. */
+  public static boolean isPlatform(String className) {
+    return className.startsWith("java.") || className.startsWith("scala.");
+  }
+
+  /** The full names that a name below the root package can have. */
+  public static List<String> qualify(String name) {
+    return isPlatform(name) ? List.of(name) : ROOTS.stream().map(root -> root + name).toList();
+  }
+
+  /** Whether the class extends or implements the framework's type of this name. */
+  public static boolean isA(Class<?> type, String name) {
+    if (nameOf(type).equals(name)) {
+      return true;
+    }
+    for (Class<?> implemented : type.getInterfaces()) {
+      if (isA(implemented, name)) {
+        return true;
+      }
+    }
+    return type.getSuperclass() != null && isA(type.getSuperclass(), name);
+  }
+
+  public static boolean startsWithAny(String name, List<String> prefixes) {
+    for (String prefix : prefixes) {
+      if (name.startsWith(prefix)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,193 @@
+package io.causeline.agent.trace;
+
+import io.causeline.recorder.BuiltIn;
+import java.lang.reflect.Field;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What each class of message means to the agent, and how to take a message out of its wrappers. */
+public final class Messages {
+  /** The ways in which a message is treated. */
+  public enum Kind {
+    /** Any class that is not the framework's. */
+    APPLICATION,
+    /** The framework's, and a step like any other when an application actor handles it. */
+    FRAMEWORK,
+    /** Transport around the message that counts. */
+    WRAPPER,
+    /** A typed actor's note to adapt a message before handling it. */
+    ADAPTER,
+    /** Stands for a timer's message, which the actor looks up or discards. */
+    TIMER,
+    /** Handled inside an actor, but no step: journal replies and lifecycle signals. */
+    INTERNAL,
+    /** A log line. Writing one is no send. */
+    LOG,
+    TERMINATED,
+    RECEIVE_TIMEOUT,
+    SELECTION,
+    /** Says that the message inside was not delivered. */
+    UNDELIVERED
+  }
+
+  private static final Map<String, Kind> BY_NAME =
+      Map.ofEntries(
+          Map.entry("actor.typed.internal.AdaptMessage", Kind.ADAPTER),
+          Map.entry("actor.Terminated", Kind.TERMINATED),
+          Map.entry("actor.ReceiveTimeout$", Kind.RECEIVE_TIMEOUT),
+          Map.entry("actor.ActorSelectionMessage", Kind.SELECTION),
+          Map.entry("actor.DeadLetter", Kind.UNDELIVERED),
+          Map.entry("actor.Dropped", Kind.UNDELIVERED),
+          Map.entry("actor.SuppressedDeadLetter", Kind.UNDELIVERED));
+
+  private static final List<String> TIMERS =
+      List.of(
+          "actor.TimerSchedulerImpl$",
+          "actor.typed.internal.TimerSchedulerImpl$",
+          "actor.FSM$Timer",
+          "actor.FSM$TimeoutMarker");
+
+  /** Wrappers that the framework does not mark as a {@code WrappedMessage}. */
+  private static final Set<String> WRAPPERS =
+      Set.of(
+          "pattern.StatusReply",
+          "actor.Status$Success",
+          "actor.typed.internal.AdaptWithRegisteredMessageAdapter",
+          "actor.typed.internal.pubsub.TopicImpl$Publish",
+          "actor.typed.internal.pubsub.TopicImpl$MessagePublished",
+          "actor.typed.eventstream.EventStream$Publish",
+          "cluster.pubsub.DistributedPubSubMediator$Internal$SendToOneSubscriber",
+          "cluster.client.ClusterClient$Send",
+          "cluster.client.ClusterClient$SendToAll",
+          "cluster.client.ClusterClient$Publish",
+          "persistence.typed.internal.InternalProtocol$IncomingCommand",
+          "persistence.typed.state.internal.InternalProtocol$IncomingCommand",
+          "remote.artery.ReusableOutboundEnvelope");
+
+  private static final List<String> INTERNAL =
+      List.of(
+          "persistence.",
+          "dispatch.sysmsg.",
+          "actor.PoisonPill$",
+          "actor.Kill$",
+          "actor.Identify",
+          "actor.AddressTerminated",
+          "actor.typed.internal.PoisonPill",
+          "actor.typed.internal.RestartSupervisor$",
+          "actor.typed.internal.adapter.GuardianStartupBehavior$");
+
+  /** What a wrapper may call the field that holds its content. */
+  private static final List<String> CONTENT_FIELDS =
+      List.of("message", "msg", "_message", "event", "status", "c", "value");
+
+  private record Type(Kind kind, @Nullable Field content) {}
+
+  private static final ClassValue<Type> TYPES =
+      new ClassValue<>() {
+        @Override
+        protected Type computeValue(Class<?> type) {
+          Kind kind = classify(type);
+          boolean holds =
+              switch (kind) {
+                case WRAPPER, ADAPTER, SELECTION, TIMER, UNDELIVERED -> true;
+                default -> isSuccess(type);
+              };
+          return new Type(kind, holds ? contentField(type) : null);
+        }
+      };
+
+  private Messages() {}
+
+  public static Kind kindOf(Object message) {
+    return TYPES.get(message.getClass()).kind();
+  }
+
+  /** The message that the application sent. A failed {@code StatusReply} stands for itself. */
+  public static Object unwrap(Object message) {
+    Type type = TYPES.get(message.getClass());
+    if (type.content() == null
+        || type.kind() == Kind.APPLICATION
+        || type.kind() == Kind.UNDELIVERED) {
+      return message;
+    }
+    Object content = Reflect.read(type.content(), message);
+    if (content == null) {
+      return message;
+    }
+    boolean holdsTry = type.kind() == Kind.ADAPTER || type.content().getName().equals("status");
+    if (holdsTry && isTry(content)) {
+      Object value = valueOf(content);
+      return value == null || value == content ? message : value;
+    }
+    return unwrap(content);
+  }
+
+  /** What a future's result stands for: the unwrapped value of a success, else the result. */
+  public static @Nullable Object valueOf(@Nullable Object result) {
+    if (result == null) {
+      return null;
+    }
+    Object value = isSuccess(result.getClass()) ? contentOf(result) : result;
+    return value == null ? null : unwrap(value);
+  }
+
+  /** What is directly inside a wrapper or a notice of non-delivery. */
+  public static @Nullable Object contentOf(Object message) {
+    Field content = TYPES.get(message.getClass()).content();
+    return content == null ? null : Reflect.read(content, message);
+  }
+
+  /** Whether this is a Scala future's result. */
+  public static boolean isTry(@Nullable Object value) {
+    return value != null && (isSuccess(value.getClass()) || isFailure(value));
+  }
+
+  public static boolean isFailure(Object value) {
+    return value.getClass().getName().equals("scala.util.Failure");
+  }
+
+  /** Whether the application declared the message's class, so that a rule could well name it. */
+  static boolean isDeclared(Object message) {
+    return kindOf(message) == Kind.APPLICATION
+        && !(message instanceof Throwable)
+        && !Framework.isPlatform(message.getClass().getName());
+  }
+
+  private static boolean isSuccess(Class<?> type) {
+    return type.getName().equals("scala.util.Success");
+  }
+
+  private static Kind classify(Class<?> type) {
+    if (type == BuiltIn.class) {
+      return Kind.FRAMEWORK;
+    }
+    String name = Framework.nameOf(type);
+    Kind named = BY_NAME.get(name);
+    if (name.isEmpty()) {
+      return Kind.APPLICATION;
+    } else if (named != null) {
+      return named;
+    } else if (Framework.startsWithAny(name, TIMERS)) {
+      return Kind.TIMER;
+    } else if (name.startsWith("event.Logging$")) {
+      return Kind.LOG;
+    } else if (WRAPPERS.contains(name)
+        || (Framework.isA(type, "actor.WrappedMessage")
+            && !Framework.isA(type, "actor.AllDeadLetters"))) {
+      return Kind.WRAPPER;
+    }
+    return Framework.startsWithAny(name, INTERNAL) ? Kind.INTERNAL : Kind.FRAMEWORK;
+  }
+
+  private static @Nullable Field contentField(Class<?> type) {
+    for (Field field : type.getDeclaredFields()) {
+      if (CONTENT_FIELDS.contains(field.getName())) {
+        field.setAccessible(true);
+        return field;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,53 @@
+package io.causeline.agent.trace;
+
+import io.causeline.recorder.Recorder;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** This JVM's recorder, and the place where the agent owns up to what it could not see. */
+public final class Node {
+  private static final Set<String> SAID = ConcurrentHashMap.newKeySet();
+
+  @SuppressWarnings("NullAway.Init") // Set before any hook is installed.
+  private static Recorder recorder;
+
+  private Node() {}
+
+  public static void use(Recorder opened) {
+    recorder = opened;
+  }
+
+  public static Recorder recorder() {
+    return recorder;
+  }
+
+  /** Makes this node a gap for the rest of its run. */
+  public static void blind(String reason) {
+    recorder.blind(reason);
+    warn("this node is unchecked: " + reason);
+  }
+
+  /** Called in place of whatever a hook would have thrown. */
+  public static void hookFailed(Throwable failure) {
+    try {
+      String reason = "a hook failed with " + failure.getClass().getName();
+      recorder.loss(reason);
+      Frames.current().top().lose();
+      if (warn(reason)) {
+        failure.printStackTrace();
+      }
+    } catch (Throwable again) {
+      // With the stack or the heap exhausted, no more can be done without harming the application.
+      return;
+    }
+  }
+
+  /** Prints a line on standard error, unless it has been printed before. */
+  public static boolean warn(String text) {
+    boolean first = SAID.add(text);
+    if (first) {
+      System.err.println("causeline: " + text);
+    }
+    return first;
+  }
+}

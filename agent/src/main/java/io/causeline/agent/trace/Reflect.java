@@ -1,0 +1,79 @@
+package io.causeline.agent.trace;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the framework's objects by name, since the hooks are compiled against no version of it. */
+public final class Reflect {
+  private static final ClassValue<Map<String, Method>> GETTERS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Method> computeValue(Class<?> type) {
+          return new ConcurrentHashMap<>();
+        }
+      };
+
+  private Reflect() {}
+
+  /** Calls public methods that take no argument, each on the result of the one before. */
+  public static Object call(Object target, String... getters) {
+    Object result = target;
+    for (String getter : getters) {
+      result = call(result, getter);
+    }
+    return result;
+  }
+
+  public static Object call(Object target, String getter) {
+
+    Map<String, Method> known = GETTERS.get(target.getClass());
+    Method method = known.get(getter);
+    if (method == null) {
+      method = find(target.getClass(), getter);
+      known.put(getter, method);
+    }
+    try {
+      return Objects.requireNonNull(method.invoke(target), getter);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(getter, e);
+    }
+  }
+
+  /** Looks a key up in a Scala map, and returns the option. */
+  public static Object lookUp(Object map, Object key) {
+    try {
+      return map.getClass().getMethod("get", Object.class).invoke(map, key);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("get", e);
+    }
+  }
+
+  /** What a Scala option holds, or null. */
+  public static @Nullable Object orNull(Object option) {
+    return (Boolean) call(option, "isEmpty") ? null : call(option, "get");
+  }
+
+  static @Nullable Object read(Field field, Object target) {
+    try {
+      return field.get(target);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError(field.getName(), e);
+    }
+  }
+
+  private static Method find(Class<?> type, String getter) {
+    for (Method method : type.getMethods()) {
+      String name = method.getName();
+      if (method.getParameterCount() == 0
+          && (name.equals(getter) || name.endsWith("$$" + getter))) {
+        method.setAccessible(true);
+        return method;
+      }
+    }
+    throw new NoSuchMethodError(type.getName() + "." + getter);
+  }
+}

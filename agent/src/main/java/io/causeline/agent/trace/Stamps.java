@@ -1,0 +1,26 @@
+package io.causeline.agent.trace;
+
+import io.causeline.wire.Stamp;
+
+/**
+ * The two stamps that name no record. Zero and zero, the state of any envelope that no hook has
+ * seen, means that the past is unknown. Zero and {@link #NO_PAST} means that there is none: it
+ * becomes a root record only if it reaches an application actor, which most such messages never do.
+ */
+public final class Stamps {
+  public static final long NO_PAST = 1;
+
+  private Stamps() {}
+
+  public static boolean hasNoPast(long record, long tick) {
+    return record == Stamp.NONE && tick == NO_PAST;
+  }
+
+  public static boolean isBlank(Carrier carrier) {
+    return carrier.causelineRecord() == Stamp.NONE && carrier.causelineTick() == 0;
+  }
+
+  public static void copy(Carrier from, Carrier to) {
+    to.causelineCarry(from.causelineRecord(), from.causelineTick(), from.causelinePayload());
+  }
+}

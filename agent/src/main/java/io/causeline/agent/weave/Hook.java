@@ -1,0 +1,41 @@
+package io.causeline.agent.weave;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/** Says which methods a class of Byte Buddy advice is woven into. */
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.TYPE)
+public @interface Hook {
+  String CONSTRUCTOR = "<init>";
+
+  /** Classes, named below the framework's root package unless they are Scala's or the JDK's. */
+  String[] in();
+
+  /** Methods, named without the prefix that Scala gives to a private one. */
+  String[] method();
+
+  /** The number of parameters, where that is needed to choose among overloads. */
+  int arity() default -1;
+
+  /** The simple name of the first parameter's type, where that is needed too. */
+  String first() default "";
+
+  /** The position of a {@link Runnable} parameter, where that is needed too. */
+  int runnableAt() default -1;
+
+  /** Whether a listed class may lack the method. Otherwise the node is blind if one does. */
+  boolean optional() default false;
+
+  /** The part of the start-up probe that must make this hook fire. */
+  Probed probed() default Probed.NO;
+
+  /** The parts of the probe. Remoting, sharding and persistence cannot be started in private. */
+  enum Probed {
+    NO,
+    CLASSIC,
+    TYPED
+  }
+}

@@ -1,0 +1,134 @@
+package io.causeline.agent.weave;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Node;
+import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
+import java.lang.instrument.UnmodifiableClassException;
+import java.security.ProtectionDomain;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import net.bytebuddy.ByteBuddy;
+import net.bytebuddy.ClassFileVersion;
+import net.bytebuddy.description.type.TypeDescription;
+import net.bytebuddy.dynamic.ClassFileLocator;
+import net.bytebuddy.dynamic.DynamicType;
+import net.bytebuddy.dynamic.VisibilityBridgeStrategy;
+import net.bytebuddy.dynamic.scaffold.MethodGraph;
+import net.bytebuddy.dynamic.scaffold.TypeValidation;
+import net.bytebuddy.implementation.Implementation;
+import net.bytebuddy.pool.TypePool;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites the few classes that have hooks as they load. Any other class costs one map look-up. */
+public final class Weaver implements ClassFileTransformer {
+  private static final ByteBuddy BYTE_BUDDY =
+      new ByteBuddy(ClassFileVersion.JAVA_V17)
+          .with(TypeValidation.DISABLED)
+          .with(MethodGraph.Compiler.ForDeclaredMethods.INSTANCE)
+          .with(VisibilityBridgeStrategy.Default.NEVER)
+          .with(Implementation.Context.Disabled.Factory.INSTANCE);
+
+  /** What is done to a class: by its name in the class file. */
+  private final Map<String, Target> targets = new HashMap<>();
+
+  private record Target(@Nullable UnaryOperator<DynamicType.Builder<?>> graft, List<Site> sites) {}
+
+  private Weaver(List<Site> sites) {
+    Grafts.BY_CLASS.keySet().forEach(this::targetsFor);
+    for (Site site : sites) {
+      for (String type : site.hook().in()) {
+        targetsFor(type).forEach(target -> target.sites().add(site));
+      }
+    }
+  }
+
+  public static void install(List<Site> sites, Instrumentation instrumentation)
+      throws UnmodifiableClassException {
+    Weaver weaver = new Weaver(sites);
+    // Another agent may have loaded it. Its methods can then be hooked, but it can gain no field.
+    boolean loaded =
+        Arrays.stream(instrumentation.getAllLoadedClasses())
+            .anyMatch(type -> type.getName().equals("java.util.concurrent.CompletableFuture"));
+    instrumentation.addTransformer(weaver);
+    Class<?> future = CompletableFuture.class;
+    if (loaded) {
+      instrumentation.addTransformer(weaver.forLoaded(future), true);
+      instrumentation.retransformClasses(future);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] transform(
+      @Nullable ClassLoader loader,
+      @Nullable String name,
+      @Nullable Class<?> redefined,
+      @Nullable ProtectionDomain domain,
+      byte[] bytes) {
+    Target target = targets.get(name);
+    return target == null || name == null ? null : weave(loader, name, bytes, target);
+  }
+
+  private ClassFileTransformer forLoaded(Class<?> type) {
+    return new ClassFileTransformer() {
+      @Override
+      public byte @Nullable [] transform(
+          @Nullable ClassLoader loader,
+          String name,
+          @Nullable Class<?> redefined,
+          @Nullable ProtectionDomain domain,
+          byte[] bytes) {
+        Target target = redefined == type ? targets.get(name) : null;
+        return target == null ? null : weave(loader, name, bytes, new Target(null, target.sites()));
+      }
+    };
+  }
+
+  private List<Target> targetsFor(String type) {
+    List<Target> result = new ArrayList<>();
+    for (String name : Framework.qualify(type)) {
+      result.add(
+          targets.computeIfAbsent(
+              name.replace('.', '/'),
+              unused -> new Target(Grafts.BY_CLASS.get(type), new ArrayList<>())));
+    }
+    return result;
+  }
+
+  private static byte @Nullable [] weave(
+      @Nullable ClassLoader loader, String internalName, byte[] bytes, Target target) {
+    String name = internalName.replace('/', '.');
+    try {
+      // Where the loader hides the agent, the rewritten class would fail to link.
+      if (Class.forName(Carrier.class.getName(), false, loader) != Carrier.class) {
+        throw new LinkageError("its class loader has another copy of the agent");
+      }
+      ClassFileLocator locator =
+          new ClassFileLocator.Compound(
+              ClassFileLocator.Simple.of(name, bytes), ClassFileLocator.ForClassLoader.of(loader));
+      TypePool pool = TypePool.Default.WithLazyResolution.of(locator);
+      TypeDescription type = pool.describe(name).resolve();
+      DynamicType.Builder<?> builder = BYTE_BUDDY.redefine(type, locator);
+      if (target.graft() != null) {
+        builder = target.graft().apply(builder);
+      }
+      for (Site site : target.sites()) {
+        if (!type.getDeclaredMethods().filter(site).isEmpty()) {
+          builder = builder.visit(site.advice().on(site)).visit(site.witness().on(site));
+        } else if (!site.hook().optional()) {
+          Node.blind(name + " has no method " + String.join(" or ", site.hook().method()));
+        }
+      }
+      return builder.make(pool).getBytes();
+    } catch (Throwable failure) {
+      Node.blind(name + " could not be hooked: " + failure);
+      return null;
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package io.causeline.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.agent.weave.Rebrand;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A test application in a JVM of its own. The system properties {@code framework} (a folder of
+ * jars) and {@code jdk} choose what it runs on; the defaults are the build's own.
+ */
+final class App implements AutoCloseable {
+  static final Path AGENT = Path.of("target", "causeline-agent.jar").toAbsolutePath();
+  static final Path TEST_CLASSES = Path.of("target", "test-classes").toAbsolutePath();
+
+  private static final List<String> BUILD_JARS =
+      Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+          .filter(entry -> entry.endsWith(".jar") && !entry.contains("causeline-"))
+          .toList();
+
+  private static final int PATIENCE_SECONDS = 180;
+
+  private final Process process;
+  private final Path errors;
+  private final BlockingQueue<String> lines = new LinkedBlockingQueue<>();
+  private final Thread reader;
+
+  /** One line of the application's own log: a receive and what really caused it. */
+  record Logged(
+      String scenario, String kind, String actor, String id, Set<String> causes, String sender) {}
+
+  /** How a run ended. */
+  record Result(List<String> output, String errors) {
+    List<Logged> log() {
+      return output.stream()
+          .filter(line -> line.startsWith("LOG\t"))
+          .map(line -> line.split("\t", -1))
+          .map(
+              f ->
+                  new Logged(f[1], f[2], f[3], f[4], new TreeSet<>(List.of(f[5].split(","))), f[6]))
+          .toList();
+    }
+
+    /** The rest of the line that begins with this word. */
+    String value(String key) {
+      String line = output.stream().filter(l -> l.startsWith(key + " ")).findFirst().orElseThrow();
+      return line.substring(key.length() + 1);
+    }
+  }
+
+  App(List<String> jvmOptions, String classPath, String main, String... arguments)
+      throws IOException {
+    String jdk = System.getProperty("jdk", System.getProperty("java.home"));
+    List<String> command = new ArrayList<>(List.of(Path.of(jdk, "bin", "java").toString()));
+    command.addAll(List.of("-Xmx384m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    command.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=off");
+    command.addAll(jvmOptions);
+    command.addAll(List.of("-cp", classPath, "testapp." + main));
+    command.addAll(List.of(arguments));
+    errors = Files.createTempFile(Path.of("target"), main, ".err");
+    process = new ProcessBuilder(command).redirectError(errors.toFile()).start();
+    reader =
+        new Thread(() -> process.inputReader(StandardCharsets.UTF_8).lines().forEach(lines::add));
+    reader.start();
+  }
+
+  static Result run(List<String> jvmOptions, String main, String... arguments) throws Exception {
+    try (App app = new App(jvmOptions, classPath(), main, arguments)) {
+      return app.finish();
+    }
+  }
+
+  static String agent(FakeMonitor monitor, String name) {
+    return agent(AGENT, monitor.address(), name);
+  }
+
+  static String agent(Path jar, String monitors, String name) {
+    return "-javaagent:" + jar + "=monitors=" + monitors + ",name=" + name;
+  }
+
+  static String buildJar(String artifact) {
+    return BUILD_JARS.stream().filter(jar -> jar.contains(artifact)).findFirst().orElseThrow();
+  }
+
+  static String classPath() throws IOException {
+    return classPath(System.getProperty("framework"));
+  }
+
+  /** The test application and a framework: the build's own if {@code folder} is null. */
+  static String classPath(@Nullable String folder) throws IOException {
+    List<String> entries = new ArrayList<>();
+    if (folder == null) {
+      BUILD_JARS.stream().filter(jar -> !jar.contains("opentelemetry")).forEach(entries::add);
+    } else {
+      try (Stream<Path> jars = Files.list(Path.of(folder))) {
+        jars.forEach(jar -> entries.add(jar.toString()));
+      }
+    }
+    if (entries.stream().anyMatch(jar -> jar.contains("akka-actor_"))) {
+      entries.add(rebrandedClasses().toString());
+    }
+    entries.add(TEST_CLASSES.toString());
+    return String.join(File.pathSeparator, entries);
+  }
+
+  /** Sends a line to the application and returns the next that it prints. */
+  String ask(String line) throws InterruptedException, IOException {
+    process.getOutputStream().write((line + "\n").getBytes(StandardCharsets.UTF_8));
+    process.getOutputStream().flush();
+    String answer = lines.poll(PATIENCE_SECONDS, TimeUnit.SECONDS);
+    assertThat(answer).as(Files.readString(errors)).isNotNull();
+    return Objects.requireNonNull(answer);
+  }
+
+  /** Closes the application's input and waits for it to exit by itself, successfully. */
+  Result finish() throws InterruptedException, IOException {
+    process.getOutputStream().close();
+    boolean exited = process.waitFor(PATIENCE_SECONDS, TimeUnit.SECONDS);
+    String said = Files.readString(errors);
+    assertThat(exited && process.exitValue() == 0).as("a clean exit:%n%s", said).isTrue();
+    reader.join();
+    return new Result(List.copyOf(lines), said);
+  }
+
+  @Override
+  public void close() throws IOException {
+    process.destroyForcibly();
+    Files.delete(errors);
+  }
+
+  private static synchronized Path rebrandedClasses() throws IOException {
+    Path folder =
+        Path.of("target", "akka-test-classes", Long.toString(ProcessHandle.current().pid()));
+    if (!Files.exists(folder)) {
+      Path target = Files.createDirectories(folder.resolve("testapp"));
+      try (Stream<Path> classes = Files.list(TEST_CLASSES.resolve("testapp"))) {
+        for (Path file : classes.toList()) {
+          Files.write(target.resolve(file.getFileName()), Rebrand.toAkka(Files.readAllBytes(file)));
+        }
+      }
+    }
+    return folder;
+  }
+}

@@ -1,0 +1,58 @@
+package io.causeline.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Stamp;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** Compares the links of the remote and the sharded scenarios with the application's own log. */
+class ClusterLinksIT {
+  @TestFactory
+  Stream<DynamicTest> twoSystemsInOneJvm() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      App.Result result = App.run(List.of(App.agent(monitor, "cluster")), "ClusterApp");
+      Records records = monitor.records();
+      return Stream.concat(
+          records.scenarioTests(result.log()),
+          Stream.of(
+              DynamicTest.dynamicTest("no loss", () -> noLoss(result, records)),
+              DynamicTest.dynamicTest("entities", () -> entities(records)),
+              DynamicTest.dynamicTest("relays", () -> records.assertOnlyApplicationActors())));
+    }
+  }
+
+  private static void noLoss(App.Result result, Records records) {
+    assertThat(result.errors()).doesNotContain("causeline");
+    assertThat(records.losses()).isEmpty();
+    assertThat(records.withUnknownPast()).isEmpty();
+    assertThat(
+            records.all().stream()
+                .filter(entry -> entry.role().nature() == Role.Nature.OPAQUE)
+                .limit(3))
+        .as("Artery's streams")
+        .isEmpty();
+  }
+
+  private static void entities(Records records) {
+    List<Entry> starts =
+        records.of(RecordKind.START).stream()
+            .filter(start -> start.actorId().equals("parcel/7"))
+            .toList();
+    assertThat(starts)
+        .hasSizeGreaterThan(1)
+        .allSatisfy(
+            start -> {
+              assertThat(start.role().kind()).isEqualTo("Par cel");
+              assertThat(start.role().nature()).isEqualTo(Role.Nature.ENTITY);
+              assertThat(start.cause()).isEqualTo(Stamp.NONE);
+            });
+    assertThat(records.of(RecordKind.STOP).stream().filter(s -> s.actorId().equals("parcel/7")))
+        .hasSizeGreaterThanOrEqualTo(starts.size() - 1);
+  }
+}

@@ -1,0 +1,104 @@
+package testapp;
+
+import com.typesafe.config.Config;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.pekko.actor.typed.ActorRef;
+import org.apache.pekko.actor.typed.ActorSystem;
+import org.apache.pekko.actor.typed.javadsl.Adapter;
+import org.apache.pekko.actor.typed.javadsl.Behaviors;
+import org.apache.pekko.cluster.sharding.typed.javadsl.ClusterSharding;
+import org.apache.pekko.cluster.sharding.typed.javadsl.Entity;
+import org.apache.pekko.cluster.sharding.typed.javadsl.EntityTypeKey;
+import org.apache.pekko.cluster.typed.ClusterSingleton;
+import org.apache.pekko.cluster.typed.SingletonActor;
+
+/** Typed sharding and a singleton while a second node joins. */
+public final class ClusterApp {
+  private static final EntityTypeKey<Note> PARCEL = EntityTypeKey.create(Note.class, "Par cel");
+  private static final int ENTITIES = 40;
+
+  private static final Set<String> HOSTS = ConcurrentHashMap.newKeySet();
+
+  private ClusterApp() {}
+
+  public static void main(String[] arguments) {
+    Scene.main(
+        () -> {
+          ActorSystem<?> first = node();
+          ActorSystem<?> second = node();
+          TypedScenes scenes = new TypedScenes(first);
+          join(first, first);
+          Scene.play("coldShard", 1 + ENTITIES, () -> sendToAll(scenes, "source", "hello"));
+          Scene.play("passivation", 0, () -> passivate(scenes));
+          Scene.play("rebalance", 0, () -> rebalance(scenes, second));
+          Scene.play("singleton", 4, () -> singleton(first, second));
+          new RemoteScenes(Adapter.toClassic(first), Adapter.toClassic(second)).playAll();
+        });
+  }
+
+  private static ActorSystem<?> node() {
+    Config config =
+        Scene.config(
+            "pekko.actor.provider = cluster, pekko.remote.artery.advanced.outbound-lanes = 2");
+    return Adapter.toTyped(org.apache.pekko.actor.ActorSystem.create("cluster", config));
+  }
+
+  private static void join(ActorSystem<?> node, ActorSystem<?> seed) {
+    org.apache.pekko.cluster.Cluster.get(node).join(seed.address());
+    Entity<Note, ?> parcel =
+        Entity.of(
+            PARCEL,
+            entity ->
+                Behaviors.receive(
+                    (context, note) -> {
+                      Scene.step(entity.getEntityId(), note);
+                      if (note.is("rest")) {
+                        entity.getShard().tell(new ClusterSharding.Passivate<>(context.getSelf()));
+                      }
+                      HOSTS.add(context.getSystem().address().toString());
+                      return Behaviors.same();
+                    }));
+    ClusterSharding.get(node).init(parcel);
+  }
+
+  private static void sendToAll(TypedScenes scenes, String sender, String what) {
+    ClusterSharding sharding = ClusterSharding.get(scenes.system());
+    scenes.once(
+        sender,
+        (got, context) -> {
+          for (int i = 0; i < ENTITIES; i++) {
+            sharding.entityRefFor(PARCEL, "parcel/" + i).tell(got.then(what));
+          }
+        });
+  }
+
+  /** Each round's messages meet entities that the round before has told to passivate. */
+  private static void passivate(TypedScenes scenes) throws InterruptedException {
+    for (int round = 0; round < 20; round++) {
+      sendToAll(scenes, "source" + round, "rest");
+      Scene.await(1 + ENTITIES);
+    }
+  }
+
+  /** A hand-off may drop what is buffered, so this waits for no message in particular. */
+  private static void rebalance(TypedScenes scenes, ActorSystem<?> joining)
+      throws InterruptedException {
+    join(joining, scenes.system());
+    for (int round = 0; HOSTS.size() < 2; round++) {
+      sendToAll(scenes, "source" + round, "hello");
+      Thread.sleep(10);
+    }
+    Scene.awaitQuiet();
+  }
+
+  /** The proxy holds the messages back until it has found the singleton. */
+  private static void singleton(ActorSystem<?> oldest, ActorSystem<?> other) {
+    SingletonActor<Note> clerk = SingletonActor.of(TypedScenes.doer((got, context) -> {}), "clerk");
+    ActorRef<Note> proxy = ClusterSingleton.get(other).init(clerk);
+    TypedScenes scenes = new TypedScenes(other);
+    scenes.once("source1", (got, context) -> proxy.tell(got.then("early")));
+    scenes.once("source2", (got, context) -> proxy.tell(got.then("early")));
+    ClusterSingleton.get(oldest).init(clerk);
+  }
+}

@@ -1,0 +1,266 @@
+package testapp;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.apache.pekko.actor.ActorRef;
+import org.apache.pekko.actor.ActorSystem;
+import org.apache.pekko.actor.Scheduler;
+import org.apache.pekko.dispatch.Futures;
+import org.apache.pekko.pattern.Patterns;
+import scala.concurrent.ExecutionContext;
+import scala.concurrent.Future;
+import scala.concurrent.Promise;
+
+/** Asks, futures and the scheduler. */
+@SuppressWarnings("FutureReturnValueIgnored")
+record FutureScenes(ActorSystem system) {
+  private static final Duration LONG = Duration.ofSeconds(60);
+  private static final Duration SHORT = Duration.ofMillis(20);
+
+  void playAll() throws Exception {
+    Scene.play("ask", 4, this::ask);
+    Scene.play("pipe", 5, this::pipe);
+    Scene.play("askTimeout", 3, this::askTimeout);
+    Scene.play("scalaChain", 6, this::scalaChain);
+    Scene.play("scalaSequence", 5, this::scalaSequence);
+    Scene.play("scalaFlatMap", 4, this::scalaFlatMap);
+    Scene.play("stageJoins", 7, this::stageJoins);
+    Scene.play("stageAsync", 3, this::stageAsync);
+    Scene.play("foreignPool", 4, this::foreignPool);
+    Scene.play("scheduler", 1 + 1 + 3 + 1 + 3, this::scheduler);
+  }
+
+  private void ask() {
+    ActorRef echo = Doer.echo(system, "echo");
+    ActorRef sink = Doer.sink(system, "sink");
+    Doer.once(
+        system,
+        "asker",
+        (got, context) ->
+            Patterns.ask(echo, got.then("question"), LONG)
+                .thenAccept(
+                    reply -> {
+                      Got joined = Scene.reply(got.actor(), reply);
+                      Doer.tell(sink, joined.then("result").alsoCausedBy(got.name()));
+                    }));
+  }
+
+  /** A reply that is piped on unchanged is relayed. */
+  private void pipe() {
+    ActorRef echo = Doer.echo(system, "echo");
+    ActorRef sink = Doer.sink(system, "sink");
+    Doer.once(
+        system,
+        "asker",
+        (got, context) -> {
+          Patterns.pipe(Patterns.ask(echo, got.then("java"), LONG), system.dispatcher()).to(sink);
+          Future<Object> scala = Patterns.ask(echo, got.then("scala"), LONG.toMillis());
+          Patterns.pipe(scala, system.dispatcher()).to(sink);
+        });
+  }
+
+  private void askTimeout() {
+    ActorRef mute = Doer.sink(system, "mute");
+    ActorRef sink = Doer.sink(system, "sink");
+    Doer.once(
+        system,
+        "asker",
+        (got, context) ->
+            Patterns.ask(mute, got.then("question"), SHORT)
+                .thenApply(reply -> reply)
+                .whenComplete((reply, failure) -> Doer.tell(sink, got.then("gaveUp"))));
+  }
+
+  private void scalaChain() {
+    ActorRef echo = Doer.echo(system, "echo");
+    ActorRef sink = Doer.sink(system, "sink");
+    ExecutionContext pool = system.dispatcher();
+    Doer.once(
+        system,
+        "asker",
+        (got, context) ->
+            Patterns.ask(echo, got.then("first"), LONG.toMillis())
+                .flatMap(
+                    first -> {
+                      Got one = Scene.reply(got.actor(), first);
+                      Note second = one.then("second").alsoCausedBy(got.name());
+                      return Patterns.ask(echo, second, LONG.toMillis())
+                          .map(
+                              reply ->
+                                  Scene.reply(got.actor(), reply)
+                                      .then("result")
+                                      .alsoCausedBy(one.name())
+                                      .alsoCausedBy(got.name()),
+                              pool);
+                    },
+                    pool)
+                .foreach(result -> tell(sink, result), pool));
+  }
+
+  private void scalaSequence() {
+    ActorRef sink = Doer.sink(system, "sink");
+    ActorRef keeper = keeper();
+    Doer.once(
+        system,
+        "joiner",
+        (got, context) -> {
+          List<Future<String>> parts = new ArrayList<>();
+          for (int i = 0; i < 3; i++) {
+            parts.add(promised(keeper, got));
+          }
+          Futures.sequence(parts, system.dispatcher())
+              .foreach(causes -> tell(sink, joined(got, causes)), system.dispatcher());
+        });
+  }
+
+  /** The second future is older than the callback that returns it, and completes last. */
+  private void scalaFlatMap() {
+    ActorRef sink = Doer.sink(system, "sink");
+    ActorRef keeper = keeper();
+    Doer.once(
+        system,
+        "joiner",
+        (got, context) -> {
+          Promise<String> second = Promise.apply();
+          Future<String> first = promised(keeper, got);
+          Future<String> both = first.flatMap(unused -> second.future(), system.dispatcher());
+          both.foreach(
+              cause -> tell(sink, joined(got, List.of(cause, first.value().get().get()))),
+              system.dispatcher());
+          Consumer<String> complete = second::success;
+          later(SHORT.multipliedBy(5), keeper, got.then("second").with(complete));
+        });
+  }
+
+  private void stageJoins() {
+    ActorRef sink = Doer.sink(system, "sink");
+    ActorRef keeper = keeper();
+    Doer.once(
+        system,
+        "joiner",
+        (got, context) -> {
+          CompletableFuture<String> a = staged(keeper, got);
+          CompletableFuture<String> b = staged(keeper, got);
+          a.thenCombine(b, List::of).thenAccept(causes -> Doer.tell(sink, joined(got, causes)));
+          Runnable both = () -> Doer.tell(sink, joined(got, List.of(a.join(), b.join())));
+          CompletableFuture.allOf(a, b).thenRunAsync(both);
+          a.thenCompose(unused -> b.minimalCompletionStage()).thenRun(both);
+          a.acceptEither(
+              new CompletableFuture<>(), cause -> Doer.tell(sink, joined(got, List.of(cause))));
+        });
+  }
+
+  private void stageAsync() {
+    ActorRef sink = Doer.sink(system, "sink");
+    Doer.once(
+        system,
+        "worker",
+        (got, context) -> {
+          CompletableFuture.supplyAsync(() -> got.then("java"))
+              .thenAccept(note -> Doer.tell(sink, note));
+          Future<Note> scala = Futures.future(() -> got.then("scala"), system.dispatcher());
+          // The task runs on a future that was born complete.
+          Patterns.pipe(scala, system.dispatcher()).to(sink);
+        });
+  }
+
+  /** A thread that knows nothing of actors completes the futures. */
+  private void foreignPool() throws Exception {
+    ActorRef sink = Doer.sink(system, "sink");
+    CompletableFuture<String> stage = new CompletableFuture<>();
+    Promise<String> promise = Promise.apply();
+    CountDownLatch waiting = new CountDownLatch(1);
+    stage.thenRun(() -> Doer.tell(sink, Note.root("unowned")));
+    Doer.once(
+        system,
+        "waiter",
+        (got, context) -> {
+          stage.thenAccept(cause -> Doer.tell(sink, joined(got, List.of(cause))));
+          promise.future().foreach(c -> tell(sink, joined(got, List.of(c))), system.dispatcher());
+          waiting.countDown();
+        });
+    waiting.await();
+    Runnable complete =
+        () -> {
+          stage.complete("root");
+          promise.success("root");
+        };
+    new Thread(complete, "database-driver").start();
+  }
+
+  private void scheduler() {
+    ActorRef sink = Doer.sink(system, "sink");
+    Scheduler scheduler = system.scheduler();
+    ExecutionContext pool = system.dispatcher();
+    Doer.once(
+        system,
+        "armer",
+        (got, context) -> {
+          later(SHORT, sink, got.then("once"));
+          scheduler.scheduleOnce(SHORT, sink, got.then("never"), pool, sink).cancel();
+          AtomicInteger rounds = new AtomicInteger();
+          Runnable round =
+              () -> {
+                if (rounds.incrementAndGet() <= 3) {
+                  Doer.tell(sink, got.then("round"));
+                }
+              };
+          scheduler.scheduleWithFixedDelay(SHORT, SHORT, round, pool);
+          Callable<CompletionStage<Note>> delayed =
+              () -> CompletableFuture.completedFuture(got.then("delayed"));
+          Patterns.after(SHORT, scheduler, pool, delayed).thenAccept(n -> Doer.tell(sink, n));
+          Callable<CompletionStage<Object>> attempt =
+              () -> {
+                Doer.tell(sink, got.then("attempt"));
+                return CompletableFuture.failedFuture(new IllegalStateException("as planned"));
+              };
+          Patterns.retry(attempt, 2, SHORT, scheduler, pool);
+        });
+  }
+
+  private void later(Duration delay, ActorRef target, Note note) {
+    system.scheduler().scheduleOnce(delay, target, note, system.dispatcher(), ActorRef.noSender());
+  }
+
+  /** An actor that completes the future in each note with the name of its own step. */
+  @SuppressWarnings("unchecked")
+  private ActorRef keeper() {
+    return Doer.spawn(
+        system,
+        "keeper",
+        (got, context) -> ((Consumer<String>) got.note().with()).accept(got.name()));
+  }
+
+  private static Future<String> promised(ActorRef keeper, Got got) {
+    Promise<String> promise = Promise.apply();
+    Doer.tell(keeper, got.then("keep").with((Consumer<String>) promise::success));
+    return promise.future();
+  }
+
+  private static CompletableFuture<String> staged(ActorRef keeper, Got got) {
+    CompletableFuture<String> stage = new CompletableFuture<>();
+    Doer.tell(keeper, got.then("keep").with((Consumer<String>) stage::complete));
+    return stage;
+  }
+
+  private static Note joined(Got setUp, Iterable<String> causes) {
+    Note note = setUp.then("joined");
+    for (String cause : causes) {
+      note = note.alsoCausedBy(cause);
+    }
+    return note;
+  }
+
+  /** For Scala's callbacks, which return a value. */
+  private static boolean tell(ActorRef target, Note note) {
+    Doer.tell(target, note);
+    return true;
+  }
+}

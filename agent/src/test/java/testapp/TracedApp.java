@@ -1,0 +1,42 @@
+package testapp;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.apache.pekko.actor.ActorRef;
+import org.apache.pekko.actor.ActorSystem;
+
+/** The local scenarios, after a check that OpenTelemetry's context follows a message. */
+public final class TracedApp {
+  /** The other agent's own copy of its API, which it puts in the bootstrap class loader. */
+  private static final String CONTEXT =
+      "io.opentelemetry.javaagent.shaded.io.opentelemetry.context.Context";
+
+  private TracedApp() {}
+
+  public static void main(String[] arguments) throws Exception {
+    Class<?> context = Class.forName(CONTEXT);
+    Class<?> keyType = Class.forName(CONTEXT + "Key");
+    Object key = keyType.getMethod("named", String.class).invoke(null, "test");
+    Callable<Object> current = () -> context.getMethod("current").invoke(null);
+    Object marked =
+        context.getMethod("with", keyType, Object.class).invoke(current.call(), key, "kept");
+    CompletableFuture<Object> seen = new CompletableFuture<>();
+    ActorSystem system = ActorSystem.create("traced", Scene.config(""));
+    Scene.play(
+        "traced",
+        1,
+        () -> {
+          ActorRef reader =
+              Doer.spawn(
+                  system,
+                  "reader",
+                  (got, unused) ->
+                      seen.complete(context.getMethod("get", keyType).invoke(current.call(), key)));
+          AutoCloseable scope = (AutoCloseable) context.getMethod("makeCurrent").invoke(marked);
+          Doer.tell(reader, Note.root("traced"));
+          scope.close();
+        });
+    System.out.println("context " + seen.get());
+    LocalApp.main(arguments);
+  }
+}
