@@ -28,6 +28,7 @@
     <module>lab/dispatch</module>
     <module>lab/simulator</module>
     <module>cli</module>
+    <module>bench</module>
   </modules>
 
   <properties>

@@ -1,0 +1,23 @@
+package io.causeline.bench;
+
+import io.causeline.bench.agent.CostCommand;
+import io.causeline.bench.agent.LatencyCommand;
+import io.causeline.bench.agent.TrafficCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** What {@code bench/run} starts. */
+@Command(
+    name = "bench/run",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {CostCommand.class, TrafficCommand.class, LatencyCommand.class})
+public final class Benchmarks {
+  private Benchmarks() {}
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new Benchmarks()).execute(args));
+  }
+}

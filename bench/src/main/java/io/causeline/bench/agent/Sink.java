@@ -1,0 +1,132 @@
+package io.causeline.bench.agent;
+
+import io.causeline.rules.RuleCompiler;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.protocol.Frame;
+import io.causeline.wire.protocol.Frames;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Stands where the monitors would. An agent does the same work for it as for them, and it counts
+ * what arrives, so that a run in which the agent shed records is not taken for a cheap one.
+ */
+final class Sink implements AutoCloseable {
+  private static final String RULES =
+      """
+      show shipment
+      rule paid-release {
+        when Station sends DockRelease(shipment: s)
+        must be preceded by Station sends CaptureAck(shipment: s) within 1m
+      }
+      """;
+
+  /** Everything on the wire above TCP: batches, their framing, and pings. */
+  final AtomicLong bytes = new AtomicLong();
+
+  final AtomicLong records = new AtomicLong();
+  final AtomicLong losses = new AtomicLong();
+
+  /** Like a stopped process: connections are accepted, and nothing is read. */
+  volatile boolean stalled;
+
+  private final ServerSocket server = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
+  private final Frame.Plan plan;
+  private final Map<Long, Integer> nodes = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> nextBatches = new ConcurrentHashMap<>();
+  private final AtomicInteger lastNode = new AtomicInteger();
+
+  Sink() throws IOException, RuleException {
+    plan = new Frame.Plan(RuleCompiler.compile("bench", RULES).capturePlan(1).encode(), false);
+    inBackground(
+        () -> {
+          while (true) {
+            Socket socket = server.accept();
+            inBackground(() -> serve(socket));
+          }
+        });
+  }
+
+  String address() {
+    return "127.0.0.1:" + server.getLocalPort();
+  }
+
+  void resetCounts() {
+    bytes.set(0);
+    records.set(0);
+    losses.set(0);
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+
+  private void serve(Socket socket) throws IOException {
+    try (socket) {
+      socket.setTcpNoDelay(true);
+      var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+      long token = ((Frame.Hello) next(in)).token();
+      int node = nodes.computeIfAbsent(token, unused -> lastNode.incrementAndGet());
+      long wanted = nextBatches.getOrDefault(node, 0L);
+      send(socket, new Frame.Welcome(1, node, now(), wanted, List.of(address())));
+      send(socket, plan);
+      for (Frame frame = next(in); !(frame instanceof Frame.Goodbye); frame = next(in)) {
+        bytes.addAndGet(Frames.encode(frame).length);
+        if (frame instanceof Frame.Ping ping) {
+          send(socket, new Frame.Pong(ping.nonce(), now(), 0));
+        } else if (frame instanceof Frame.Batch batch) {
+          BatchHeader header = BatchHeader.read(batch.bytes());
+          records.addAndGet(header.records());
+          losses.addAndGet(header.notices().size());
+          nextBatches.put(node, header.number() + 1);
+          send(socket, new Frame.Ack(header.number()));
+        }
+      }
+    }
+  }
+
+  private Frame next(DataInputStream in) throws IOException {
+    while (stalled && !server.isClosed()) {
+      LockSupport.parkNanos(100_000_000);
+    }
+    return Frames.read(in);
+  }
+
+  private static void send(Socket socket, Frame frame) throws IOException {
+    socket.getOutputStream().write(Frames.encode(frame));
+  }
+
+  private static long now() {
+    return 1_800_000_000_000_000L + System.nanoTime() / 1000;
+  }
+
+  private interface Task {
+    void run() throws IOException;
+  }
+
+  private static void inBackground(Task task) {
+    Thread thread =
+        new Thread(
+            () -> {
+              try {
+                task.run();
+              } catch (IOException closed) {
+                // The application has ended, or the sink has.
+              }
+            });
+    thread.setDaemon(true);
+    thread.start();
+  }
+}
