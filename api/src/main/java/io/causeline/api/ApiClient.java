@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +42,7 @@ public final class ApiClient {
    * @param credentials null for a loopback cluster that has none
    */
   public ApiClient(List<String> addresses, @Nullable Credentials credentials) {
-    SSLContext tls = credentials == null ? null : MonitorTrust.clientContext(credentials);
-    connection = new Connection(addresses.stream().distinct().toList(), tls);
+    connection = new Connection(addresses.stream().distinct().toList(), credentials);
   }
 
   /** The view of a current monitor or, if there is none, of any that answers. */

@@ -1,12 +1,15 @@
 package io.causeline.api;
 
+import io.causeline.ledger.MonitorTrust;
 import io.causeline.report.Json;
+import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each request to whichever monitor answers, and stays with that one while it does. */
@@ -30,11 +34,22 @@ final class Connection {
   private final HttpClient http;
   private volatile @Nullable URI chosen;
 
-  Connection(List<String> addresses, @Nullable SSLContext tls) {
-    String scheme = tls == null ? "http://" : "https://";
+  Connection(List<String> addresses, @Nullable Credentials credentials) {
+    String scheme = credentials == null ? "http://" : "https://";
     monitors = addresses.stream().map(address -> URI.create(scheme + address)).toList();
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    http = (tls == null ? builder : builder.sslContext(tls)).build();
+    http = (credentials == null ? builder : builder.sslContext(tls(credentials))).build();
+  }
+
+  /** The server's role is checked in the handshake, so no request reaches a lesser holder. */
+  private static SSLContext tls(Credentials own) {
+    try {
+      SSLContext context = SSLContext.getInstance("TLSv1.3");
+      context.init(own.keys().getKeyManagers(), new TrustManager[] {MonitorTrust.of(own)}, null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK has no TLS 1.3", e);
+    }
   }
 
   List<URI> monitors() {

@@ -2,7 +2,6 @@ package io.causeline.cli;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Keeps users' text from acting on a terminal. */
 final class Text {
@@ -10,11 +9,17 @@ final class Text {
   private static final Pattern UNSAFE =
       Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\u202A-\\u202E\\u2066-\\u2069]");
 
+  private static final Pattern UNSAFE_IN_LINES = Pattern.compile("(?![\\n\\t])" + UNSAFE);
+
   private Text() {}
 
   /** One line, with each unsafe character written as its escape. */
   static String safe(String text) {
-    return UNSAFE
+    return escape(UNSAFE, text);
+  }
+
+  private static String escape(Pattern unsafe, String text) {
+    return unsafe
         .matcher(text)
         .replaceAll(
             found -> Matcher.quoteReplacement("\\u%04x".formatted((int) found.group().charAt(0))));
@@ -25,7 +30,8 @@ final class Text {
     return number + " " + noun + (number == 1 ? "" : "s");
   }
 
+  /** The same, but line breaks and tabs stay. */
   static String safeLines(String text) {
-    return text.replace('\t', ' ').lines().map(Text::safe).collect(Collectors.joining("\n"));
+    return escape(UNSAFE_IN_LINES, text.stripTrailing());
   }
 }
