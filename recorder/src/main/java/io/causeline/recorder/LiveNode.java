@@ -3,7 +3,9 @@ package io.causeline.recorder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.Notice;
 import io.causeline.wire.protocol.Frame;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -44,6 +46,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   private int generation;
   private final long openedAt = System.nanoTime();
   private long earlierClusterUntil;
+  private long lastBatchAboutPeer = -1;
   private @Nullable ClusterClock clock;
   private @Nullable CapturePlan plan;
   private boolean off;
@@ -128,9 +131,19 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
 
   private void store(byte[] batch) {
     spool.add(batch);
+    // A hole in the batches tells the monitors what this node lost, but nothing about its peers.
+    if (BatchHeader.read(batch).notices().stream().anyMatch(LiveNode::isAboutPeer)) {
+      lastBatchAboutPeer = spool.next() - 1;
+    } else if (lastBatchAboutPeer > uplink.acked() && lastBatchAboutPeer < spool.oldest()) {
+      scribe.losses.repeatPeer();
+    }
     if (folder != null) {
       folder.keep(spool, uplink.acked(), uplink.isConnected());
     }
+  }
+
+  private static boolean isAboutPeer(Notice notice) {
+    return notice instanceof Notice.Loss loss && loss.scope() == Notice.Scope.PEER;
   }
 
   private void startIfReady() {
@@ -229,6 +242,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
       folder.end(true);
     }
     spool.clear();
+    lastBatchAboutPeer = -1;
     identity = unregistered(identity.name());
     encoder = null;
     clock = null;

@@ -26,6 +26,7 @@ final class Losses {
   private final AtomicReference<@Nullable String> departedPeer = new AtomicReference<>();
   private final Map<Integer, Long> gone = new ConcurrentHashMap<>();
   private volatile @Nullable String blindness;
+  private @Nullable String lastPeer;
 
   void dropped(boolean watched) {
     raise(watched ? eventsDropped : stepsDropped);
@@ -66,6 +67,11 @@ final class Losses {
     }
   }
 
+  /** Declares a peer with no agent once more, after the batches that did so were dropped. */
+  void repeatPeer() {
+    departedPeer.compareAndSet(null, lastPeer);
+  }
+
   /** Node ids mean nothing to another cluster of monitors. */
   void forgetGone() {
     gone.clear();
@@ -98,7 +104,8 @@ final class Losses {
       notices.add(new Notice.Loss(from, to, Scope.ALL, lasting));
     }
     if (peer != null || departed != null) {
-      String named = "peer " + (peer != null ? peer : departed) + " has no agent";
+      lastPeer = peer != null ? peer : departed;
+      String named = "peer " + lastPeer + " has no agent";
       notices.add(new Notice.Loss(from, to, Scope.PEER, named));
     }
     for (int node : List.copyOf(gone.keySet())) {

@@ -105,6 +105,9 @@ class SenderTest {
     Await.until("the first batch", () -> !cluster.batchesOf(1).isEmpty());
     monitors.forEach(monitor -> monitor.fault = Fault.ISOLATED);
     long before = recorder.now();
+    recorder.unmonitoredPeer("old:2552", true);
+    recorder.unmonitoredPeer("old:2552", false);
+    Await.until("that is in a batch", () -> recorder.now() > before + 200_000);
     steps(recorder, 150_000);
     long after = recorder.now();
     Await.until("the ring is drained", () -> recorder.now() > after + 500_000);
@@ -118,6 +121,9 @@ class SenderTest {
     assertThat(resumed.startsEpoch()).isTrue();
     assertThat(resumed.firstSeq()).isPositive();
     assertThat(resumed.latestEarlier()).isGreaterThanOrEqualTo(before);
+    Await.until(
+        "the dropped notice is said again",
+        () -> cluster.transcriptOf(1).notices().toString().contains("old:2552"));
   }
 
   @Test
