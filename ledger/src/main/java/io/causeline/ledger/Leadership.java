@@ -29,7 +29,7 @@ final class Leadership {
 
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int WAITING_MAX = 64;
-  private static final long CANDIDATE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long CANDIDATE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private record Candidate(Voter voter, long askedAtNanos) {}
 

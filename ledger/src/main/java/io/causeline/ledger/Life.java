@@ -27,7 +27,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.NetUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,14 +52,14 @@ final class Life implements AutoCloseable {
   private int stalledChecks;
 
   Life(
-      Member member,
+      LedgerConfig config,
       DataFolder folder,
       @Nullable GrpcTlsConfig tls,
       ServerServiceDefinition service,
       int entriesKept)
       throws IOException {
     String life = Long.toHexString(ThreadLocalRandom.current().nextLong());
-    self = new Voter(member.name(), life, member.ledgerAddress());
+    self = new Voter(config.self().name(), life, config.self().ledgerAddress());
     Parameters parameters = new Parameters();
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
@@ -69,7 +68,7 @@ final class Life implements AutoCloseable {
       GrpcConfigKeys.TLS.setConf(parameters, tls);
     }
     RaftProperties properties =
-        RaftSettings.of(NetUtils.createSocketAddr(self.address()), folder.logOf(self), entriesKept);
+        RaftSettings.of(config.listenAddress(), folder.logOf(self), entriesKept);
     server =
         RaftServer.newBuilder()
             .setServerId(self.id())
@@ -82,7 +81,7 @@ final class Life implements AutoCloseable {
     } catch (ExitUtils.ExitException e) {
       ExitUtils.clear();
       server.close();
-      throw new IOException("the ledger cannot listen on " + self.address(), e.getCause());
+      throw new IOException("the ledger cannot listen on " + config.listenAddress(), e.getCause());
     }
   }
 

@@ -5,14 +5,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.util.Collection;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.GrpcUtil;
@@ -37,6 +35,8 @@ final class Peers implements AutoCloseable {
 
   /** The last part is the protocol's version. */
   private static final String SERVICE = "causeline.ledger.v1";
+
+  private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** A call, with the milliseconds that it may take. */
   enum Call {
@@ -65,9 +65,13 @@ final class Peers implements AutoCloseable {
 
   static final byte[] NOTHING = {};
 
-  private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+  /** A connection, and when it was made or last gave an answer. */
+  private record Line(ManagedChannel channel, AtomicLong heardAtNanos) {}
+
+  private final Map<String, Line> lines = new ConcurrentHashMap<>();
   private final Set<String> distrusted = ConcurrentHashMap.newKeySet();
   private final @Nullable GrpcTlsConfig tls;
+  private volatile boolean closed;
 
   Peers(@Nullable GrpcTlsConfig tls) {
     this.tls = tls;
@@ -92,7 +96,13 @@ final class Peers implements AutoCloseable {
   }
 
   CompletableFuture<byte[]> call(String address, Call call, byte[] request) {
-    ManagedChannel channel = channels.computeIfAbsent(address, this::connect);
+    if (closed) {
+      return CompletableFuture.failedFuture(new IOException("this monitor is stopping"));
+    }
+    Line line =
+        lines.computeIfAbsent(
+            address, at -> new Line(connect(at), new AtomicLong(System.nanoTime())));
+    ManagedChannel channel = line.channel();
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     CallOptions options =
         CallOptions.DEFAULT.withDeadlineAfter(call.timeoutMillis, TimeUnit.MILLISECONDS);
@@ -102,6 +112,7 @@ final class Peers implements AutoCloseable {
         new StreamObserver<byte[]>() {
           @Override
           public void onNext(byte[] reply) {
+            line.heardAtNanos().set(System.nanoTime());
             result.complete(reply);
           }
 
@@ -113,8 +124,12 @@ final class Peers implements AutoCloseable {
                   address,
                   cause);
             }
-            // gRPC would otherwise wait ever longer before it tries a dead monitor again.
+            // gRPC and TCP would both wait ever longer before they try a silent monitor again.
             channel.resetConnectBackoff();
+            if (System.nanoTime() - line.heardAtNanos().get() > SILENCE_NANOS
+                && lines.remove(address, line)) {
+              channel.shutdown();
+            }
             result.completeExceptionally(error);
           }
 
@@ -124,22 +139,10 @@ final class Peers implements AutoCloseable {
     return result;
   }
 
-  /** The standings of those that answer in time. */
-  List<Standing> poll(Collection<String> addresses) {
-    List<CompletableFuture<Standing>> asked =
-        addresses.stream()
-            .map(address -> call(address, Call.STANDING, NOTHING))
-            .map(reply -> reply.thenApply(json -> Codec.read(json, Standing.class)))
-            .toList();
-    return asked.stream()
-        .map(reply -> reply.exceptionally(silent -> null).join())
-        .filter(Objects::nonNull)
-        .toList();
-  }
-
   @Override
   public void close() {
-    channels.values().forEach(ManagedChannel::shutdownNow);
+    closed = true;
+    lines.values().forEach(line -> line.channel().shutdownNow());
   }
 
   private ManagedChannel connect(String address) {

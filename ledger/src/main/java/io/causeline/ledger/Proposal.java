@@ -8,7 +8,8 @@ import java.util.Set;
  *
  * @param voters the new group's; a monitor that the operator gave up on has a life that never was
  * @param emptySeats how many of the voters are such, and so are not waited for
- * @param dismissed lost monitors that also lose their place in the cluster
+ * @param dismissed lost monitors whose places go to the enlisted
+ * @param enlisted empty monitors that were started in their stead
  * @param forced on the operator's word, so acknowledged entries may be missing
  */
 record Proposal(
@@ -18,4 +19,14 @@ record Proposal(
     List<Voter> voters,
     int emptySeats,
     Set<String> dismissed,
-    boolean forced) {}
+    List<Member> enlisted,
+    boolean forced) {
+
+  /** Whether one of its lives has ended or gone another way, so that it can never be founded. */
+  boolean isBrokenBy(List<Standing> answers) {
+    Set<String> names = Membership.names(voters);
+    return answers.stream()
+        .filter(one -> names.contains(one.self().name()) && !equals(one.accepted()))
+        .anyMatch(one -> !voters.contains(one.self()) || one.accepted() != null || !one.idle());
+  }
+}

@@ -15,7 +15,6 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.ratis.grpc.GrpcTlsConfig;
-import org.apache.ratis.util.NetUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,11 +57,11 @@ public final class RaftLedger implements Ledger {
   }
 
   static Ledger open(LedgerConfig config, Limits limits) throws IOException {
-    InetSocketAddress address = NetUtils.createSocketAddr(config.self().ledgerAddress());
+    InetSocketAddress address = config.listenAddress();
     if (config.credentials() == null
         && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
       throw new IOException(
-          config.self().ledgerAddress() + " is not on loopback, so the ledger needs credentials");
+          address.getHostString() + " is not on loopback, so the ledger needs credentials");
     }
     RaftLedger ledger = new RaftLedger(config, limits);
     try {

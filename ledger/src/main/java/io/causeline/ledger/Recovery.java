@@ -1,16 +1,15 @@
 package io.causeline.ledger;
 
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,59 +31,97 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
    *
    * @param wallMillis keeps generations rising even where old disks have forgotten their promises
    */
-  static Recovery plan(Collection<Standing> answers, long wallMillis) {
+  static Recovery plan(List<Standing> answers, long wallMillis) {
+    List<List<String>> consents =
+        answers.stream().map(Standing::consent).filter(Objects::nonNull).toList();
+    return plan(
+        answers,
+        consents.isEmpty() ? null : consents.stream().flatMap(List::stream).toList(),
+        wallMillis);
+  }
+
+  /** Refuses the operator's list of lost monitors unless the cluster can go on without them. */
+  static void requirePossibleWithout(List<String> lost, List<Standing> answers) {
+    Set<String> silent = Membership.names(best(answers).voters());
+    for (String name : lost) {
+      if (!silent.contains(name)) {
+        throw new RefusedException(name + " is not one of the voters " + String.join(", ", silent));
+      }
+      if (answers.stream().anyMatch(one -> one.self().name().equals(name))) {
+        throw new RefusedException(name + " is up, so the cluster cannot go on without it");
+      }
+    }
+    answers.forEach(one -> silent.remove(one.self().name()));
+    lost.forEach(silent::remove);
+    if (!silent.isEmpty()) {
+      throw new RefusedException(
+          "start " + String.join(", ", silent) + " first, or name them as lost too");
+    }
+    Recovery plan = plan(answers, lost, 0);
+    if (!plan.possible()) {
+      throw new RefusedException(plan.problem());
+    }
+  }
+
+  private static Recovery plan(
+      List<Standing> answers, @Nullable List<String> givenUp, long wallMillis) {
     if (answers.stream().map(Standing::clusterId).filter(id -> id != 0).distinct().count() > 1) {
       return waiting(
           "the monitors hold the data of different clusters; empty the data folders of those that"
               + " do not belong");
     }
     Standing best = best(answers);
-    Map<String, Voter> seats = new TreeMap<>();
-    best.voters().forEach(voter -> seats.put(voter.name(), voter));
+    Map<String, Voter> absent = new TreeMap<>();
+    best.voters().forEach(voter -> absent.put(voter.name(), voter));
+    int seats = absent.size();
     List<Standing> present =
-        answers.stream().filter(one -> seats.containsKey(one.self().name())).toList();
-    Set<String> absent = new TreeSet<>(seats.keySet());
+        answers.stream().filter(one -> absent.containsKey(one.self().name())).toList();
     present.forEach(one -> absent.remove(one.self().name()));
-    Set<String> givenUp = new TreeSet<>();
-    answers.stream().map(Standing::consent).filter(c -> c != null).forEach(givenUp::addAll);
-    boolean consent = answers.stream().anyMatch(one -> one.consent() != null);
-
     String obstacle =
         best.clusterId() == 0
-            ? againstFounding(best, present, absent)
-            : againstRecovery(seats.size(), present, absent, givenUp, consent);
+            ? againstFounding(best, present, absent.keySet())
+            : againstRecovery(present, absent.keySet(), givenUp);
     if (obstacle != null) {
       return waiting(obstacle);
     }
-    if (!present.stream().allMatch(Standing::idle)) {
+    List<Standing> enlisted =
+        answers.stream()
+            .filter(one -> one.clusterId() == 0 && !present.contains(one))
+            .limit(absent.size())
+            .toList();
+    List<Standing> founding = Stream.concat(present.stream(), enlisted.stream()).toList();
+    if (founding.size() <= seats / 2) {
+      return waiting(
+          "a report must reach %d disks, and %d are left; first start empty monitors, at the lost addresses or new ones"
+              .formatted(seats / 2 + 1, founding.size()));
+    }
+    if (!founding.stream().allMatch(Standing::idle)) {
       return new Recovery(true, null, "there is no leader; the monitors are regrouping");
     }
-    boolean majorityLeft = present.size() > seats.size() / 2;
-    List<Voter> voters = new ArrayList<>(present.stream().map(Standing::self).toList());
-    if (majorityLeft) {
-      // Empty seats keep a majority at three disks, and let the lost monitors return.
-      seats.values().stream()
-          .filter(seat -> absent.contains(seat.name()))
-          .forEach(seat -> voters.add(new Voter(seat.name(), "lost", seat.address())));
-    }
+    // Empty seats keep a majority at three disks, and let the lost monitors return.
+    Stream<Voter> emptySeats =
+        absent.values().stream()
+            .skip(enlisted.size())
+            .map(seat -> new Voter(seat.name(), "lost", seat.address()));
     Standing source = best(present);
     long promised = answers.stream().mapToLong(Standing::promised).max().orElse(0);
-    return new Recovery(
-        true,
+    Proposal proposal =
         new Proposal(
             source.clusterId() != 0
                 ? source.clusterId()
                 : ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
             Math.max(Math.max(promised, best.position().generation()) + 1, wallMillis),
             source.self(),
-            voters,
-            voters.size() - present.size(),
-            majorityLeft ? Set.of() : absent,
-            consent),
-        "the monitors are starting from the data of " + source.self().name());
+            Stream.concat(founding.stream().map(Standing::self), emptySeats).toList(),
+            seats - founding.size(),
+            absent.keySet().stream().limit(enlisted.size()).collect(Collectors.toSet()),
+            enlisted.stream().map(Standing::member).toList(),
+            givenUp != null);
+    return new Recovery(
+        true, proposal, "the monitors are starting from the data of " + source.self().name());
   }
 
-  static Standing best(Collection<Standing> answers) {
+  static Standing best(List<Standing> answers) {
     return answers.stream()
         .max(
             Comparator.comparing(Standing::position)
@@ -113,12 +150,8 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
   }
 
   private static @Nullable String againstRecovery(
-      int voters,
-      List<Standing> present,
-      Set<String> absent,
-      Set<String> givenUp,
-      boolean consent) {
-    if (!givenUp.containsAll(absent) || present.isEmpty()) {
+      List<Standing> present, Set<String> absent, @Nullable List<String> givenUp) {
+    if (present.isEmpty() || !Objects.requireNonNullElse(givenUp, List.of()).containsAll(absent)) {
       return "there is no majority, so nothing is acknowledged; waiting for "
           + String.join(", ", absent)
           + ". If their disks are lost for good, run `causeline monitors recover --without "
@@ -126,7 +159,7 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
           + "`";
     }
     Predicate<Standing> bad = one -> one.clusterId() == 0 && (one.promised() == 0 || one.damaged());
-    if (!consent && present.stream().filter(bad).count() > voters / 2) {
+    if (givenUp == null && present.stream().filter(bad).count() > present.size() / 2) {
       return "nothing is acknowledged, because reports may have been lost with the empty or damaged"
           + " disks of "
           + names(present, bad)

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Standing(
     Voter self,
+    Member member,
     Phase phase,
     long clusterId,
     Position position,

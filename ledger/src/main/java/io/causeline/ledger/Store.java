@@ -69,7 +69,11 @@ final class Store implements AutoCloseable {
       rules = rules.skipping(LOST_IDS);
     }
     head.applied = new Position(proposal.generation(), 0, -1);
-    head.membership = head.membership.without(proposal.dismissed()).withVoters(proposal.voters());
+    Membership membership = head.membership.without(proposal.dismissed());
+    for (Member monitor : proposal.enlisted()) {
+      membership = membership.without(Set.of(monitor.name())).admit(monitor, null);
+    }
+    head.membership = membership.withVoters(proposal.voters());
     try (Database.Writing writing = database.write()) {
       writing.put(Layout.RULES, rules);
       writing.put(Layout.HEAD, head);

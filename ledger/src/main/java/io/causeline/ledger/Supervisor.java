@@ -4,10 +4,8 @@ import io.causeline.ledger.Peers.Call;
 import io.causeline.ledger.Standing.Phase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,13 +46,11 @@ final class Supervisor implements AutoCloseable {
   private final DataFolder folder;
   private final Replica replica;
   private final Peers peers;
+  private final Survey survey;
   private final StoreTransfer transfer;
   private final Leadership leadership;
   private final @Nullable GrpcTlsConfig tls;
   private final Limits limits;
-
-  /** Every address at which a monitor has been heard of. */
-  private final Set<String> addresses = new HashSet<>();
 
   private volatile @Nullable Life life;
   private volatile Replica.@Nullable Reach reach;
@@ -87,7 +83,7 @@ final class Supervisor implements AutoCloseable {
     this.limits = limits;
     transfer = new StoreTransfer(replica, folder, peers);
     leadership = new Leadership(() -> life, config.clock(), timers);
-    config.founders().forEach(founder -> addresses.add(founder.ledgerAddress()));
+    survey = new Survey(peers, config.founders());
   }
 
   @Nullable Life life() {
@@ -109,25 +105,11 @@ final class Supervisor implements AutoCloseable {
       throw new RefusedException(
           "the cluster has a majority and needs no recovery; remove or replace a lost monitor");
     }
-    List<Standing> answers = survey();
-    Set<String> voters = Membership.names(Recovery.best(answers).voters());
-    for (String name : lost) {
-      if (!voters.contains(name)) {
-        throw new RefusedException(name + " is not one of the voters " + String.join(", ", voters));
-      }
-      if (answers.stream().anyMatch(one -> one.self().name().equals(name))) {
-        throw new RefusedException(name + " is up, so the cluster cannot go on without it");
-      }
-    }
-    answers.forEach(one -> voters.remove(one.self().name()));
-    lost.forEach(voters::remove);
+    List<Standing> answers = survey.take(standing());
     if (leaderAmong(answers).isPresent() || Recovery.best(answers).clusterId() == 0) {
       throw new RefusedException("there is nothing to recover: " + problem);
     }
-    if (!voters.isEmpty()) {
-      throw new RefusedException(
-          "start " + String.join(", ", voters) + " first, or name them as lost too");
-    }
+    Recovery.requirePossibleWithout(lost, answers);
     consent = List.copyOf(lost);
   }
 
@@ -162,8 +144,8 @@ final class Supervisor implements AutoCloseable {
     promised = folder.promised();
     Map<Call, Peers.Handler> handlers = new EnumMap<>(leadership.handlers());
     handlers.putAll(transfer.handlers());
-    handlers.put(Call.STANDING, request -> Codec.write(standing()));
-    life = new Life(config.self(), folder, tls, Peers.service(handlers), limits.entriesKept());
+    handlers.put(Call.STANDING, question -> survey.answer(question, standing()));
+    life = new Life(config, folder, tls, Peers.service(handlers), limits.entriesKept());
   }
 
   @Override
@@ -173,7 +155,7 @@ final class Supervisor implements AutoCloseable {
 
   private void seek(Life current) throws IOException {
 
-    List<Standing> answers = survey();
+    List<Standing> answers = survey.take(standing());
     Standing leader = leaderAmong(answers).orElse(null);
     if (accepted != null) {
       honour(current, accepted, answers);
@@ -241,24 +223,13 @@ final class Supervisor implements AutoCloseable {
           proposal, Objects.requireNonNull(reach), config.founders(), config.clock().getAsLong());
       committed = true;
       enter(current, proposal.voters());
-    } else if (isBroken(proposal, answers) || (own && calmMillis() > PATIENCE_MILLIS)) {
+    } else if (proposal.isBrokenBy(answers) || (own && calmMillis() > PATIENCE_MILLIS)) {
       throw new IOException("a monitor left while the cluster was starting");
     } else if (!own && bound.stream().anyMatch(one -> one.self().equals(proposal.proposer()))) {
       calmAtNanos = System.nanoTime();
     } else if (calmMillis() > PATIENCE_MILLIS) {
       throw new IOException(proposal.proposer().name() + " left while the cluster was starting");
     }
-  }
-
-  private static boolean isBroken(Proposal proposal, List<Standing> answers) {
-    Set<String> names = Membership.names(proposal.voters());
-    return answers.stream()
-        .filter(one -> names.contains(one.self().name()))
-        .anyMatch(
-            one ->
-                !proposal.voters().contains(one.self())
-                    || (!proposal.equals(one.accepted())
-                        && (one.accepted() != null || !one.idle())));
   }
 
   private void enter(Life current, List<Voter> voters) throws IOException {
@@ -301,7 +272,7 @@ final class Supervisor implements AutoCloseable {
 
   /** In a group, but with no leader or no vote. */
   private void regroup(Life current, boolean votes) throws IOException {
-    List<Standing> answers = survey();
+    List<Standing> answers = survey.take(standing());
     Standing leader = leaderAmong(answers).orElse(null);
     if (leader == null) {
       unledAtNanos = System.nanoTime();
@@ -392,6 +363,7 @@ final class Supervisor implements AutoCloseable {
     }
     return new Standing(
         current.self(),
+        config.self(),
         phase,
         replica.clusterId(),
         phase == Phase.IDLE ? still.position() : replica.applied(),
@@ -401,17 +373,6 @@ final class Supervisor implements AutoCloseable {
         folder.damaged(),
         accepted,
         consent);
-  }
-
-  /** This monitor's standing, and that of each other one that answers. */
-  private List<Standing> survey() {
-    List<Standing> answers = new ArrayList<>(List.of(standing()));
-    answers.get(0).voters().forEach(voter -> addresses.add(voter.address()));
-    Set<String> others = new HashSet<>(addresses);
-    others.remove(config.self().ledgerAddress());
-    answers.addAll(peers.poll(others));
-    answers.forEach(one -> one.voters().forEach(voter -> addresses.add(voter.address())));
-    return answers;
   }
 
   /** A leader of an earlier generation has yet to notice that it is alone. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
-import java.util.List;
 import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -23,8 +22,10 @@ class AddresseeTest {
     try (TestCluster cluster = new TestCluster(dir, 1).startAll();
         Peers peers = new Peers(null)) {
       String address = cluster.member(0).ledgerAddress();
-      cluster.await("it answers", () -> !peers.poll(List.of(address)).isEmpty());
-      Standing now = peers.poll(List.of(address)).get(0);
+      // Connects, under a longer deadline.
+      peers.call(address, Peers.Call.OFFER, Peers.NOTHING).get();
+      Standing now =
+          Codec.read(peers.call(address, Peers.Call.STANDING, Peers.NOTHING).get(), Standing.class);
       ManagedChannel channel =
           NettyChannelBuilder.forAddress(NetUtils.createSocketAddr(address)).usePlaintext().build();
       var raft = RaftServerProtocolServiceGrpc.newBlockingStub(channel);

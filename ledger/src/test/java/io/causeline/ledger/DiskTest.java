@@ -69,6 +69,25 @@ class DiskTest {
   }
 
   @Test
+  void aMinorityGoesOnOnlyWithEnoughNewMonitorsForAMajority() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 3).startAll()) {
+      cluster.get(0).submit(Samples.reports(0, 5)).get();
+      cluster.stop(1, 2);
+      cluster.awaitProblem(0, "no majority");
+      assertThatThrownBy(() -> cluster.get(0).recoverWithout(List.of("m1", "m2")).get())
+          .hasMessageContaining("first start empty monitors");
+      cluster.start(3);
+      cluster.awaitProblem(3, "no majority");
+
+      cluster.get(0).recoverWithout(List.of("m1", "m2")).get();
+
+      cluster.awaitReady();
+      cluster.assertAllServe(5);
+      assertThat(cluster.get(3).view().health().voters()).containsExactly("m0", "m2", "m3");
+    }
+  }
+
+  @Test
   void anotherClustersDataIsNeitherUsedNorOverwritten() throws Exception {
     Path stranger;
     try (TestCluster other = new TestCluster(dir.resolve("other"), 1).startAll()) {

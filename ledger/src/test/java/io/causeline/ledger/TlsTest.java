@@ -1,6 +1,5 @@
 package io.causeline.ledger;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.wire.protocol.Credentials;
@@ -28,12 +27,12 @@ class TlsTest {
       cluster.startAll();
       String address = cluster.member(0).ledgerAddress();
 
-      assertThat(ask(address, monitor)).hasSize(1);
-      assertThat(ask(address, null)).isEmpty();
-      assertThat(ask(address, ours.issue("admin"))).isEmpty();
+      ask(address, monitor);
+      assertRefused(address, null);
+      assertRefused(address, ours.issue("admin"));
       Path outsider = new TestAuthority(dir.resolve("theirs")).issue("monitor");
       Files.write(outsider.resolve("ca.pem"), Files.readAllBytes(monitor.resolve("ca.pem")));
-      assertThat(ask(address, outsider)).isEmpty();
+      assertRefused(address, outsider);
       try (Socket socket = new Socket()) {
         socket.connect(NetUtils.createSocketAddr(address));
         socket.getOutputStream().write(new byte[4096]);
@@ -53,13 +52,16 @@ class TlsTest {
         .hasMessageContaining("needs credentials");
   }
 
-  private static List<Standing> ask(String address, @Nullable Path credentials) throws Exception {
+  private static void assertRefused(String address, @Nullable Path credentials) {
+    assertThatThrownBy(() -> ask(address, credentials)).hasMessageContaining("UNAVAILABLE");
+  }
+
+  private static void ask(String address, @Nullable Path credentials) throws Exception {
     try (Peers peers =
         new Peers(
             credentials == null ? null : MonitorTrust.mutualTls(Credentials.load(credentials)))) {
-      // Twice, because the first call also pays for the handshake.
-      peers.poll(List.of(address));
-      return peers.poll(List.of(address));
+      // A call that may take long enough for any handshake.
+      peers.call(address, Peers.Call.OFFER, Peers.NOTHING).get();
     }
   }
 }

@@ -1,0 +1,51 @@
+package io.causeline.ledger;
+
+import io.causeline.ledger.Peers.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Asks every monitor that has been heard of how it stands. */
+final class Survey {
+  private final Peers peers;
+  private final Set<String> addresses = ConcurrentHashMap.newKeySet();
+
+  Survey(Peers peers, List<Member> founders) {
+    this.peers = peers;
+    founders.forEach(founder -> addresses.add(founder.ledgerAddress()));
+  }
+
+  /** The asker's own standing, then that of each other monitor that answers in time. */
+  List<Standing> take(Standing own) {
+    learnFrom(own);
+    // A monitor with no data says where it is, so that a recovery can give it a lost one's seat.
+    byte[] question = own.clusterId() == 0 ? Codec.write(own.self().address()) : Peers.NOTHING;
+    List<CompletableFuture<Standing>> asked =
+        addresses.stream()
+            .filter(address -> !address.equals(own.self().address()))
+            .map(address -> peers.call(address, Call.STANDING, question))
+            .map(reply -> reply.thenApply(json -> Codec.read(json, Standing.class)))
+            .toList();
+    List<Standing> answers = new ArrayList<>(List.of(own));
+    asked.stream()
+        .map(reply -> reply.exceptionally(silent -> null).join())
+        .filter(Objects::nonNull)
+        .forEach(answers::add);
+    answers.forEach(this::learnFrom);
+    return answers;
+  }
+
+  byte[] answer(byte[] question, Standing own) {
+    if (question.length > 0) {
+      addresses.add(Codec.read(question, String.class));
+    }
+    return Codec.write(own);
+  }
+
+  private void learnFrom(Standing standing) {
+    standing.voters().forEach(voter -> addresses.add(voter.address()));
+  }
+}
