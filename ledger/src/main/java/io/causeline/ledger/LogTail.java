@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -18,6 +20,8 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
  * without this monitor hearing of it. Reading stops at the first hole or damaged entry.
  */
 final class LogTail {
+  private static final Pattern CLOSED_SEGMENT = Pattern.compile("log_[0-9]+-([0-9]+)");
+
   private final Consumer<LogEntryProto> consumer;
   private Position end;
   private boolean broken;
@@ -36,6 +40,7 @@ final class LogTail {
           files
               .map(LogSegmentPath::matchLogSegment)
               .filter(Objects::nonNull)
+              .filter(segment -> !endsBefore(segment, applied.index()))
               .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
               .toList();
     }
@@ -54,6 +59,11 @@ final class LogTail {
       }
     }
     return tail.end;
+  }
+
+  private static boolean endsBefore(LogSegmentPath segment, long index) {
+    Matcher closed = CLOSED_SEGMENT.matcher(segment.getPath().getFileName().toString());
+    return closed.matches() && Long.parseLong(closed.group(1)) < index;
   }
 
   private void next(LogEntryProto entry) {
