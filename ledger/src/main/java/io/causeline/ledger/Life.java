@@ -23,6 +23,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.util.ExitUtils;
@@ -112,7 +113,8 @@ final class Life implements AutoCloseable {
     RaftMachine state = machine;
     Throwable failure = state == null ? null : state.failure();
     if (failure != null) {
-      return "the ledger cannot write to its disk: " + failure.getMessage();
+      return "the ledger cannot write to its disk: "
+          + Throwables.getRootCause(failure).getMessage();
     }
     RaftServer.Division group = division;
     LifeCycle.State phase = group == null ? null : group.getInfo().getLifeCycleState();

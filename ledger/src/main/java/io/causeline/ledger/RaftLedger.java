@@ -25,8 +25,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftLedger implements Ledger {
   static {
-    // Ratis logs a stack trace for each message that a dead monitor misses.
-    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.ratis", "error");
+    // Ratis logs a stack trace for each message that a dead or stopping monitor misses.
+    String ratis = "org.slf4j.simpleLogger.log.org.apache.ratis";
+    System.getProperties().putIfAbsent(ratis, "error");
+    System.getProperties().putIfAbsent(ratis + ".server.RaftServer$Division", "off");
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftLedger.class);
