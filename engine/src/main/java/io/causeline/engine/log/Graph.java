@@ -1,0 +1,112 @@
+package io.causeline.engine.log;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's view of the records: the step log, and beneath it the excerpts that the key at hand
+ * has kept of expired ones. So one search and one chain builder serve old and new events alike.
+ */
+public final class Graph {
+  private final StepLog log;
+  private final ByteReader in = new ByteReader(new byte[0]);
+  private Long2ObjectOpenHashMap<Fact> kept = new Long2ObjectOpenHashMap<>();
+
+  public Graph(StepLog log) {
+    this.log = log;
+  }
+
+  public StepLog log() {
+    return log;
+  }
+
+  public boolean load(long id, Vertex into) {
+    if (log.load(id, into)) {
+      return true;
+    }
+    Fact fact = kept.get(id);
+    if (fact != null) {
+      into.set(fact.vertex());
+    }
+    return fact != null;
+  }
+
+  public @Nullable Vertex vertex(long id) {
+    Vertex vertex = new Vertex();
+    return load(id, vertex) ? vertex : null;
+  }
+
+  public @Nullable Fact fact(long id) {
+    Vertex vertex = new Vertex();
+    if (!log.load(id, vertex) || !log.seekActorId(id, in)) {
+      return kept.get(id);
+    }
+    Object actorId = Values.read(in);
+    return new Fact(vertex, actorId, values(vertex));
+  }
+
+  /** The values of a record that is in the step log. */
+  public @Nullable Object[] values(Vertex record) {
+    @Nullable Object[] values = new Object[shape(record).fields().size()];
+    if (values.length > 0 && log.seekValues(record.id, in)) {
+      for (int at = 0; at < values.length; at++) {
+        values[at] = Values.read(in);
+      }
+    }
+    return values;
+  }
+
+  public @Nullable Object actorId(long id) {
+    if (log.seekActorId(id, in)) {
+      return Values.read(in);
+    }
+    Fact fact = kept.get(id);
+    return fact == null ? Values.UNREADABLE : fact.actorId();
+  }
+
+  public Role role(Vertex record) {
+    return log.roles.get(record.role);
+  }
+
+  public Shape shape(Vertex record) {
+    return log.shapes.get(record.shape);
+  }
+
+  public boolean isEntity(Vertex record) {
+    return role(record).nature() == Role.Nature.ENTITY;
+  }
+
+  /** Adds an excerpt's records, and links them forward among themselves. */
+  public void keep(List<Fact> excerpt) {
+    List<Vertex> added = new ArrayList<>();
+    for (Fact fact : excerpt) {
+      if (kept.putIfAbsent(fact.vertex().id, fact) == null) {
+        added.add(fact.vertex());
+      }
+    }
+    for (Vertex record : added) {
+      Fact sender = record.receivesMessage() ? kept.get(record.cause) : null;
+      if (sender != null) {
+        record.nextSibling = sender.vertex().firstChild;
+        sender.vertex().firstChild = record.id;
+      }
+      Fact before = Stamp.isRecord(record.previous) ? kept.get(record.previous) : null;
+      if (before != null) {
+        before.vertex().next = record.id;
+      }
+    }
+  }
+
+  public void forgetExcerpts() {
+    if (!kept.isEmpty()) {
+      kept = new Long2ObjectOpenHashMap<>();
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.causeline.engine.log;
+
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The starts and stops in the step log of one stripe of entities. Most entities live once and cost
+ * one map entry, in which the stop replaces the start.
+ */
+public final class Incarnations {
+  private static final int OVERLAPS_MAX = 100_000;
+
+  private final StepLog log;
+  private final Long2LongOpenHashMap latest = new Long2LongOpenHashMap();
+  private final Long2ObjectOpenHashMap<LongArrayList> several = new Long2ObjectOpenHashMap<>();
+
+  /** Entities that once lived twice at the same time. This outlives the records that showed it. */
+  private final LongLinkedOpenHashSet overlapped = new LongLinkedOpenHashSet();
+
+  Incarnations(StepLog log) {
+    this.log = log;
+  }
+
+  /** Takes pairs of an entity and the record of its start, or the negated record of its stop. */
+  public void add(LongArrayList pairs) {
+    long[] words = pairs.elements();
+    for (int at = 0; at < pairs.size(); at += 2) {
+      long entity = words[at];
+      long record = words[at + 1];
+      long known = latest.put(entity, record);
+      LongArrayList records = several.isEmpty() ? null : several.get(entity);
+      if (records != null) {
+        records.add(Math.abs(record));
+      } else if (known != Stamp.NONE && !isStopOf(known, record)) {
+        several.put(entity, LongArrayList.of(Math.abs(known), Math.abs(record)));
+      }
+    }
+  }
+
+  private static boolean isStopOf(long start, long stop) {
+    return start > 0 && stop < 0 && Stamp.node(start) == Stamp.node(-stop);
+  }
+
+  /** The entity's starts and stops that are known, by clock. */
+  public List<Vertex> of(long entity) {
+    List<Vertex> found = new ArrayList<>();
+    for (long record : several.getOrDefault(entity, LongArrayList.of(Math.abs(latest.get(entity))))) {
+      Vertex vertex = new Vertex();
+      if (log.load(record, vertex)) {
+        found.add(vertex);
+      }
+    }
+    found.sort(Comparator.<Vertex>comparingLong(at -> at.clock).thenComparingLong(at -> at.id));
+    return found;
+  }
+
+  public boolean livedOnce(long entity) {
+    return !several.containsKey(entity);
+  }
+
+  public boolean everOverlapped(long entity) {
+    return overlapped.contains(entity);
+  }
+
+  void purge() {
+    latest.values().removeIf(record -> log.isExpired(Math.abs(record)));
+    several.keySet().forEach(this::noteOverlap);
+    several.values().forEach(records -> records.removeIf(log::isExpired));
+    several.values().removeIf(LongArrayList::isEmpty);
+  }
+
+  private void noteOverlap(long entity) {
+    List<Vertex> records = of(entity);
+    for (int at = 1; at < records.size(); at++) {
+      Vertex after = records.get(at);
+      if (after.kind == RecordKind.STOP && Stamp.node(records.get(at - 1).id) != Stamp.node(after.id)) {
+        overlapped.add(entity);
+      }
+    }
+    if (overlapped.size() > OVERLAPS_MAX) {
+      overlapped.removeFirstLong();
+    }
+  }
+}

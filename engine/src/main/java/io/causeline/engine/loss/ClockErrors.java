@@ -1,0 +1,36 @@
+package io.causeline.engine.loss;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** The worst error of any node's clock since a given time. */
+public final class ClockErrors {
+  private static final int STEPS_MAX = 64;
+
+  /** Errors fall as times rise: a smaller error that is also older can never be the worst. */
+  private final LongArrayList times = new LongArrayList();
+
+  private final LongArrayList errors = new LongArrayList();
+
+  public void add(long time, long error) {
+    long latest = times.isEmpty() ? time : Math.max(time, times.topLong());
+    while (!errors.isEmpty() && errors.topLong() <= error) {
+      errors.popLong();
+      times.popLong();
+    }
+    times.add(latest);
+    errors.add(error);
+    if (times.size() > STEPS_MAX) {
+      times.removeLong(0);
+      errors.removeLong(1);
+    }
+  }
+
+  /** How far apart the clocks of two simultaneous events since {@code time} can be. */
+  public long skewSince(long time) {
+    int at = times.size() - 1;
+    while (at > 0 && times.getLong(at - 1) >= time) {
+      at--;
+    }
+    return at < 0 ? 0 : 2 * errors.getLong(at);
+  }
+}

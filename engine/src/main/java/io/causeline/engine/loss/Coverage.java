@@ -1,0 +1,88 @@
+package io.causeline.engine.loss;
+
+/** What the engine has seen of the run, and so what its silence about an event is worth. */
+public final class Coverage {
+  public final ClockErrors clocks = new ClockErrors();
+
+  /** Where an event that a rule names may be missing. */
+  final Intervals lostEvents = new Intervals();
+
+  private final Intervals lostLinks = new Intervals();
+  private final Intervals abandonedEntities = new Intervals();
+
+  /** The unread times of nodes that are no longer waited for. They may still arrive. */
+  Intervals silences = new Intervals();
+
+  long complete;
+  long frontier;
+  private long newLossFrom = Long.MAX_VALUE;
+
+  /** Everything up to this time has been read, or is known as a loss. */
+  public long complete() {
+    return complete;
+  }
+
+  /** Events up to this time are judged. It passes {@link #complete} when a node lags. */
+  public long frontier() {
+    return frontier;
+  }
+
+  public Doubt events(long from, long to) {
+    if (lostEvents.overlaps(from, to) || silences.overlaps(from, to)) {
+      return Doubt.LOST;
+    }
+    return to > complete ? Doubt.PENDING : Doubt.NONE;
+  }
+
+  public Doubt links(long from, long to) {
+    return lostLinks.overlaps(from, to) ? Doubt.LOST : events(from, to);
+  }
+
+  /** Whether an entity may have moved on in this time with no record of its stop. */
+  public boolean hidesHandOff(long from, long to) {
+    return abandonedEntities.overlaps(from, to);
+  }
+
+  public boolean awaitsSilentNode(long from, long to) {
+    return silences.overlaps(from, to);
+  }
+
+  /** The doubt that a search or a record which came to nothing leaves about this time. */
+  public Doubt unknownAt(long clock) {
+    return clock > complete ? Doubt.PENDING : Doubt.LOST;
+  }
+
+  public Intervals lostEvents() {
+    return lostEvents;
+  }
+
+  public void loseEvents(long from, long to) {
+    add(lostEvents, from, to);
+  }
+
+  public void loseLinks(long from, long to) {
+    add(lostLinks, from, to);
+  }
+
+  public void abandonEntities(long clock) {
+    abandonedEntities.add(clock, clock);
+  }
+
+  /** Adds a loss. Matches that were open and clean before it must then be judged again. */
+  public void add(Intervals losses, long from, long to) {
+    if (losses.add(from, to)) {
+      noteNewLoss(from);
+    }
+  }
+
+  void noteNewLoss(long from) {
+    newLossFrom = Math.min(newLossFrom, from);
+  }
+
+  /** The start of the earliest loss that is new since the last call, or {@code Long.MAX_VALUE}. */
+  public long takeNewLoss() {
+    long from = newLossFrom;
+    newLossFrom = Long.MAX_VALUE;
+    return from;
+  }
+}

@@ -1,0 +1,57 @@
+package io.causeline.engine.loss;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A bounded set of inclusive spans of time. When it is full, the oldest spans run together. */
+public final class Intervals {
+  private static final int SPANS_MAX = 4096;
+
+  private final TreeMap<Long, Long> endByStart = new TreeMap<>();
+  private long latest = Long.MIN_VALUE;
+
+  /** Returns false if the span only continues one that was already here. */
+  public boolean add(long from, long to) {
+    Map.Entry<Long, Long> before = endByStart.floorEntry(from);
+    boolean continues = before != null && before.getValue() >= from - 1;
+    long start = before != null && continues ? before.getKey() : from;
+    long end = to;
+    Map<Long, Long> swallowed = endByStart.subMap(start, true, to, true);
+    for (long otherEnd : swallowed.values()) {
+      end = Math.max(end, otherEnd);
+    }
+    swallowed.clear();
+    endByStart.put(start, end);
+    latest = Math.max(latest, end);
+    if (endByStart.size() > SPANS_MAX) {
+      long first = endByStart.pollFirstEntry().getKey();
+      endByStart.put(first, endByStart.pollFirstEntry().getValue());
+    }
+    return !continues;
+  }
+
+  public void addAll(Intervals other) {
+    other.endByStart.forEach(this::add);
+  }
+
+  public boolean overlaps(long from, long to) {
+    if (from > latest || from > to) {
+      return false;
+    }
+    Map.Entry<Long, Long> span = endByStart.floorEntry(to);
+    return span != null && span.getValue() >= from;
+  }
+
+  public void write(ByteWriter out) {
+    out.varint(endByStart.size());
+    endByStart.forEach((from, to) -> out.varint(from).varint(to));
+  }
+
+  public void read(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      add(in.varint(), in.varint());
+    }
+  }
+}

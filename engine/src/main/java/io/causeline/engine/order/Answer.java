@@ -1,0 +1,20 @@
+package io.causeline.engine.order;
+
+/** Yes and no are true whatever was not seen. */
+public enum Answer {
+  YES,
+  NO,
+  UNKNOWN;
+
+  public static Answer of(boolean truth) {
+    return truth ? YES : NO;
+  }
+
+  public Answer and(Answer other) {
+    return this == NO || other == NO ? NO : this == YES ? other : UNKNOWN;
+  }
+
+  public Answer not() {
+    return this == UNKNOWN ? UNKNOWN : of(this == NO);
+  }
+}

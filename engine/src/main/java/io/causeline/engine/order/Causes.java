@@ -1,0 +1,136 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.log.Graph;
+import io.causeline.engine.log.Vertex;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks the causes relation. It needs no forward side: a record has one cause, or two where a
+ * continuation joins.
+ */
+public final class Causes {
+  private static final int RECEIVES_KEPT = 16;
+
+  private final Graph graph;
+  private final int budget;
+  private final Side walk = new Side(-1);
+  private final Vertex from = new Vertex();
+  private final Vertex record = new Vertex();
+  private final Vertex parent = new Vertex();
+  private long ownActor;
+  private @Nullable Predicate<Vertex> allowed;
+  private boolean whole;
+  private int found;
+  private long work;
+
+  public Causes(Graph graph, int budget) {
+    this.graph = graph;
+    this.budget = budget;
+  }
+
+  public long work() {
+    return work;
+  }
+
+  /** Whether {@code a} causes {@code b}, by way of allowed actors and their own two. */
+  public Answer causes(long a, long b, @Nullable Predicate<Vertex> through) {
+    if (!graph.load(a, from) || !graph.load(b, record)) {
+      return Answer.UNKNOWN;
+    }
+    allowed = through;
+    ownActor = record.actor;
+    walk(budget);
+    return found != Side.NO_VISIT ? Answer.YES : whole ? Answer.NO : Answer.UNKNOWN;
+  }
+
+  /** The records from the cause that was last found to its effect. */
+  public LongArrayList path() {
+    LongArrayList path = LongArrayList.of(from.id);
+    walk.trace(found, path);
+    return path;
+  }
+
+  /** Adds a record and its nearest causes. */
+  public void collect(long id, int limit, LongCollection into) {
+    if (graph.load(id, record)) {
+      from.id = Stamp.NONE;
+      from.clock = 0;
+      allowed = null;
+      walk(limit);
+      for (int visit = 0; visit < walk.size(); visit++) {
+        into.add(walk.record(visit));
+      }
+    }
+  }
+
+  /**
+   * Adds a record's footholds: the first few records that it caused. A later event that comes from
+   * any of their actors is after it, however long ago that was.
+   */
+  public void collectEffects(long id, LongCollection into) {
+    LongArrayList effects = LongArrayList.of(id);
+    for (int at = 0; at < effects.size() && graph.load(effects.getLong(at), record); at++) {
+      for (long child = record.firstChild;
+          effects.size() < RECEIVES_KEPT && graph.load(child, parent);
+          child = parent.nextSibling) {
+        effects.add(child);
+      }
+      if (effects.size() < RECEIVES_KEPT && graph.load(record.next, parent)
+          && (parent.causeIndex == Stamp.OWN || parent.onStrand)) {
+        effects.add(parent.id);
+      }
+    }
+    into.addAll(effects);
+  }
+
+  private void walk(int limit) {
+    whole = true;
+    found = Side.NO_VISIT;
+    walk.clear();
+    walk.add(record, Side.NO_VISIT);
+    while (found == Side.NO_VISIT && !walk.isExhausted()) {
+      if (walk.size() > limit) {
+        whole = false;
+        break;
+      }
+      int visit = walk.takeNext();
+      graph.load(walk.record(visit), record);
+      follow(record.cause, record.receivesMessage() && record.causeIndex == 0, visit);
+      if (record.kind == RecordKind.JOIN) {
+        follow(record.previous, false, visit);
+      }
+    }
+    work += walk.size();
+  }
+
+  /** A send causes only its own receives. What else hangs on it passes through to its step. */
+  private void follow(long cause, boolean asItsReceive, int visit) {
+    if (cause == Stamp.NONE) {
+      return;
+    }
+    if (!graph.load(cause, parent)) {
+      whole &= cause != Stamp.UNKNOWN && graph.log().isExpired(cause) && from.clock > graph.log().horizon();
+      return;
+    }
+    if (parent.clock < from.clock) {
+      return;
+    }
+    if (parent.kind == RecordKind.STEP && graph.role(parent).nature() == Role.Nature.OPAQUE) {
+      whole = false;
+    } else if (cause == from.id && (asItsReceive || parent.kind != RecordKind.SEND)) {
+      found = visit;
+    } else if (walk.visitOf(cause) == Side.NO_VISIT && isAllowed(parent)) {
+      walk.add(parent, visit);
+    }
+  }
+
+  private boolean isAllowed(Vertex on) {
+    return allowed == null || on.actor == from.actor || on.actor == ownActor || allowed.test(on);
+  }
+}

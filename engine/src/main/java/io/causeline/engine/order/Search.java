@@ -1,0 +1,243 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.log.Graph;
+import io.causeline.engine.log.Vertex;
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides happened-before by searching from both ends, between the two clocks.
+ *
+ * <p>The sides meet on a record, or on an actor that the forward side reached no later than the
+ * backward side left it. The first moves are the likely witness: the earlier event's receives, and
+ * the later event's causes. "No" needs one of two proofs: nothing was lost between the clocks and
+ * the sides have passed each other, or the later event's whole past since then has been seen.
+ */
+public final class Search {
+  private static final int CAUSES_TRIED_FIRST = 64;
+
+  /** A search that cannot end in "no" by crossing gets this share of the budget. */
+  private static final int SHARE_WHEN_IN_DOUBT = 16;
+
+  private final Graph graph;
+  private final HandOffs handOffs;
+  private final Coverage coverage;
+  private final int budget;
+  private final Side forward = new Side(1);
+  private final Side backward = new Side(-1);
+  private final Vertex from = new Vertex();
+  private final Vertex to = new Vertex();
+  private final Vertex expanding = new Vertex();
+  private final Vertex offered = new Vertex();
+  private final Vertex opposite = new Vertex();
+  private @Nullable Predicate<Vertex> allowed;
+  private boolean pastIsWhole;
+  private boolean edgeInDoubt;
+  private int forwardEnd;
+  private int backwardEnd;
+  private int offeredVisit;
+  private long work;
+
+  public Search(Graph graph, HandOffs handOffs, Coverage coverage, int budget) {
+    this.graph = graph;
+    this.handOffs = handOffs;
+    this.coverage = coverage;
+    this.budget = budget;
+  }
+
+  /** How many records all searches so far have visited. */
+  public long work() {
+    return work;
+  }
+
+  /** Whether {@code a} happened before {@code b}, by way of allowed actors and their own two. */
+  public Answer before(long a, long b, @Nullable Predicate<Vertex> through) {
+    if (Stamp.node(a) == Stamp.node(b) && a >= b) {
+      return Answer.NO;
+    }
+    if (!graph.load(a, from) || !graph.load(b, to)) {
+      return Answer.UNKNOWN;
+    }
+    if (from.clock > to.clock) {
+      return Answer.NO;
+    }
+    begin(through);
+    Answer answer = offer(backward, b, Side.NO_VISIT) || expand(forward) || tryCauses() ? Answer.YES : explore();
+    work += forward.size() + backward.size();
+    return answer;
+  }
+
+  /** The records of the path that the last search found, from its first event to its last. */
+  public LongArrayList path() {
+    LongArrayList path = new LongArrayList();
+    forward.trace(forwardEnd, path);
+    LongArrays.reverse(path.elements(), 0, path.size());
+    if (backwardEnd != Side.NO_VISIT) {
+      path.size(path.size() - (path.topLong() == backward.record(backwardEnd) ? 1 : 0));
+      backward.trace(backwardEnd, path);
+    }
+    return path;
+  }
+
+  /** Looks for the first record after {@code a} that is a goal. On yes, {@link #path} leads to it. */
+  public Answer reach(long a, long untilClock, Predicate<Vertex> goal) {
+    if (!graph.load(a, from)) {
+      return Answer.UNKNOWN;
+    }
+    to.set(from);
+    to.clock = untilClock;
+    begin(null);
+    backwardEnd = Side.NO_VISIT;
+    Answer answer = Answer.NO;
+    while (answer == Answer.NO && !forward.isExhausted()) {
+      forwardEnd = forward.takeNext();
+      graph.load(forward.record(forwardEnd), expanding);
+      if (goal.test(expanding)) {
+        answer = Answer.YES;
+      } else if (forward.size() > budget) {
+        answer = Answer.UNKNOWN;
+      } else {
+        expandForward(forwardEnd);
+      }
+    }
+    work += forward.size();
+    boolean sure = from.clock > graph.log().horizon() && coverage.links(from.clock, untilClock) == Doubt.NONE;
+    return answer == Answer.NO && !sure ? Answer.UNKNOWN : answer;
+  }
+
+  private void begin(@Nullable Predicate<Vertex> through) {
+    allowed = through;
+    pastIsWhole = true;
+    edgeInDoubt = false;
+    forward.clear();
+    backward.clear();
+    forward.add(from, Side.NO_VISIT);
+  }
+
+  private boolean tryCauses() {
+    int visit = 0;
+    long cause = to.cause;
+    for (int left = CAUSES_TRIED_FIRST; left > 0 && Stamp.isRecord(cause); left--) {
+      if (offer(backward, cause, visit)) {
+        return true;
+      }
+      visit = offeredVisit;
+      cause = visit == Side.NO_VISIT ? Stamp.NONE : offered.cause;
+    }
+    return false;
+  }
+
+  private Answer explore() {
+    boolean inLog = from.clock > graph.log().horizon();
+    boolean nothingLost = inLog && coverage.links(from.clock, to.clock) == Doubt.NONE
+        && !coverage.hidesHandOff(from.clock, to.clock);
+    int limit = nothingLost ? budget : Math.max(budget / SHARE_WHEN_IN_DOUBT, Math.min(budget, 1000));
+    while (!backward.isExhausted()) {
+      boolean crossed = forward.isExhausted() || forward.nextClock() > backward.nextClock();
+      if (crossed && nothingLost) {
+        break;
+      }
+      if ((crossed && inLog && !pastIsWhole) || forward.size() + backward.size() > limit) {
+        return Answer.UNKNOWN;
+      }
+      if (expand(crossed || backward.size() <= forward.size() ? backward : forward)) {
+        return Answer.YES;
+      }
+    }
+    return (nothingLost || pastIsWhole) && !edgeInDoubt ? Answer.NO : Answer.UNKNOWN;
+  }
+
+  private boolean expand(Side side) {
+    int visit = side.takeNext();
+    graph.load(side.record(visit), expanding);
+    return side == forward ? expandForward(visit) : expandBackward(visit);
+  }
+
+  private boolean expandForward(int visit) {
+    for (long child = expanding.firstChild; child != Stamp.NONE; child = offered.nextSibling) {
+      if (!graph.load(child, offered)) {
+        // The rest of the list is out of reach.
+        edgeInDoubt |= from.clock > graph.log().horizon();
+        break;
+      }
+      if (accept(forward, visit)) {
+        return true;
+      }
+    }
+    return offer(forward, expanding.next, visit)
+        || (expanding.kind == RecordKind.STOP && offerHandOff(forward, visit));
+  }
+
+  private boolean expandBackward(int visit) {
+    if (expanding.kind == RecordKind.START && graph.isEntity(expanding)) {
+      // An earlier incarnation may lie in whatever was lost.
+      pastIsWhole = false;
+      return offerHandOff(backward, visit);
+    }
+    return offer(backward, expanding.previous, visit)
+        || (expanding.causeIndex != Stamp.OWN && offer(backward, expanding.cause, visit));
+  }
+
+  private boolean offerHandOff(Side side, int visit) {
+    long other = handOffs.across(expanding);
+    edgeInDoubt |= other == Stamp.UNKNOWN;
+    return offer(side, other, visit);
+  }
+
+  /** Adds a record to a side, and returns whether the sides have met. */
+  private boolean offer(Side side, long record, int parent) {
+    offeredVisit = Side.NO_VISIT;
+    if (record == Stamp.NONE) {
+      return false;
+    }
+    if (record == Stamp.UNKNOWN || !graph.load(record, offered)) {
+      boolean tooEarly = record != Stamp.UNKNOWN && graph.log().isExpired(record) && from.clock > graph.log().horizon();
+      pastIsWhole &= side == forward || tooEarly;
+      return false;
+    }
+    return accept(side, parent);
+  }
+
+  private boolean accept(Side side, int parent) {
+    if (offered.clock < from.clock || offered.clock > to.clock || side.visitOf(offered.id) != Side.NO_VISIT) {
+      return false;
+    }
+    if (allowed != null && offered.actor != from.actor && offered.actor != to.actor && !allowed.test(offered)) {
+      return false;
+    }
+    offeredVisit = side.add(offered, parent);
+    Side other = side == forward ? backward : forward;
+    int meeting = other.visitOf(offered.id);
+    if (meeting == Side.NO_VISIT && !offered.onStrand) {
+      meeting = meetOnActor(other);
+    }
+    if (meeting != Side.NO_VISIT) {
+      forwardEnd = side == forward ? offeredVisit : meeting;
+      backwardEnd = side == forward ? meeting : offeredVisit;
+    }
+    return meeting != Side.NO_VISIT;
+  }
+
+  private int meetOnActor(Side other) {
+    int visit = other.bestVisitOf(offered.actor);
+    if (visit == Side.NO_VISIT) {
+      return visit;
+    }
+    long record = other.record(visit);
+    Answer inOrder;
+    if (Stamp.node(record) == Stamp.node(offered.id)) {
+      inOrder = Answer.of(other == forward ? record < offered.id : offered.id < record);
+    } else {
+      graph.load(record, opposite);
+      inOrder = other == forward ? handOffs.inOrder(opposite, offered) : handOffs.inOrder(offered, opposite);
+    }
+    edgeInDoubt |= inOrder == Answer.UNKNOWN;
+    return inOrder == Answer.YES ? visit : Side.NO_VISIT;
+  }
+}

@@ -1,0 +1,171 @@
+package io.causeline.engine.state;
+
+import io.causeline.engine.StateMemory;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.util.Arrays;
+
+/** Blocks of longs in a few sizes, outside the reach of the garbage collector. One thread's. */
+public final class Arena {
+  /** In place of a block's address. */
+  public static final int NONE = 0;
+
+  private static final int OFFSET_BITS = 20;
+  private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
+  private static final int CHUNKS_MAX = 1 << Integer.SIZE - 1 - OFFSET_BITS;
+  private static final int FIRST_CHUNK = 128;
+
+  /** A header word, and 1, 2, 4, 6, 8, 12, 16, 24 and so on cells. */
+  private static final int[] WORDS = new int[33];
+
+  static {
+    Arrays.setAll(WORDS, size -> 1 + Cells.WORDS * (size < 2 ? size + 1 : (2 + size % 2) << size / 2));
+  }
+
+  private final StateMemory memory;
+  private final int[] firstFree = new int[WORDS.length];
+  private LongBuffer[] chunks = new LongBuffer[0];
+  private int chunk = -1;
+  private int used;
+  private long wordsHeld;
+
+  public Arena(StateMemory memory) {
+    this.memory = memory;
+  }
+
+  static int words(int size) {
+    return WORDS[size];
+  }
+
+  /** The smallest size that holds this many words. */
+  static int sizeFor(int words) {
+    int size = 0;
+    while (WORDS[size] < words) {
+      size++;
+    }
+    return size;
+  }
+
+  public long bytesHeld() {
+    return wordsHeld * Long.BYTES;
+  }
+
+  /** Frees every block, and keeps the memory for later use. */
+  public void clear() {
+    Arrays.fill(firstFree, NONE);
+    chunk = -1;
+    wordsHeld = 0;
+  }
+
+  /** Returns {@link #NONE} if memory has run out. */
+  int allocate(int size) {
+    int address = firstFree[size] != NONE ? takeFree(size) : cut(size);
+    wordsHeld += address == NONE ? 0 : WORDS[size];
+    return address;
+  }
+
+  void free(int address, int size) {
+    wordsHeld -= WORDS[size];
+    addFree(address, size);
+  }
+
+  private int takeFree(int size) {
+    int address = firstFree[size];
+    firstFree[size] = (int) get(address);
+    return address;
+  }
+
+  private void addFree(int address, int size) {
+    put(address, firstFree[size]);
+    firstFree[size] = address;
+  }
+
+  private int cut(int size) {
+    while (chunk < 0 || used + WORDS[size] > chunks[chunk].capacity()) {
+      if (chunk + 1 == chunks.length && !grow(WORDS[size])) {
+        return split(size);
+      }
+      chunk++;
+      // The first word stays unused, so that no address is NONE.
+      used = 1;
+    }
+    used += WORDS[size];
+    return chunk << OFFSET_BITS | used - WORDS[size];
+  }
+
+  private boolean grow(int words) {
+    int doubled = chunks.length == 0 ? FIRST_CHUNK : 2 * chunks[chunks.length - 1].capacity();
+    LongBuffer more = chunks.length == CHUNKS_MAX ? null
+        : memory.allocate(Math.min(1 << OFFSET_BITS, Math.max(doubled, 2 * words)));
+    if (more != null) {
+      chunks = Arrays.copyOf(chunks, chunks.length + 1);
+      chunks[chunks.length - 1] = more;
+    }
+    return more != null;
+  }
+
+  private int split(int size) {
+    for (int larger = size + 1; larger < WORDS.length; larger++) {
+      if (firstFree[larger] != NONE) {
+        int address = takeFree(larger);
+        for (int at = WORDS[size]; at + WORDS[size] <= WORDS[larger]; at += WORDS[size]) {
+          addFree(address + at, size);
+        }
+        return address;
+      }
+    }
+    return NONE;
+  }
+
+  long get(int address) {
+    return chunks[address >>> OFFSET_BITS].get(address & OFFSET_MASK);
+  }
+
+  void put(int address, long word) {
+    chunks[address >>> OFFSET_BITS].put(address & OFFSET_MASK, word);
+  }
+
+  void read(int address, long[] into, int words) {
+    LongBuffer from = chunks[address >>> OFFSET_BITS];
+    for (int at = 0; at < words; at++) {
+      into[at] = from.get((address & OFFSET_MASK) + at);
+    }
+  }
+
+  void write(int address, long[] from, int words) {
+    LongBuffer into = chunks[address >>> OFFSET_BITS];
+    for (int at = 0; at < words; at++) {
+      into.put((address & OFFSET_MASK) + at, from[at]);
+    }
+  }
+
+  /** Returns {@link #NONE} if the bytes do not fit. */
+  public int putBytes(byte[] bytes) {
+    int words = wordsFor(bytes.length);
+    int address = 1 + words > WORDS[WORDS.length - 1] ? NONE : allocate(sizeFor(1 + words));
+    if (address != NONE) {
+      long[] padded = new long[words];
+      ByteBuffer.wrap(Arrays.copyOf(bytes, words * Long.BYTES)).asLongBuffer().get(padded);
+      put(address, bytes.length);
+      write(address + 1, padded, words);
+    }
+    return address;
+  }
+
+  public byte[] getBytes(int address) {
+    int length = (int) get(address);
+    long[] padded = new long[wordsFor(length)];
+    read(address + 1, padded, padded.length);
+    ByteBuffer bytes = ByteBuffer.allocate(padded.length * Long.BYTES);
+    bytes.asLongBuffer().put(padded);
+    return Arrays.copyOf(bytes.array(), length);
+  }
+
+  public void freeBytes(int address) {
+    free(address, sizeFor(1 + wordsFor((int) get(address))));
+  }
+
+  private static int wordsFor(int bytes) {
+    return (bytes + Long.BYTES - 1) / Long.BYTES;
+  }
+}

@@ -1,0 +1,224 @@
+package io.causeline.engine.state;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongConsumer;
+
+/**
+ * One partition's state: for each key one block of {@link Cells}, and when to look at it next. A
+ * block's first word is: due tick (39 bits), cells (17), size (6), has a trigger (1), is ageing (1).
+ */
+public final class KeyedCells {
+  public static final long NEVER = Long.MAX_VALUE;
+
+  /** A key is visited up to this much later than it is due. */
+  public static final long TICK_MICROS = 1 << 13;
+
+  public static final int CELLS_MAX = (1 << 17) - 1;
+
+  private static final long AGEING_TICK_MICROS = 1 << 17;
+  private static final long NO_TICK = (1L << 39) - 1;
+  private static final int TICK_SHIFT = 25;
+  private static final int COUNT_SHIFT = 8;
+  private static final int SIZE_SHIFT = 2;
+  private static final int SIZE_MASK = 63;
+  private static final int HAS_TRIGGER = 2;
+  private static final int AGEING = 1;
+
+  private final Arena arena;
+  private final Long2IntOpenHashMap blocks = new Long2IntOpenHashMap();
+  private final Wheel due = new Wheel();
+  private final Wheel ageing = new Wheel();
+  private final Cells moving = new Cells();
+  private int loaded;
+
+  public KeyedCells(Arena arena) {
+    this.arena = arena;
+  }
+
+  public Arena arena() {
+    return arena;
+  }
+
+  public long[] keys() {
+    return blocks.keySet().toLongArray();
+  }
+
+  public void clear() {
+    blocks.clear();
+    blocks.trim();
+    due.clear();
+    ageing.clear();
+    arena.clear();
+  }
+
+  /**
+   * Adds an event, and returns false if there is no room for it.
+   *
+   * @param expires when to visit the key if it has no trigger that the event could concern
+   * @param ages whether the event needs an excerpt when it gets old
+   */
+  public boolean add(long key, int slot, int flags, long record, long clock, boolean trigger, long expires, boolean ages) {
+    int block = blocks.get(key);
+    long header = block == Arena.NONE ? NO_TICK << TICK_SHIFT : arena.get(block);
+    int count = count(header);
+    if (count == CELLS_MAX) {
+      return false;
+    }
+    if (block == Arena.NONE || Arena.words(size(header)) < 1 + (count + 1) * Cells.WORDS) {
+      int size = block == Arena.NONE ? 0 : size(header) + 1;
+      block = move(key, block, header, size);
+      if (block == Arena.NONE) {
+        return false;
+      }
+      header = withSize(header, size);
+    }
+    int at = block + 1 + count * Cells.WORDS;
+    arena.put(at, Cells.head(slot, flags, Arena.NONE));
+    arena.put(at + 1, record);
+    arena.put(at + 2, clock);
+    arena.put(at + 3, 0);
+    header = header + (1 << COUNT_SHIFT) | (trigger ? HAS_TRIGGER : 0);
+    long tick = tick((header & HAS_TRIGGER) != 0 ? clock : expires);
+    if (tick < header >>> TICK_SHIFT) {
+      header = withDue(key, header, tick);
+    }
+    arena.put(block, ages ? withAgeing(key, header, clock) : header);
+    return true;
+  }
+
+  private int move(long key, int block, long header, int size) {
+    int moved = arena.allocate(size);
+    if (moved != Arena.NONE) {
+      if (block != Arena.NONE) {
+        read(block, header, moving);
+        arena.write(moved + 1, moving.words, moving.size * Cells.WORDS);
+        arena.free(block, size(header));
+      }
+      blocks.put(key, moved);
+    }
+    return moved;
+  }
+
+  /** Copies a key's cells out. {@link #store} then refers to this key. */
+  public boolean load(long key, Cells into) {
+    loaded = blocks.get(key);
+    if (loaded != Arena.NONE) {
+      read(loaded, arena.get(loaded), into);
+    }
+    return loaded != Arena.NONE;
+  }
+
+  private void read(int block, long header, Cells into) {
+    into.resize(count(header));
+    arena.read(block + 1, into.words, into.size * Cells.WORDS);
+  }
+
+  /**
+   * Writes back the key that was loaded, without its removed cells.
+   *
+   * @param oldestUnaged the clock of the oldest cell that will need an excerpt, or {@link #NEVER}
+   */
+  public void store(long key, Cells cells, boolean hasTrigger, long dueAt, long oldestUnaged) {
+    long header = arena.get(loaded);
+    cells.compact(arena);
+    if (cells.size == 0) {
+      arena.free(loaded, size(header));
+      blocks.remove(key);
+      return;
+    }
+    int size = Arena.sizeFor(1 + cells.size * Cells.WORDS);
+    int smaller = size < size(header) - 1 ? arena.allocate(size) : Arena.NONE;
+    if (smaller != Arena.NONE) {
+      arena.free(loaded, size(header));
+      blocks.put(key, smaller);
+      loaded = smaller;
+      header = withSize(header, size);
+    }
+    write(key, header, cells, hasTrigger, dueAt, oldestUnaged);
+  }
+
+  /** Adds a whole key from a snapshot, due at once. Returns false if there is no room for it. */
+  public boolean restore(long key, Cells cells) {
+    int size = Arena.sizeFor(1 + cells.size * Cells.WORDS);
+    loaded = move(key, Arena.NONE, 0, size);
+    if (loaded != Arena.NONE) {
+      write(key, withSize(NO_TICK << TICK_SHIFT, size), cells, true, 0, NEVER);
+    }
+    return loaded != Arena.NONE;
+  }
+
+  private void write(long key, long old, Cells cells, boolean hasTrigger, long dueAt, long oldestUnaged) {
+    arena.write(loaded + 1, cells.words, cells.size * Cells.WORDS);
+    long header = old & ~((long) CELLS_MAX << COUNT_SHIFT | HAS_TRIGGER) | (long) cells.size << COUNT_SHIFT | (hasTrigger ? HAS_TRIGGER : 0);
+    if (tick(dueAt) != header >>> TICK_SHIFT) {
+      header = withDue(key, header, tick(dueAt));
+    }
+    arena.put(loaded, oldestUnaged == NEVER ? header : withAgeing(key, header, oldestUnaged));
+  }
+
+  /** Visits each key that is due by {@code now}. A visit must leave it due later than that. */
+  public void forEachDue(long now, LongConsumer visit) {
+    long tick = now / TICK_MICROS;
+    for (LongArrayList keys = due.poll(tick); keys != null; keys = due.poll(tick)) {
+      for (int at = 0; at < keys.size(); at++) {
+        int block = blocks.get(keys.getLong(at));
+        if (block != Arena.NONE && arena.get(block) >>> TICK_SHIFT <= tick) {
+          visit.accept(keys.getLong(at));
+        }
+      }
+    }
+  }
+
+  /** Visits each key with an event this old. A visit must age all such events. */
+  public void forEachAgeing(long clock, LongConsumer visit) {
+    long tick = clock / AGEING_TICK_MICROS;
+    for (LongArrayList keys = ageing.poll(tick); keys != null; keys = ageing.poll(tick)) {
+      for (int at = 0; at < keys.size(); at++) {
+        int block = blocks.get(keys.getLong(at));
+        if (block != Arena.NONE && (arena.get(block) & AGEING) != 0) {
+          arena.put(block, arena.get(block) & ~AGEING);
+          visit.accept(keys.getLong(at));
+        }
+      }
+    }
+  }
+
+  public void forEachWithTrigger(LongConsumer visit) {
+    for (long key : keys()) {
+      if ((arena.get(blocks.get(key)) & HAS_TRIGGER) != 0) {
+        visit.accept(key);
+      }
+    }
+  }
+
+  private long withDue(long key, long header, long tick) {
+    if (tick != NO_TICK) {
+      due.add(tick, key);
+    }
+    return tick << TICK_SHIFT | header & (1L << TICK_SHIFT) - 1;
+  }
+
+  private long withAgeing(long key, long header, long clock) {
+    if ((header & AGEING) == 0) {
+      ageing.add(clock / AGEING_TICK_MICROS + 1, key);
+    }
+    return header | AGEING;
+  }
+
+  private static long withSize(long header, int size) {
+    return header & ~(SIZE_MASK << SIZE_SHIFT) | (long) size << SIZE_SHIFT;
+  }
+
+  private static long tick(long time) {
+    return Math.min(NO_TICK, Math.max(0, time - 1) / TICK_MICROS + 1);
+  }
+
+  private static int count(long header) {
+    return (int) (header >>> COUNT_SHIFT) & CELLS_MAX;
+  }
+
+  private static int size(long header) {
+    return (int) (header >>> SIZE_SHIFT) & SIZE_MASK;
+  }
+}
