@@ -1,5 +1,15 @@
 package io.causeline.engine;
 
+import io.causeline.engine.log.ActorIndex;
+import io.causeline.engine.log.StepLog;
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.Fleet;
+import io.causeline.engine.loss.FleetGaps;
+import io.causeline.engine.match.Matcher;
+import io.causeline.wire.Keys;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
 import java.util.List;
@@ -9,13 +19,35 @@ import org.jspecify.annotations.Nullable;
  * Turns the batches of all nodes into reports and gaps. It does no I/O and reads no clock: time is
  * what watermarks and the roster say. One thread calls it. It starts with no partition.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Engine {
-  public Engine(EngineConfig config) {}
+  private final StepLog log;
+  private final Coverage coverage = new Coverage();
+  private final FleetGaps gaps;
+  private final Fleet fleet;
+  private final Matcher matcher;
+  private final Ingestion ingestion;
+  private long purgedAt;
+
+  public Engine(EngineConfig config) {
+    Team team = new Team(config.threads(), config.executor());
+    log = new StepLog(config.stepLogBytes(), config.stepLogMicros());
+    ActorIndex index = new ActorIndex(log, team.size());
+    gaps = new FleetGaps(log, coverage);
+    fleet = new Fleet(log, coverage, gaps);
+    matcher = new Matcher(config, team, log, index, coverage, gaps);
+    ingestion = new Ingestion(log, index, coverage, gaps, matcher, team);
+  }
 
   /** Sets the rules that are on. Call it before the first batch that was read under them. */
   public void install(List<InstalledRule> rules) {
-    throw new UnsupportedOperationException();
+    matcher.finishAdoptions();
+matcher.install(rules);
+ingestion.planChanged();
+Map<Integer, FleetGaps.NewRules> bySince = new HashMap<>();
+for (InstalledRule rule : rules) {
+bySince.computeIfAbsent(rule.since(), unused -> new FleetGaps.NewRules(rule.installedAt(), new ArrayList<>())).names().add(rule.rule().name());
+}
+gaps.rules(bySince);
   }
 
   /**
@@ -23,7 +55,7 @@ public final class Engine {
    * nothing later than that is judged. Cheap when {@code nodes} is the same list as last time.
    */
   public void roster(List<NodeState> nodes, long rosterTime) {
-    throw new UnsupportedOperationException();
+    fleet.roster(nodes, rosterTime);
   }
 
   /**
@@ -31,12 +63,19 @@ public final class Engine {
    * cannot be read, become a loss, which lasts until the node's next epoch starts.
    */
   public void ingest(List<byte[]> batches) {
-    throw new UnsupportedOperationException();
+    matcher.finishAdoptions();
+expire();
+ingestion.ingest(batches);
   }
 
   /** Judges what has become due, and says what the partitions that act have found. */
   public Findings advance() {
-    throw new UnsupportedOperationException();
+    matcher.finishAdoptions();
+fleet.advance();
+gaps.noteBlindTime();
+Findings findings = matcher.advance();
+expire();
+return findings;
   }
 
   /**
@@ -44,44 +83,82 @@ public final class Engine {
    * step log; whatever neither of them has is a loss.
    */
   public void adopt(int partition, byte @Nullable [] snapshot, long checkedThrough) {
-    throw new UnsupportedOperationException();
+    fleet.skipUnreadThrough(checkedThrough);
+ingestion.hasJoined();
+matcher.adopt(partition, snapshot, checkedThrough);
   }
 
   /** Adopts every partition and acts for it, for an engine that works alone. */
   public void actForAll() {
-    throw new UnsupportedOperationException();
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+adopt(partition, null, 0);
+act(partition);
+}
   }
 
   public byte[] export(int partition) {
-    throw new UnsupportedOperationException();
+    matcher.finishAdoptions();
+return matcher.export(partition);
   }
 
   public void release(int partition) {
-    throw new UnsupportedOperationException();
+    matcher.release(partition);
   }
 
   /** Keeps a partition's events and judges nothing. Call it again as the ledger's time moves on. */
   public void standBy(int partition, long checkedThrough) {
-    throw new UnsupportedOperationException();
+    matcher.standBy(partition, checkedThrough);
   }
 
   /** Judges everything in a partition that was settled after the last {@link #standBy} time. */
   public void act(int partition) {
-    throw new UnsupportedOperationException();
+    matcher.act(partition);
   }
 
   /** While a partition is shed, its events are ignored, and if it acts its key range is a gap. */
   public void shed(int partition, boolean shed) {
-    throw new UnsupportedOperationException();
+    matcher.shed(partition, shed);
   }
 
   /** The time through which this engine could vouch for a partition that it acts for. */
   public long progress() {
-    throw new UnsupportedOperationException();
+    return matcher.progress();
   }
 
   /** How many receives have been ingested. */
   public long messages() {
-    throw new UnsupportedOperationException();
+    return ingestion.messages();
+  }
+
+  /** Whether a held partition can act with no gap: the ledger has what its last holder found. */
+  public boolean ready(int partition) {
+    return matcher.ready(partition);
+  }
+
+  /** The bytes that open matches, look-back events and their excerpts take up. */
+  public long stateBytes() {
+    return matcher.stateBytes();
+  }
+
+  public long stepLogBytes() {
+    return log.bytes();
+  }
+
+  /** How long a record stays in the step log at the present rate. */
+  public long stepLogMicros() {
+    return log.retentionMicros();
+  }
+
+  private void expire() {
+    long before = log.horizon();
+    log.expire(coverage.complete());
+    if (log.horizon() > Math.max(before, coverage.complete())) {
+      // Memory ran out before these records could be judged.
+      coverage.loseLinks(coverage.complete(), log.horizon());
+    }
+    if (log.horizon() - purgedAt > Math.max(1_000_000, log.retentionMicros() / 3)) {
+      purgedAt = log.horizon();
+      ingestion.purge();
+    }
   }
 }

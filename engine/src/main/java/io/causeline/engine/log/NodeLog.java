@@ -19,6 +19,8 @@ public final class NodeLog {
   /** Every record of the node with this clock or an earlier one has been read, or counted lost. */
   public long watermark;
 
+  public long joinedAt;
+
   /** Whether its last batch has been read. */
   public boolean exited;
 

@@ -48,6 +48,7 @@ public final class Fleet {
       for (NodeState state : nodes) {
         NodeLog node = log.node(state.id());
         node.name = state.name();
+        node.joinedAt = state.joinedAt();
         node.watermark = Math.max(node.watermark, state.joinedAt() - 1);
         if (state.status() == Status.GONE || state.status() == Status.EXITED) {
           node.endedAt = Math.min(node.endedAt, state.since());

@@ -95,8 +95,10 @@ public final class FleetGaps {
       List<String> prompt = new ArrayList<>();
       long promptThrough = 0;
       for (NodeLog node : log.nodes()) {
-        Map.Entry<Integer, Long> older = node.planUsedThrough.lowerEntry(since);
-        long through = older == null ? 0 : older.getValue();
+        long through = 0;
+        for (long used : node.planUsedThrough.headMap(since).values()) {
+          through = Math.max(through, used);
+        }
         blindThrough.merge(since, through, Math::max);
         if (through > group.installedAt() + SECOND) {
           boolean still = node.planUsedThrough.lastKey() < since && !node.exited;
@@ -132,6 +134,15 @@ public final class FleetGaps {
     if (latest.size() > REMEMBERED_MAX) {
       latest.remove(latest.keySet().iterator().next());
     }
+  }
+
+  /** Why records up to this time are missing, by the latest gap that says so. */
+  public @Nullable String latestReason(long clock) {
+    String reason = null;
+    for (Gap gap : latest.values()) {
+      reason = gap.from().isAfter(Times.instant(clock)) ? reason : gap.reason();
+    }
+    return reason;
   }
 
   public List<Gap> take() {

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * continuation joins.
  */
 public final class Causes {
-  private static final int RECEIVES_KEPT = 16;
-
   private final Graph graph;
   private final int budget;
   private final Side walk = new Side(-1);
@@ -67,26 +65,6 @@ public final class Causes {
         into.add(walk.record(visit));
       }
     }
-  }
-
-  /**
-   * Adds a record's footholds: the first few records that it caused. A later event that comes from
-   * any of their actors is after it, however long ago that was.
-   */
-  public void collectEffects(long id, LongCollection into) {
-    LongArrayList effects = LongArrayList.of(id);
-    for (int at = 0; at < effects.size() && graph.load(effects.getLong(at), record); at++) {
-      for (long child = record.firstChild;
-          effects.size() < RECEIVES_KEPT && graph.load(child, parent);
-          child = parent.nextSibling) {
-        effects.add(child);
-      }
-      if (effects.size() < RECEIVES_KEPT && graph.load(record.next, parent)
-          && (parent.causeIndex == Stamp.OWN || parent.onStrand)) {
-        effects.add(parent.id);
-      }
-    }
-    into.addAll(effects);
   }
 
   private void walk(int limit) {

@@ -78,37 +78,9 @@ public final class Search {
     LongArrayList path = new LongArrayList();
     forward.trace(forwardEnd, path);
     LongArrays.reverse(path.elements(), 0, path.size());
-    if (backwardEnd != Side.NO_VISIT) {
-      path.size(path.size() - (path.topLong() == backward.record(backwardEnd) ? 1 : 0));
-      backward.trace(backwardEnd, path);
-    }
+    path.size(path.size() - (path.topLong() == backward.record(backwardEnd) ? 1 : 0));
+    backward.trace(backwardEnd, path);
     return path;
-  }
-
-  /** Looks for the first record after {@code a} that is a goal. On yes, {@link #path} leads to it. */
-  public Answer reach(long a, long untilClock, Predicate<Vertex> goal) {
-    if (!graph.load(a, from)) {
-      return Answer.UNKNOWN;
-    }
-    to.set(from);
-    to.clock = untilClock;
-    begin(null);
-    backwardEnd = Side.NO_VISIT;
-    Answer answer = Answer.NO;
-    while (answer == Answer.NO && !forward.isExhausted()) {
-      forwardEnd = forward.takeNext();
-      graph.load(forward.record(forwardEnd), expanding);
-      if (goal.test(expanding)) {
-        answer = Answer.YES;
-      } else if (forward.size() > budget) {
-        answer = Answer.UNKNOWN;
-      } else {
-        expandForward(forwardEnd);
-      }
-    }
-    work += forward.size();
-    boolean sure = from.clock > graph.log().horizon() && coverage.links(from.clock, untilClock) == Doubt.NONE;
-    return answer == Answer.NO && !sure ? Answer.UNKNOWN : answer;
   }
 
   private void begin(@Nullable Predicate<Vertex> through) {

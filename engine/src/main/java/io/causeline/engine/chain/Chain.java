@@ -1,0 +1,206 @@
+package io.causeline.engine.chain;
+
+import io.causeline.engine.log.Fact;
+import io.causeline.engine.log.Graph;
+import io.causeline.engine.log.NodeLog;
+import io.causeline.engine.log.Vertex;
+import io.causeline.report.Event;
+import io.causeline.report.Link;
+import io.causeline.report.Times;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns records into a report's events and links. Records and events differ in two ways: an aside
+ * is a record but no event, and a send that no rule names is an event but no record.
+ */
+public final class Chain {
+  /** The most causes that are shown for one event. */
+  public static final int EVENTS_MAX = 1_000;
+
+  private final Graph graph;
+  private final Map<String, Placed> events = new HashMap<>();
+  private final Set<Link> links = new LinkedHashSet<>();
+  private final LongOpenHashSet explained = new LongOpenHashSet();
+  private boolean complete = true;
+
+  private record Placed(Event event, long record, int index) {}
+
+  public Chain(Graph graph) {
+    this.graph = graph;
+  }
+
+  public boolean isComplete() {
+    return complete;
+  }
+
+  public boolean isFull() {
+    return events.size() >= EVENTS_MAX;
+  }
+
+  /** Marks the chain as incomplete unless the condition holds. */
+  public void require(boolean present) {
+    complete &= present;
+  }
+
+  public List<Event> events() {
+    return events.values().stream()
+        .sorted(Comparator.<Placed, Instant>comparing(placed -> placed.event().time())
+            .thenComparingLong(Placed::record).thenComparingInt(Placed::index))
+        .map(Placed::event)
+        .toList();
+  }
+
+  public List<Link> links() {
+    return List.copyOf(links);
+  }
+
+  /** Adds a record's own event. Returns null if the record is gone. */
+  public @Nullable Event event(long record) {
+    Fact fact = graph.fact(record);
+    require(fact != null);
+    return fact == null ? null : place(fact, 0, kindOf(fact.vertex()), fact);
+  }
+
+  /** Adds an event's causes, nearest first. */
+  public void addCauses(long record) {
+    int limit = events.size() + EVENTS_MAX;
+    LongArrayFIFOQueue queue = new LongArrayFIFOQueue();
+    queue.enqueue(record);
+    while (!queue.isEmpty()) {
+      Vertex at = graph.vertex(queue.dequeueLong());
+      if (at == null || !explained.add(at.id)) {
+        continue;
+      }
+      if (events.size() >= limit) {
+        complete = false;
+        return;
+      }
+      Event effect = event(at.id);
+      if (at.kind == RecordKind.JOIN) {
+        addHead(at.previous, effect, queue);
+      }
+      if (!at.receivesMessage()) {
+        addHead(at.cause, effect, queue);
+      } else if (at.causeIndex == 0) {
+        link(event(at.cause), effect, Link.Kind.MESSAGE);
+        queue.enqueue(at.cause);
+      } else {
+        Event send = plainSend(at);
+        link(send, effect, Link.Kind.MESSAGE);
+        addHead(at.cause, send, queue);
+      }
+    }
+  }
+
+  /** Links an event to the receive that began its step or strand, if it has one. */
+  private void addHead(long within, @Nullable Event effect, LongArrayFIFOQueue queue) {
+    long record = within;
+    while (record != Stamp.NONE) {
+      Vertex at = graph.vertex(record);
+      if (at == null || (at.kind == RecordKind.STEP && graph.role(at).nature() == Role.Nature.OPAQUE)) {
+        complete = false;
+        return;
+      }
+      if (at.kind != RecordKind.SEND && isEvent(at)) {
+        link(event(record), effect, Link.Kind.SAME_ACTOR);
+        queue.enqueue(record);
+        return;
+      }
+      record = at.cause;
+    }
+  }
+
+  /** Adds a path that a search found. Of a stretch along one actor only the ends are shown. */
+  public void addPath(LongArrayList path) {
+    Event last = path.isEmpty() ? null : event(path.getLong(0));
+    for (int at = 1; at < path.size(); at++) {
+      Vertex to = graph.vertex(path.getLong(at));
+      if (to != null && to.receivesMessage() && to.cause == path.getLong(at - 1)) {
+        Event send = to.causeIndex == 0 ? event(to.cause) : plainSend(to);
+        link(last, send, Link.Kind.SAME_ACTOR);
+        last = event(to.id);
+        link(send, last, Link.Kind.MESSAGE);
+      } else if (at == path.size() - 1) {
+        link(last, event(path.getLong(at)), Link.Kind.SAME_ACTOR);
+      }
+    }
+  }
+
+  /** Adds steps of one actor, in their order. */
+  public void addSteps(LongArrayList steps) {
+    Event last = null;
+    for (long step : steps) {
+      Event next = event(step);
+      link(last, next, Link.Kind.SAME_ACTOR);
+      last = next;
+    }
+  }
+
+  private void link(@Nullable Event from, @Nullable Event to, Link.Kind kind) {
+    if (from != null && to != null && !from.id().equals(to.id())) {
+      links.add(new Link(from.id(), to.id(), kind));
+    }
+  }
+
+  /** The sender's record says who and when. Only the receive says what. */
+  private @Nullable Event plainSend(Vertex receive) {
+    Fact sender = graph.fact(receive.cause);
+    Fact message = graph.fact(receive.id);
+    require(sender != null && message != null);
+    return sender == null || message == null ? null : place(sender, receive.causeIndex, Event.Kind.SEND, message);
+  }
+
+  private Event place(Fact on, int index, Event.Kind kind, Fact message) {
+    Vertex record = on.vertex();
+    String id = Stamp.node(record.id) + "-" + Stamp.seq(record.id) + (index == 0 ? "" : "." + index);
+    return events.computeIfAbsent(id, unused -> new Placed(describe(id, on, kind, message), record.id, index)).event();
+  }
+
+  private Event describe(String id, Fact on, Event.Kind kind, Fact message) {
+    Vertex record = on.vertex();
+    Role role = graph.role(record);
+    Shape shape = graph.shape(message.vertex());
+    NodeLog node = graph.log().find(Stamp.node(record.id));
+    boolean thread = role.nature() == Role.Nature.THREAD;
+    Map<String, Object> fields = new LinkedHashMap<>();
+    for (int field = 0; field < message.values().length; field++) {
+      Object value = message.values()[field];
+      if (value != null && value != Values.UNREADABLE) {
+        fields.put(shape.fields().get(field), value);
+      }
+    }
+    String name = message.vertex().shape != 0 ? shape.name()
+        : kind == Event.Kind.SEND && message.vertex().kind == RecordKind.START ? "(spawn)" : null;
+    return new Event(id, kind, node == null ? "node-" + Stamp.node(record.id) : node.name,
+        thread ? null : role.kind() + "/" + on.actorId(), thread ? null : role.className(),
+        thread ? String.valueOf(on.actorId()) : null, thread ? null : record.step,
+        record.onStrand && record.kind != RecordKind.ROOT && record.kind != RecordKind.DEAD_LETTER,
+        name, fields, Times.instant(record.clock));
+  }
+
+  private static boolean isEvent(Vertex record) {
+    return record.kind != RecordKind.ASIDE || record.receivesMessage();
+  }
+
+  private static Event.Kind kindOf(Vertex record) {
+    EventKind kind = record.kind.event();
+    return kind == null ? Event.Kind.RECEIVE : Event.Kind.valueOf(kind.name());
+  }
+}

@@ -1,0 +1,79 @@
+package io.causeline.engine.chain;
+
+import io.causeline.report.Event;
+import io.causeline.rules.Clause;
+import io.causeline.rules.Pattern;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Says in one sentence what went wrong. */
+public final class Summary {
+  private Summary() {}
+
+  /** {@code stepsRanOut} is whether a step window, and not time, ended the wait. */
+  public static String of(Event trigger, Clause clause, List<Event> matches, boolean stepsRanOut) {
+    String subject = sentence(trigger);
+    subject = subject.substring(0, 1).toUpperCase(Locale.ROOT) + subject.substring(1);
+    return subject + (clause.negated() ? forbidden(clause, matches) : missing(clause, stepsRanOut));
+  }
+
+  private static String forbidden(Clause clause, List<Event> matches) {
+    String other = matches.size() == 1 ? sentence(matches.get(0)) : matches.size() + " " + target(clause) + " events";
+    String one = matches.size() == 1 ? "" : "there were ";
+    return switch (clause.relation()) {
+      case PRECEDED_BY -> " after " + other;
+      case CAUSED_BY -> " because " + one + other;
+      case FOLLOWED_BY -> ", and then " + one + other;
+      case CAUSES -> ", and as a result " + one + other;
+      case CONCURRENT_WITH -> " while, in no order with it, " + other;
+    };
+  }
+
+  private static String missing(Clause clause, boolean stepsRanOut) {
+    String none = (clause.count() == 1 ? "no " : "fewer than " + clause.count() + " ") + target(clause);
+    String time = clause.withinMicros() == Clause.NONE ? "" : " within " + duration(clause.withinMicros());
+    String window = stepsRanOut ? " within " + clause.withinSteps() + (clause.withinSteps() == 1 ? " step" : " steps") : time;
+    String way = clause.through().isEmpty() ? "" : " by the allowed path";
+    return switch (clause.relation()) {
+      case PRECEDED_BY -> " with " + none + " before it" + way + window;
+      case CAUSED_BY -> " with " + none + " among its causes" + way + window;
+      case FOLLOWED_BY, CONCURRENT_WITH -> ", and " + none + " followed" + way + window;
+      case CAUSES -> ", which caused " + none + way + window;
+    };
+  }
+
+  private static String target(Clause clause) {
+    return clause.target().alternatives().stream().map(Summary::name).distinct().collect(Collectors.joining(" or "));
+  }
+
+  private static String name(Pattern pattern) {
+    return pattern.type() != null ? pattern.type() : pattern.kind().name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String sentence(Event event) {
+    String actor = event.actor() == null ? "thread " + event.thread() : event.actor().replaceFirst("/", " ");
+    String message = event.message() + event.fields().entrySet().stream().findFirst()
+        .map(field -> " for " + field.getKey() + " " + field.getValue()).orElse("");
+    return switch (event.kind()) {
+      case SEND -> actor + " sent " + message;
+      case RECEIVE -> actor + " received " + message;
+      case START -> actor + " started";
+      case STOP -> actor + " stopped";
+      case FAIL -> actor + " failed";
+      case DEAD_LETTER -> message + " became a dead letter";
+    };
+  }
+
+  private static String duration(long micros) {
+    long[] units = {3_600_000_000L, 60_000_000, 1_000_000};
+    String[] names = {"h", "m", "s"};
+    for (int unit = 0; unit < units.length; unit++) {
+      if (micros > 0 && micros % units[unit] == 0) {
+        return micros / units[unit] + names[unit];
+      }
+    }
+    return BigDecimal.valueOf(micros, 3).stripTrailingZeros().toPlainString() + "ms";
+  }
+}

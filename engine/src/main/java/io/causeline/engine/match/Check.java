@@ -1,0 +1,103 @@
+package io.causeline.engine.match;
+
+import io.causeline.engine.InstalledRule;
+import io.causeline.engine.state.KeyedCells;
+import io.causeline.rules.ActorPattern;
+import io.causeline.rules.Clause;
+import io.causeline.rules.Pattern;
+import io.causeline.rules.Rule;
+import io.causeline.rules.Selector;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One clause of one installed rule, with the slots that hold its events. */
+final class Check {
+  /** Numbers checks densely, for arrays. */
+  final int index;
+
+  final InstalledRule installed;
+  final Rule rule;
+  final Clause clause;
+  final List<Slot> earlier;
+  final Slot trigger;
+  final Slot target;
+  final @Nullable Slot unless;
+  final @Nullable Slot historyUntil;
+
+  /** The one actor that all of the target's alternatives name, if they do. */
+  final @Nullable ActorPattern namedActor;
+
+  /** False where sharing a key is all that makes two events match, so no values need be read. */
+  final boolean needsValues;
+
+  /** The last time at which some node ran a plan from before this rule. */
+  long blindThrough;
+
+  Check(int index, InstalledRule installed, Clause clause, List<Slot> when, Slot target, @Nullable Slot unless, @Nullable Slot historyUntil) {
+    this.index = index;
+    this.installed = installed;
+    this.rule = installed.rule();
+    this.clause = clause;
+    this.earlier = when.subList(0, when.size() - 1);
+    this.trigger = when.get(when.size() - 1);
+    this.target = target;
+    this.unless = unless;
+    this.historyUntil = historyUntil;
+    this.namedActor = namedActor(clause.target());
+    this.needsValues = needsValues();
+  }
+
+  boolean hasTime() {
+    return clause.withinMicros() != Clause.NONE;
+  }
+
+  boolean hasSteps() {
+    return clause.withinSteps() != Clause.NONE;
+  }
+
+  /** Whether the key's last event ends the window. */
+  boolean closesWithHistory() {
+    return !clause.relation().backward() && !hasTime() && !hasSteps();
+  }
+
+  /** How long after its trigger a violation can be settled. */
+  long reach() {
+    return clause.relation().backward() ? 0 : hasTime() ? clause.withinMicros() : Slot.FOREVER;
+  }
+
+  long deadline(long triggerClock) {
+    return reach() == Slot.FOREVER ? KeyedCells.NEVER : triggerClock + reach();
+  }
+
+  private static @Nullable ActorPattern namedActor(Selector target) {
+    ActorPattern first = target.alternatives().get(0).actor();
+    boolean one = target.alternatives().stream().allMatch(other -> other.actor().equals(first));
+    return one && first.kind() != null && first.id() != null ? first : null;
+  }
+
+  private boolean needsValues() {
+    if (!earlier.isEmpty() || hasSteps() || clause.distinctVariable() != Clause.NONE
+        || trigger.selector.alternatives().size() > 1
+        || clause.through().stream().anyMatch(actor -> actor.id() != null)) {
+      return true;
+    }
+    Set<Integer> taken = new HashSet<>();
+    for (Slot slot : unless == null ? List.of(trigger, target) : List.of(trigger, target, unless)) {
+      Set<Integer> own = new HashSet<>();
+      for (Pattern pattern : slot.selector.alternatives()) {
+        own.addAll(pattern.bound());
+        if (pattern.where() != null && !pattern.bound().containsAll(pattern.where().variables())) {
+          return true;
+        }
+      }
+      own.removeAll(clause.indexKey());
+      if (own.stream().anyMatch(taken::contains)) {
+        return true;
+      }
+      taken.addAll(own);
+    }
+    return false;
+  }
+}

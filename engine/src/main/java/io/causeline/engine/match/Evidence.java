@@ -1,0 +1,193 @@
+package io.causeline.engine.match;
+
+import io.causeline.engine.chain.Chain;
+import io.causeline.engine.chain.Summary;
+import io.causeline.engine.log.Excerpt;
+import io.causeline.engine.log.Fact;
+import io.causeline.engine.log.Graph;
+import io.causeline.engine.log.Vertex;
+import io.causeline.engine.loss.Ids;
+import io.causeline.engine.order.Answer;
+import io.causeline.report.Event;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import io.causeline.rules.ActorPattern;
+import io.causeline.rules.Clause;
+import io.causeline.wire.Keys;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Picks the records that show a violation: for its report, or to keep in case there is one. */
+final class Evidence {
+  private static final int FOOTHOLDS = 12;
+  private static final int STEPS_SHOWN_FOR_A_DEADLINE = 10;
+
+  private final Orders orders;
+  private final Graph graph;
+  private final Counter counter;
+  private final StepWindow stepWindow;
+
+  /** The path from a trigger to the actor that owes an event, and the steps that it took. */
+  private record Way(LongArrayList path, LongArrayList steps) {}
+
+  Evidence(Orders orders, Counter counter, StepWindow stepWindow) {
+    this.orders = orders;
+    this.graph = orders.graph();
+    this.counter = counter;
+    this.stepWindow = stepWindow;
+  }
+
+  /** {@code partner} is the other event of a concurrent pair, or {@link Stamp#NONE}. */
+  static String reportId(Trial trial, long partner) {
+    Check check = trial.check;
+    List<Object> parts = new ArrayList<>(List.of(check.rule.name(), check.rule.whenTokens(), check.clause.tokens()));
+    if (partner != Stamp.NONE) {
+      parts.addAll(List.of(Math.min(trial.record, partner), Math.max(trial.record, partner)));
+    } else {
+      parts.add(trial.record);
+      for (int variable = 0; variable < check.rule.whenVariableCount(); variable++) {
+        parts.add(Keys.code(trial.bindings()[variable]));
+      }
+    }
+    return Ids.of(parts.toArray());
+  }
+
+  /** The values of some variables, by name. A variable with no value is left out. */
+  static Map<String, Object> named(Trial trial, List<Integer> variables) {
+    Map<String, Object> values = new LinkedHashMap<>();
+    for (int variable : variables) {
+      Object value = trial.bindings()[variable];
+      if (value != null && value != Route.UNBOUND) {
+        values.put(trial.check.rule.variables().get(variable), value);
+      }
+    }
+    return values;
+  }
+
+  long clockOf(long record) {
+    Vertex vertex = graph.vertex(record);
+    return vertex == null ? 0 : vertex.clock;
+  }
+
+  /** Null if the trigger's own record is gone. */
+  @Nullable Report report(String id, Trial trial, Ruling ruling, LongArrayList matches, long settledAt) {
+    Check check = trial.check;
+    Clause clause = check.clause;
+    Chain chain = new Chain(graph);
+    Event trigger = chain.event(trial.record);
+    if (trigger == null) {
+      return null;
+    }
+    chain.addCauses(trial.record);
+    long later = trial.record;
+    for (int at = trial.earlier.size() - 1; at >= 0; at--) {
+      addOrder(chain, trial.earlier.get(at), later);
+      later = trial.earlier.get(at);
+    }
+    if (clause.negated() && (clause.relation().backward() || clause.relation().forward())) {
+      ruling.paths.forEach(chain::addPath);
+    } else if (clause.relation().forward()) {
+      Way way = wayToActor(trial, ruling);
+      chain.addPath(way.path());
+      chain.addSteps(way.steps());
+      chain.require(!check.hasSteps() || (way.steps().size() == ruling.steps && (ruling.steps == 0 || !way.path().isEmpty())));
+    }
+    List<Event> matched = new ArrayList<>();
+    for (long match : matches) {
+      Event event = !clause.negated() && chain.isFull() ? null : chain.event(match);
+      chain.require(event != null);
+      if (event != null) {
+        matched.add(event);
+        chain.addCauses(match);
+      }
+    }
+    boolean onAbsence = !clause.negated() && check.rule.history() != null && clause.relation().backward();
+    return new Report(
+        id, check.rule.name(), clause.number(), clause.text(),
+        Summary.of(trigger, clause, matched, ruling.steps > clause.withinSteps() && check.hasSteps()),
+        named(trial, IntStream.range(0, check.rule.whenVariableCount()).boxed().toList()),
+        trigger.id(), matched.stream().map(Event::id).toList(),
+        clause.negated() ? null : clause.target().text(), chain.isComplete(),
+        onAbsence ? "history" : null, Times.instant(settledAt), null, chain.events(), chain.links());
+  }
+
+  private void addOrder(Chain chain, long earlier, long later) {
+    boolean found = orders.search().before(earlier, later, null) == Answer.YES;
+    chain.require(found);
+    if (found) {
+      chain.addPath(orders.search().path());
+    }
+  }
+
+  private Way wayToActor(Trial trial, Ruling ruling) {
+    ActorPattern actor = trial.check.namedActor;
+    if (actor == null) {
+      return new Way(new LongArrayList(), new LongArrayList());
+    }
+    LongArrayList steps = new LongArrayList();
+    if (trial.check.hasSteps()) {
+      steps = stepWindow.counted(StepWindow.address(trial.check, trial.bindings()), ruling, trial.clock, ruling.lastStep != Stamp.NONE ? Long.MAX_VALUE : Stamp.clock(ruling.state));
+      if (steps.size() == ruling.steps) {
+        boolean found = !steps.isEmpty() && orders.search().before(trial.record, steps.getLong(0), null) == Answer.YES;
+        return new Way(found ? orders.search().path() : new LongArrayList(), steps);
+      }
+    }
+    LongArrayList path = orders.effects().pathTo(trial.record, 4 * Chain.EVENTS_MAX,
+        on -> !on.onStrand && on.clock <= ruling.closesAt && counter.isAmong(on, List.of(actor), trial.bindings()));
+    if (path.isEmpty()) {
+      return new Way(path, steps);
+    }
+    LongArrayList following = stepsFrom(path.topLong(), trial.record, trial.check.hasSteps() ? ruling.steps : STEPS_SHOWN_FOR_A_DEADLINE, ruling.closesAt);
+    if (!following.isEmpty() && following.getLong(0) != path.topLong()) {
+      path.add(following.getLong(0));
+    }
+    steps.removeAll(following);
+    following.addAll(steps);
+    return new Way(path, following);
+  }
+
+  private LongArrayList stepsFrom(long first, long trigger, int limit, long until) {
+    LongArrayList steps = new LongArrayList();
+    Vertex at = new Vertex();
+    for (long id = first; steps.size() < limit && graph.load(id, at) && at.clock <= until; id = at.next) {
+      if (at.kind == RecordKind.STEP && id != trigger) {
+        steps.add(id);
+      }
+    }
+    return steps;
+  }
+
+  /** What an event needs once the step log has moved on: itself and its footholds. */
+  LongLinkedOpenHashSet toKeep(long record) {
+    return new LongLinkedOpenHashSet(orders.effects().first(record, FOOTHOLDS));
+  }
+
+  /** Adds what the report on an open match would need. */
+  void addChainOf(Trial trial, Ruling ruling, LongLinkedOpenHashSet into) {
+    orders.causes().collect(trial.record, 2 * Chain.EVENTS_MAX, into);
+    if (trial.check.clause.relation().forward() && !trial.check.clause.negated()) {
+      Way way = wayToActor(trial, ruling);
+      into.addAll(way.path());
+      into.addAll(way.steps());
+    }
+  }
+
+  byte[] excerpt(LongLinkedOpenHashSet records) {
+    List<Fact> facts = new ArrayList<>(records.size());
+    records.forEach((long record) -> {
+      Fact fact = graph.fact(record);
+      if (fact != null) {
+        facts.add(fact);
+      }
+    });
+    return Excerpt.encode(facts);
+  }
+}

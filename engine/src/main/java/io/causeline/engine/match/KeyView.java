@@ -1,0 +1,119 @@
+package io.causeline.engine.match;
+
+import io.causeline.engine.log.Excerpt;
+import io.causeline.engine.log.Fact;
+import io.causeline.engine.log.Graph;
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.state.Arena;
+import io.causeline.engine.state.Cells;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** The key that a thread is judging: its events, its history, and what may be missing from it. */
+final class KeyView {
+  static final int NO_CELL = -1;
+
+  final Cells cells = new Cells();
+  Partition partition;
+  long key;
+
+  /** How often the key's history has been seen to start, and when it first did. */
+  int starts;
+
+  long startedAt;
+
+  /** When its history first ended, or {@code Long.MAX_VALUE}. */
+  long endedAt;
+
+  private final Plan plan;
+  private final Graph graph;
+  private final Coverage coverage;
+  private final BitSet excerptsRead = new BitSet();
+
+  KeyView(Plan plan, Graph graph, Coverage coverage, Partition any) {
+    this.plan = plan;
+    this.graph = graph;
+    this.coverage = coverage;
+    this.partition = any;
+  }
+
+  boolean open(Partition in, long blockKey) {
+    partition = in;
+    key = blockKey;
+    if (!in.cells.load(blockKey, cells)) {
+      return false;
+    }
+    graph.forgetExcerpts();
+    excerptsRead.clear();
+    starts = 0;
+    startedAt = Long.MAX_VALUE;
+    endedAt = Long.MAX_VALUE;
+    for (int cell = 0; cell < cells.size(); cell++) {
+      Slot.Part part = slot(cell).part;
+      if (part == Slot.Part.HISTORY_FROM) {
+        starts++;
+        startedAt = Math.min(startedAt, cells.clock(cell));
+      } else if (part == Slot.Part.HISTORY_UNTIL) {
+        endedAt = Math.min(endedAt, cells.clock(cell));
+      }
+    }
+    return true;
+  }
+
+  Slot slot(int cell) {
+    return plan.slot(cells.slot(cell));
+  }
+
+  /** A cell's record, which the graph can find from now on if anything can. */
+  long record(int cell) {
+    if (cells.excerpt(cell) != Arena.NONE && !excerptsRead.get(cell)) {
+      excerptsRead.set(cell);
+      graph.keep(Excerpt.decode(partition.cells.arena().getBytes(cells.excerpt(cell))));
+    }
+    return cells.record(cell);
+  }
+
+  @Nullable Fact fact(int cell) {
+    return graph.fact(record(cell));
+  }
+
+  /** Whether the cell is of this slot, and old enough to be judged. */
+  boolean isOf(int cell, Slot slot) {
+    return cells.slot(cell) == slot.id && cells.clock(cell) <= coverage.frontier();
+  }
+
+  /** The end of history that closes the window of a trigger at this time. */
+  int closingCell(Check check, long from) {
+    int first = NO_CELL;
+    Slot until = check.historyUntil;
+    if (until != null && endedAt != Long.MAX_VALUE && check.closesWithHistory()) {
+      for (int cell = 0; cell < cells.size(); cell++) {
+        if (isOf(cell, until) && cells.clock(cell) >= from && (first == NO_CELL || cells.clock(cell) < cells.clock(first))) {
+          first = cell;
+        }
+      }
+    }
+    return first;
+  }
+
+  /** Whether an event of the slot could lie in this time unseen. */
+  Doubt unseen(Check check, Slot slot, long from, long to) {
+    boolean lost = (check.blindThrough != 0 && from <= check.blindThrough)
+        || slot.unreadable.overlaps(from, to) || partition.hasLost(slot, from, to);
+    return lost ? Doubt.LOST : coverage.events(from, to);
+  }
+
+  /** Whether history leaves it in doubt that a trigger can see all of its key's earlier events. */
+  Doubt pastInDoubt(Check check, long clock) {
+    if (check.rule.history() == null || (startedAt <= clock && (starts > 1 || endedAt >= clock))) {
+      return Doubt.NONE;
+    }
+    return coverage.unknownAt(clock);
+  }
+
+  /** No event of the key is earlier than this, by the author's word. */
+  long earliest(Check check, long skew) {
+    return check.rule.history() != null && starts == 1 ? startedAt - skew : 0;
+  }
+}

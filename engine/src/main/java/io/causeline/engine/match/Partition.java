@@ -1,0 +1,170 @@
+package io.causeline.engine.match;
+
+import io.causeline.engine.loss.Intervals;
+import io.causeline.engine.state.Arena;
+import io.causeline.engine.state.Cells;
+import io.causeline.engine.state.KeyedCells;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** This monitor's copy of one range of keys. One thread works on it at a time. */
+final class Partition {
+  /** A report takes in the matching events that turn up this long after it was settled. */
+  static final long GROWTH_MICROS = 10_000_000;
+
+  /** A copy that stands by keeps what it would need to let the last reports grow. */
+  static final long STANDBY_LAG = GROWTH_MICROS + 1_000_000;
+
+  /** Events and records that one clause may look at in a second, in one partition. */
+  private static final long WORK_PER_SECOND = 4_000_000;
+
+  private static final int BLANKETS_MAX = 256;
+  private static final int REPORTS_REMEMBERED = 4096;
+
+  final int number;
+  final KeyedCells cells;
+  final Intervals losses = new Intervals();
+  final Map<String, Intervals> lossesBySlot = new HashMap<>();
+  final List<Blanket> blankets = new ArrayList<>();
+
+  /** Keys with a verdict that waits for a lagging node. */
+  final LongArrayList waiting = new LongArrayList();
+
+  /** Keys whose actor has taken a step. */
+  final LongArrayList woken = new LongArrayList();
+
+  /** For each node, the records that an adopted snapshot has already taken in. */
+  final Int2LongOpenHashMap takenBefore = new Int2LongOpenHashMap();
+
+  boolean held;
+  boolean acting;
+  boolean shed;
+  boolean outOfMemory;
+
+  /** Violations that were settled by this time have a report or a gap. */
+  long covered;
+
+  /** What {@link #covered} was when this copy began to act. */
+  long coveredByOthers;
+
+  /** Events that only a trigger this old could need may have been dropped. */
+  long retiredThrough;
+
+  /** Triggers up to this time may have been dropped, on the strength of this copy's findings. */
+  long judgedThrough;
+
+  /** The start of the earliest loss that open matches have not been judged against. */
+  long sweepOwedFrom = Long.MAX_VALUE;
+
+  long sweptAt;
+  long waitingOn;
+  private long shedFrom;
+  private long[] workSpentUntil = new long[0];
+  private final Object2IntLinkedOpenHashMap<String> reported = new Object2IntLinkedOpenHashMap<>();
+
+  Partition(int number, Arena arena) {
+    this.number = number;
+    this.cells = new KeyedCells(arena);
+  }
+
+  /** Files the events that a {@link Router} has sorted out for this partition. */
+  void insert(LongArrayList entries, Plan plan) {
+    long[] words = entries.elements();
+    long lostFrom = Long.MAX_VALUE;
+    long lostTo = 0;
+    for (int at = 0; at < entries.size(); at += Router.ENTRY) {
+      long record = words[at + 2];
+      long clock = words[at + 3];
+      if (!takenBefore.isEmpty() && Stamp.seq(record) < takenBefore.get(Stamp.node(record))) {
+        continue;
+      }
+      if (shed || !add(words[at], plan.slot((int) words[at + 1]), record, clock)) {
+        lostFrom = Math.min(lostFrom, clock);
+        lostTo = Math.max(lostTo, clock);
+      }
+    }
+    entries.clear();
+    if (lostTo != 0 && shed) {
+      shedFrom = shedFrom == 0 ? lostFrom : Math.min(shedFrom, lostFrom);
+      lose(shedFrom, lostTo);
+      cover(new Blanket(lostFrom, lostTo, List.of(), "", "checking was shed under overload"));
+    } else if (lostTo != 0) {
+      outOfMemory = true;
+      lose(lostFrom, lostTo);
+      cover(new Blanket(lostFrom, lostTo, List.of(), "", "there was no room for more open matches"));
+    }
+  }
+
+  private boolean add(long key, Slot slot, long record, long clock) {
+    boolean trigger = slot.part == Slot.Part.TRIGGER;
+    int flags = Cells.FRESH | (trigger && clock <= retiredThrough ? Cells.LATE : 0);
+    long expires = slot.lookBack == Slot.FOREVER ? KeyedCells.NEVER : clock + Math.min(slot.lookBack, Visit.PARKED_AT_LEAST) + Visit.TIDY_DELAY;
+    return cells.add(key, slot.id, flags, record, clock, trigger, expires, slot.needsOrder());
+  }
+
+  void setShed(boolean on) {
+    shed = on;
+    shedFrom = on ? shedFrom : 0;
+  }
+
+  void lose(long from, long to) {
+    oweSweep(losses.add(from, to), from);
+  }
+
+  void lose(Slot slot, long from, long to) {
+    oweSweep(lossesOf(slot.name).add(from, to), from);
+  }
+
+  Intervals lossesOf(String slotName) {
+    return lossesBySlot.computeIfAbsent(slotName, unused -> new Intervals());
+  }
+
+  boolean hasLost(Slot slot, long from, long to) {
+    Intervals own = lossesBySlot.isEmpty() ? null : lossesBySlot.get(slot.name);
+    return losses.overlaps(from, to) || (own != null && own.overlaps(from, to));
+  }
+
+  void oweSweep(boolean owed, long from) {
+    sweepOwedFrom = owed ? Math.min(sweepOwedFrom, from) : sweepOwedFrom;
+  }
+
+  void cover(Blanket blanket) {
+    blankets.add(blanket);
+    if (blankets.size() > BLANKETS_MAX) {
+      Blanket first = blankets.remove(0);
+      Blanket second = blankets.get(0);
+      blankets.set(0, new Blanket(Math.min(first.from(), second.from()), Math.max(first.to(), second.to()), List.of(), "", second.reason()));
+    }
+  }
+
+  /** Each clause has its own budget, so that a costly rule costs only its own verdicts. */
+  boolean isOverBudget(Check check, long now) {
+    return check.index < workSpentUntil.length && workSpentUntil[check.index] > now + 2_000_000;
+  }
+
+  void spend(Check check, long work, long now) {
+    if (check.index >= workSpentUntil.length) {
+      workSpentUntil = Arrays.copyOf(workSpentUntil, check.index + 1);
+    }
+    workSpentUntil[check.index] = Math.max(workSpentUntil[check.index], now) + work * 1_000_000 / WORK_PER_SECOND;
+  }
+
+  /** Returns false if this report went out lately with as many matching events. */
+  boolean isNews(String reportId, int matches) {
+    if (reported.getOrDefault(reportId, -1) >= matches) {
+      return false;
+    }
+    reported.put(reportId, matches);
+    if (reported.size() > REPORTS_REMEMBERED) {
+      reported.removeFirstInt();
+    }
+    return true;
+  }
+}

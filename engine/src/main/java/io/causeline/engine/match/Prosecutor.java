@@ -1,0 +1,300 @@
+package io.causeline.engine.match;
+
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.match.Output.Count;
+import io.causeline.engine.match.Ruling.Cause;
+import io.causeline.engine.match.Ruling.Verdict;
+import io.causeline.engine.state.Cells;
+import io.causeline.engine.state.KeyedCells;
+import io.causeline.report.Report;
+import io.causeline.rules.Relation;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one trigger through its verdicts and acts on them. A trigger leaves its key only as held,
+ * as reported, or under a gap. In a copy that stands by nothing is said, and a trigger stays until
+ * the ledger shows that the acting copy is past it.
+ */
+final class Prosecutor {
+  /** In place of a due time: the trigger is done with. */
+  static final long DONE = -1;
+
+  /** How often a busy actor's steps are counted. An idle one wakes its matches instead. */
+  static final long STEP_POLL_MICROS = 100_000;
+
+  private static final long SUSPECT_RETRY_MICROS = 1_000_000;
+  private static final long SUSPECT_KEPT_MICROS = 60_000_000;
+
+  private final KeyView view;
+  private final Triggers triggers;
+  private final Judge judge;
+  private final Counter counter;
+  private final StepWindow stepWindow;
+  private final Evidence evidence;
+  private final Coverage coverage;
+  private final Output output;
+  private final LongSupplier work;
+  private final Ruling ruling = new Ruling();
+  private long due;
+  private long keptUntil;
+  private boolean open;
+  private boolean violated;
+  private long settledAt;
+
+  Prosecutor(KeyView view, Routes routes, Orders orders, StepWindow stepWindow, Coverage coverage, Output output) {
+    this.view = view;
+    this.stepWindow = stepWindow;
+    this.coverage = coverage;
+    this.output = output;
+    triggers = new Triggers(view, routes, orders.search(), coverage);
+    counter = new Counter(view, routes, orders, stepWindow, coverage);
+    judge = new Judge(view, counter, stepWindow, orders, coverage);
+    evidence = new Evidence(orders, counter, stepWindow);
+    work = () -> triggers.work() + counter.work() + stepWindow.work() + orders.search().work() + orders.causes().work();
+  }
+
+  long closesAt(Check check, int cell) {
+    return judge.closesAt(check, view.cells.clock(cell));
+  }
+
+  /** Judges a trigger, and returns when to do so again, or {@link #DONE}. */
+  long prosecute(Check check, int cell) {
+    Cells cells = view.cells;
+    Partition partition = view.partition;
+    if (partition.isOverBudget(check, coverage.frontier())) {
+      return abandon(check, cell, Cause.BUDGET);
+    }
+    long workBefore = work.getAsLong();
+    boolean paired = cells.is(cell, Cells.JUDGED) && !cells.is(cell, Cells.UNSURE);
+    cells.set(cell, Cells.UNSURE, !partition.acting);
+    due = KeyedCells.NEVER;
+    keptUntil = 0;
+    open = false;
+    violated = false;
+    settledAt = cells.clock(cell);
+    List<Trial> trials = triggers.of(check, cell);
+    if (!trials.isEmpty()) {
+      countOnce(check, cell);
+    }
+    for (Trial trial : trials) {
+      trial.onlyFresh = paired && check.clause.relation() == Relation.CONCURRENT_WITH;
+      // The step count has one word, so it is kept only for a trigger with one set of values.
+      boolean keepsState = trials.size() == 1 && check.earlier.isEmpty() && !cells.is(cell, Cells.SETTLED);
+      judge.judge(trial, keepsState ? cells.state(cell) : 0, ruling);
+      if (!keepsState && check.hasSteps() && cells.is(cell, Cells.AGED) && !cells.is(cell, Cells.SETTLED)) {
+        ruling.verdict = Verdict.IN_DOUBT;
+        ruling.doubt(Doubt.LOST, Cause.ORDER);
+      }
+      if (keepsState && !ruling.closed) {
+        cells.setState(cell, ruling.state);
+      }
+      act(trial);
+    }
+    if (triggers.doubts.doubt != Doubt.NONE) {
+      doubtTrigger(check, cell);
+    }
+    partition.spend(check, work.getAsLong() - workBefore, coverage.frontier());
+    return conclude(check, cell, !trials.isEmpty());
+  }
+
+  /** Gives up on a trigger, under a gap. A copy that stands by leaves that to the one that acts. */
+  long abandon(Check check, int cell, Cause cause) {
+    if (!view.partition.acting && cause == Cause.BUDGET) {
+      return coverage.frontier() + SUSPECT_RETRY_MICROS;
+    }
+    if (!view.cells.is(cell, Cells.SETTLED)) {
+      countOnce(check, cell);
+      flag(check, cell, cause, null, null);
+    }
+    return DONE;
+  }
+
+  private void act(Trial trial) {
+    settledAt = Math.max(settledAt, ruling.closed ? ruling.settledAt : 0);
+    if (trial.check.clause.relation() == Relation.CONCURRENT_WITH) {
+      ruling.counted.forEach((long partner) -> report(trial, partner));
+    }
+    switch (ruling.verdict) {
+      case HELD -> clearSuspect(trial);
+      case VIOLATED -> {
+        report(trial, Stamp.NONE);
+        keepUntil(trial.check.clause.negated() ? 0 : ruling.settledAt + Partition.GROWTH_MICROS);
+      }
+      case IN_DOUBT -> doubt(trial);
+      case OPEN -> {}
+    }
+    if (!ruling.closed) {
+      open = true;
+      due = Math.min(due, ruling.closesAt);
+      if (trial.check.hasSteps()) {
+        awaitStep(trial);
+      }
+    }
+  }
+
+  private long conclude(Check check, int cell, boolean isTrigger) {
+    Cells cells = view.cells;
+    if (open) {
+      return due;
+    }
+    if (!view.partition.acting) {
+      boolean clean = !violated && keptUntil == 0;
+      return clean || settledAt + Partition.STANDBY_LAG <= view.partition.covered ? DONE : settledAt;
+    }
+    if (isTrigger && !cells.is(cell, Cells.FLAGGED | Cells.SETTLED) && settledAt > view.partition.coveredByOthers) {
+      output.count(check, violated ? Count.VIOLATED : Count.HELD);
+    }
+    if (keptUntil <= coverage.frontier()) {
+      return DONE;
+    }
+    cells.set(cell, Cells.SETTLED, true);
+    cells.setState(cell, keptUntil);
+    return keptUntil;
+  }
+
+  private void keepUntil(long time) {
+    keptUntil = Math.max(keptUntil, time);
+  }
+
+  private void countOnce(Check check, int cell) {
+    if (view.partition.acting && !view.cells.is(cell, Cells.JUDGED)) {
+      view.cells.set(cell, Cells.JUDGED, true);
+      if (view.cells.clock(cell) > view.partition.coveredByOthers) {
+        output.count(check, Count.TRIGGERS);
+      }
+    }
+  }
+
+  private void report(Trial bare, long partner) {
+    violated = true;
+    long at = ruling.settledAt;
+    Trial trial = view.partition.acting ? triggers.withValues(bare) : null;
+    if (partner != Stamp.NONE) {
+      at = Math.max(bare.clock, evidence.clockOf(partner));
+    }
+    if (!view.partition.acting || at + Partition.STANDBY_LAG <= view.partition.coveredByOthers) {
+      return;
+    }
+    Report report = null;
+    if (trial != null) {
+      String id = Evidence.reportId(trial, partner);
+      LongArrayList matches = partner != Stamp.NONE ? LongArrayList.of(partner) : trial.check.clause.negated() ? ruling.counted : counter.matching(trial);
+      if (!view.partition.isNews(id, matches.size())) {
+        return;
+      }
+      report = evidence.report(id, trial, ruling, matches, at);
+    }
+    if (report == null) {
+      flag(bare.check, bare.cell, Cause.LOSS, trial, null);
+    } else {
+      output.reports.add(report);
+    }
+  }
+
+  private void doubt(Trial bare) {
+    if (view.cells.is(bare.cell, Cells.SETTLED)) {
+      keepUntil(view.cells.state(bare.cell));
+    } else if (ruling.doubt == Doubt.PENDING) {
+      await(bare.cell);
+    } else if (!view.partition.acting) {
+      keepUntil(1);
+    } else if (!ruling.closed || ruling.settledAt > view.partition.coveredByOthers) {
+      boolean suspect = ruling.closed && !bare.check.clause.negated() && ruling.cause != Cause.LATE;
+      Trial trial = triggers.withValues(bare);
+      flag(bare.check, bare.cell, ruling.cause, trial, suspect && trial != null ? suspect(trial) : null);
+      if (suspect && coverage.awaitsSilentNode(bare.from, ruling.settledAt) && coverage.frontier() < ruling.settledAt + SUSPECT_KEPT_MICROS) {
+        open = true;
+        view.cells.set(bare.cell, Cells.UNSURE, true);
+        due = Math.min(due, coverage.frontier() + SUSPECT_RETRY_MICROS);
+      }
+    }
+  }
+
+  private @Nullable Report suspect(Trial trial) {
+    String id = Evidence.reportId(trial, Stamp.NONE);
+    if (output.suspectsLeft <= 0 || !view.partition.isNews("suspect " + id, 0)) {
+      return null;
+    }
+    output.suspectsLeft--;
+    return evidence.report(id, trial, ruling, counter.matching(trial), ruling.settledAt);
+  }
+
+  private void clearSuspect(Trial bare) {
+    Trial trial = view.cells.is(bare.cell, Cells.FLAGGED) && view.partition.acting ? triggers.withValues(bare) : null;
+    if (trial != null && !trial.check.clause.negated()) {
+      output.cleared.add(Evidence.reportId(trial, Stamp.NONE));
+    }
+  }
+
+  /** The event may be a trigger with values that were not found. */
+  private void doubtTrigger(Check check, int cell) {
+    if (triggers.doubts.doubt == Doubt.PENDING) {
+      await(cell);
+    } else if (view.partition.acting) {
+      countOnce(check, cell);
+      Trial bare = new Trial(check, cell, view.record(cell), view.cells.clock(cell), Trial.NO_VALUES, List.of());
+      flag(check, cell, triggers.doubts.cause, triggers.withValues(bare), null);
+    } else {
+      keepUntil(1);
+      settledAt = Math.max(settledAt, Math.min(closesAt(check, cell), Slot.FOREVER));
+    }
+  }
+
+  private void await(int cell) {
+    open = true;
+    view.cells.set(cell, Cells.UNSURE, true);
+    LongArrayList waiting = view.partition.waiting;
+    if (waiting.isEmpty() || waiting.topLong() != view.key) {
+      waiting.add(view.key);
+    }
+  }
+
+  private void awaitStep(Trial trial) {
+    long latest = stepWindow.latestClock(trial.address);
+    if (latest > coverage.frontier()) {
+      view.cells.set(trial.cell, Cells.UNSURE, true);
+      due = Math.min(due, coverage.frontier() + STEP_POLL_MICROS);
+    } else if (!view.cells.is(trial.cell, Cells.WATCHING) || !trial.check.earlier.isEmpty() || trial.check.trigger.selector.alternatives().size() > 1) {
+      view.cells.set(trial.cell, Cells.WATCHING, true);
+      output.watches.add(trial.address);
+      output.watches.add(view.partition.number);
+      output.watches.add(view.key);
+    }
+  }
+
+  private void flag(Check check, int cell, Cause cause, @Nullable Trial trial, @Nullable Report suspect) {
+    boolean first = !view.cells.is(cell, Cells.FLAGGED);
+    if (view.partition.acting && (first || suspect != null)) {
+      Map<String, Object> key = trial == null ? Map.of() : Evidence.named(trial, check.clause.indexKey());
+      output.unchecked.add(new Output.Unchecked(check.rule.name(), cause, view.cells.clock(cell), key.isEmpty() ? null : key, suspect));
+      view.cells.set(cell, Cells.FLAGGED, true);
+      if (first) {
+        output.count(check, Count.UNCHECKED);
+      }
+    }
+  }
+
+  /** The stored form of what an event will need when the step log no longer has it. */
+  byte[] excerpt(int cell) {
+    Slot slot = view.slot(cell);
+    LongLinkedOpenHashSet records = evidence.toKeep(view.record(cell));
+    if (slot.part == Slot.Part.TRIGGER && slot.check != null) {
+      for (Trial bare : triggers.of(slot.check, cell)) {
+        boolean keepsState = slot.check.earlier.isEmpty() && !view.cells.is(cell, Cells.SETTLED);
+        judge.judge(bare, keepsState ? view.cells.state(cell) : 0, ruling);
+        Trial trial = triggers.withValues(bare);
+        if (trial != null) {
+          evidence.addChainOf(trial, ruling, records);
+        }
+      }
+    }
+    return evidence.excerpt(records);
+  }
+}

@@ -1,0 +1,83 @@
+package io.causeline.engine.match;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.state.KeyedCells;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What one trigger, with one set of values, amounts to for one clause so far. */
+final class Ruling {
+  enum Verdict {
+    HELD,
+    VIOLATED,
+    /** Nothing can have been settled yet. */
+    OPEN,
+    /** A violation may have been settled unseen. */
+    IN_DOUBT
+  }
+
+  /** Why a trigger is unchecked. */
+  enum Cause {
+    LOSS("records that could change the verdict are missing"),
+    ORDER("the order of two events could not be found"),
+    CLOCK("an event lies within the clocks' error of a deadline"),
+    VALUE("a value or condition could not be evaluated"),
+    HISTORY("the trigger lies outside its key's known history"),
+    LATE("the trigger arrived after its key's earlier events had been dropped"),
+    BUDGET("the rule is over its budget"),
+    REMOVED("the rule was changed or removed while the match was open");
+
+    final String text;
+
+    Cause(String text) {
+      this.text = text;
+    }
+  }
+
+  Verdict verdict = Verdict.OPEN;
+  Doubt doubt = Doubt.NONE;
+  Cause cause = Cause.LOSS;
+
+  /** Whether the window has ended. */
+  boolean closed;
+
+  long settledAt;
+
+  /** When time alone will end the window. */
+  long closesAt;
+
+  /** The events that surely count, and for a forbidden order the path to each. */
+  final LongArrayList counted = new LongArrayList();
+
+  final List<LongArrayList> paths = new ArrayList<>();
+
+  /** How many of the named actor's steps have begun in the window, and the last of them. */
+  int steps;
+
+  long lastStep;
+
+  /** The step count to keep for the next judging. */
+  long state;
+
+  void reset(long oldState) {
+    verdict = Verdict.OPEN;
+    doubt = Doubt.NONE;
+    closed = false;
+    settledAt = 0;
+    closesAt = KeyedCells.NEVER;
+    counted.clear();
+    paths.clear();
+    steps = 0;
+    lastStep = Stamp.NONE;
+    state = oldState;
+  }
+
+  void doubt(Doubt more, Cause why) {
+    if (more.compareTo(doubt) > 0) {
+      doubt = more;
+      cause = why;
+    }
+  }
+}

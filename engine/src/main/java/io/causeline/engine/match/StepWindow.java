@@ -1,0 +1,157 @@
+package io.causeline.engine.match;
+
+import io.causeline.engine.log.ActorIndex;
+import io.causeline.engine.log.Appender;
+import io.causeline.engine.log.Graph;
+import io.causeline.engine.log.LatestSteps;
+import io.causeline.engine.log.Vertex;
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.order.Answer;
+import io.causeline.engine.order.HandOffs;
+import io.causeline.engine.order.Search;
+import io.causeline.rules.ActorPattern;
+import io.causeline.wire.Keys;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts an actor's steps that began after a trigger. Once one step is after the trigger all later
+ * ones are, so a binary search finds the first. A match keeps its count, and the time that it was
+ * counted to, in one word: it can then outlive the step log.
+ */
+final class StepWindow {
+  private final Graph graph;
+  private final ActorIndex index;
+  private final HandOffs handOffs;
+  private final Search search;
+  private final Coverage coverage;
+  private final Vertex at = new Vertex();
+  private final Vertex event = new Vertex();
+
+  /** The steps that the last walk passed, latest first. */
+  private final LongArrayList steps = new LongArrayList();
+
+  private long work;
+
+  StepWindow(Graph graph, ActorIndex index, HandOffs handOffs, Search search, Coverage coverage) {
+    this.graph = graph;
+    this.index = index;
+    this.handOffs = handOffs;
+    this.search = search;
+    this.coverage = coverage;
+  }
+
+  static long address(Check check, @Nullable Object[] bindings) {
+    ActorPattern actor = Objects.requireNonNull(check.namedActor);
+    Object id = Route.valueOf(Objects.requireNonNull(actor.id()), bindings);
+    return Appender.address(Objects.requireNonNull(actor.kind()), Keys.code(id));
+  }
+
+  long work() {
+    return work;
+  }
+
+  /** The clock of the actor's latest step in the log, or 0. */
+  long latestClock(long address) {
+    return graph.load(latest(address).of(address), at) ? at.clock : 0;
+  }
+
+  /** Whether an event of the actor came before step N+1 began. */
+  Answer admits(Check check, long address, long trigger, long triggerClock, long record, long state) {
+    if (!graph.load(record, event) || latest(address).isShared(address, triggerClock)) {
+      return Answer.UNKNOWN;
+    }
+    int room = check.clause.withinSteps() - Stamp.index(state);
+    long last = event.onStrand ? latest(address).of(address) : record;
+    boolean whole = walk(last, Math.max(triggerClock, Stamp.clock(state) + 1), event.clock, record, room + 1);
+    if (steps.size() <= room) {
+      boolean blind = event.onStrand && coverage.links(triggerClock, event.clock) != Doubt.NONE;
+      return whole && !blind ? Answer.YES : Answer.UNKNOWN;
+    }
+    return Stamp.index(state) > 0 ? Answer.NO : search.before(trigger, steps.topLong(), null).not();
+  }
+
+  /** Counts the steps up to a time into the ruling, and returns false if that cannot be done. */
+  boolean count(Check check, long address, long trigger, long triggerClock, long until, Ruling ruling) {
+    int before = Stamp.index(ruling.state);
+    long from = Math.max(triggerClock, Stamp.clock(ruling.state) + 1);
+    if (latest(address).isShared(address, triggerClock) || !walk(latest(address).of(address), from, until, Stamp.NONE, Integer.MAX_VALUE)) {
+      return false;
+    }
+    int after = before > 0 ? steps.size() : countAfter(trigger);
+    if (after < 0) {
+      return false;
+    }
+    ruling.steps = Math.min(before + after, check.clause.withinSteps() + 1);
+    ruling.lastStep = after == 0 ? Stamp.NONE : steps.getLong(before + after - ruling.steps);
+    if (ruling.steps <= check.clause.withinSteps() && coverage.links(from, until) == Doubt.NONE) {
+      ruling.state = Stamp.tick(Math.max(until, from - 1), ruling.steps);
+    }
+    return true;
+  }
+
+  /** The steps that a ruling counted, earliest first, as far as they can still be found. */
+  LongArrayList counted(long address, Ruling ruling, long triggerClock, long until) {
+    long last = ruling.lastStep != Stamp.NONE ? ruling.lastStep : latest(address).of(address);
+    walk(last, triggerClock, until, Stamp.NONE, ruling.steps);
+    LongArrayList ascending = new LongArrayList(steps.size());
+    for (int step = steps.size() - 1; step >= 0; step--) {
+      ascending.add(steps.getLong(step));
+    }
+    return ascending;
+  }
+
+  /** How many of the walked steps are after the trigger, or -1. Usually all are. */
+  private int countAfter(long trigger) {
+    int after = 0;
+    int notAfter = steps.size();
+    for (int probe = notAfter - 1; after < notAfter; probe = (after + notAfter) / 2) {
+      Answer answer = search.before(trigger, steps.getLong(probe), null);
+      if (answer == Answer.UNKNOWN) {
+        return -1;
+      }
+      after = answer == Answer.YES ? probe + 1 : after;
+      notAfter = answer == Answer.YES ? notAfter : probe;
+    }
+    return after;
+  }
+
+  /**
+   * Lists an actor's steps between two clocks, going back from a record, and returns whether none
+   * can be missing. Steps that began after {@code notAfter} are left out.
+   */
+  private boolean walk(long start, long from, long until, long notAfter, int limit) {
+    steps.clear();
+    long record = start;
+    while (record != Stamp.NONE && steps.size() < limit) {
+      work++;
+      if (!graph.load(record, at)) {
+        // A match is woken by each step, so what has expired has been counted.
+        return record != Stamp.UNKNOWN && graph.log().isExpired(record);
+      }
+      if (at.clock < from) {
+        return true;
+      }
+      boolean later = at.clock > until || (Stamp.node(record) == Stamp.node(notAfter) && record > notAfter);
+      if (at.kind == RecordKind.STEP && !later) {
+        steps.add(record);
+      }
+      record = at.previous;
+      if (at.kind == RecordKind.START && graph.isEntity(at)) {
+        if (coverage.links(from, at.clock) != Doubt.NONE || coverage.hidesHandOff(from, at.clock)) {
+          return false;
+        }
+        record = handOffs.across(at);
+      }
+    }
+    return true;
+  }
+
+  private LatestSteps latest(long address) {
+    return index.latestSteps(index.stripe(address));
+  }
+}

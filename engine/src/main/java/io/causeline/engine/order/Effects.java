@@ -1,0 +1,64 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.log.Graph;
+import io.causeline.engine.log.Vertex;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.Predicate;
+
+/** Follows what a record set off: its receives, what their steps sent, and so on, nearest first. */
+public final class Effects {
+  private final Graph graph;
+  private final LongArrayList reached = new LongArrayList();
+  private final IntArrayList parents = new IntArrayList();
+  private final Vertex record = new Vertex();
+  private final Vertex effect = new Vertex();
+
+  public Effects(Graph graph) {
+    this.graph = graph;
+  }
+
+  /**
+   * A record and its first effects. These are its footholds: whatever later comes from one of their
+   * actors is after it, however long ago it was.
+   */
+  public LongArrayList first(long id, int limit) {
+    walk(id, limit, unused -> false);
+    return reached;
+  }
+
+  /** The path to the nearest effect that is a goal; empty if none is among the first few. */
+  public LongArrayList pathTo(long id, int limit, Predicate<Vertex> goal) {
+    LongArrayList path = new LongArrayList();
+    for (int at = walk(id, limit, goal); at >= 0; at = parents.getInt(at)) {
+      path.add(reached.getLong(at));
+    }
+    LongArrays.reverse(path.elements(), 0, path.size());
+    return path;
+  }
+
+  private int walk(long id, int limit, Predicate<Vertex> goal) {
+    reached.clear();
+    parents.clear();
+    add(id, -1);
+    for (int at = 0; at < reached.size() && graph.load(reached.getLong(at), record); at++) {
+      if (goal.test(record)) {
+        return at;
+      }
+      for (long child = record.firstChild; reached.size() < limit && graph.load(child, effect); child = effect.nextSibling) {
+        add(child, at);
+      }
+      if (reached.size() < limit && graph.load(record.next, effect) && effect.causeIndex == Stamp.OWN) {
+        add(effect.id, at);
+      }
+    }
+    return -1;
+  }
+
+  private void add(long id, int parent) {
+    reached.add(id);
+    parents.add(parent);
+  }
+}
