@@ -6,13 +6,13 @@ import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Fleet;
 import io.causeline.engine.loss.FleetGaps;
 import io.causeline.engine.match.Matcher;
+import io.causeline.report.Findings;
+import io.causeline.report.NodeState;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Map;
-import io.causeline.report.Findings;
-import io.causeline.report.NodeState;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,13 +41,17 @@ public final class Engine {
   /** Sets the rules that are on. Call it before the first batch that was read under them. */
   public void install(List<InstalledRule> rules) {
     matcher.finishAdoptions();
-matcher.install(rules);
-ingestion.planChanged();
-Map<Integer, FleetGaps.NewRules> bySince = new HashMap<>();
-for (InstalledRule rule : rules) {
-bySince.computeIfAbsent(rule.since(), unused -> new FleetGaps.NewRules(rule.installedAt(), new ArrayList<>())).names().add(rule.rule().name());
-}
-gaps.rules(bySince);
+    matcher.install(rules);
+    ingestion.planChanged();
+    Map<Integer, FleetGaps.NewRules> bySince = new HashMap<>();
+    for (InstalledRule rule : rules) {
+      bySince
+          .computeIfAbsent(
+              rule.since(), unused -> new FleetGaps.NewRules(rule.installedAt(), new ArrayList<>()))
+          .names()
+          .add(rule.rule().name());
+    }
+    gaps.rules(bySince);
   }
 
   /**
@@ -64,18 +68,18 @@ gaps.rules(bySince);
    */
   public void ingest(List<byte[]> batches) {
     matcher.finishAdoptions();
-expire();
-ingestion.ingest(batches);
+    expire();
+    ingestion.ingest(batches);
   }
 
   /** Judges what has become due, and says what the partitions that act have found. */
   public Findings advance() {
     matcher.finishAdoptions();
-fleet.advance();
-gaps.noteBlindTime();
-Findings findings = matcher.advance();
-expire();
-return findings;
+    fleet.advance();
+    gaps.noteBlindTime();
+    Findings findings = matcher.advance();
+    expire();
+    return findings;
   }
 
   /**
@@ -84,21 +88,21 @@ return findings;
    */
   public void adopt(int partition, byte @Nullable [] snapshot, long checkedThrough) {
     fleet.skipUnreadThrough(checkedThrough);
-ingestion.hasJoined();
-matcher.adopt(partition, snapshot, checkedThrough);
+    ingestion.hasJoined();
+    matcher.adopt(partition, snapshot, checkedThrough);
   }
 
   /** Adopts every partition and acts for it, for an engine that works alone. */
   public void actForAll() {
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-adopt(partition, null, 0);
-act(partition);
-}
+      adopt(partition, null, 0);
+      act(partition);
+    }
   }
 
   public byte[] export(int partition) {
     matcher.finishAdoptions();
-return matcher.export(partition);
+    return matcher.export(partition);
   }
 
   public void release(int partition) {

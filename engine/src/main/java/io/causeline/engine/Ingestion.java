@@ -34,7 +34,13 @@ final class Ingestion {
 
   private record Arrival(BatchHeader header, byte[] batch) {}
 
-  Ingestion(StepLog log, ActorIndex index, Coverage coverage, FleetGaps gaps, Matcher matcher, Team team) {
+  Ingestion(
+      StepLog log,
+      ActorIndex index,
+      Coverage coverage,
+      FleetGaps gaps,
+      Matcher matcher,
+      Team team) {
     this.log = log;
     this.index = index;
     this.coverage = coverage;
@@ -77,11 +83,14 @@ final class Ingestion {
       }
     }
     List<Map.Entry<NodeLog, List<Arrival>>> nodes = List.copyOf(byNode.entrySet());
-    team.forEach(nodes.size(), (thread, item) -> {
-      for (Arrival arrival : nodes.get(item).getValue()) {
-        readings[thread].appender.append(nodes.get(item).getKey(), arrival.header(), arrival.batch());
-      }
-    });
+    team.forEach(
+        nodes.size(),
+        (thread, item) -> {
+          for (Arrival arrival : nodes.get(item).getValue()) {
+            readings[thread].appender.append(
+                nodes.get(item).getKey(), arrival.header(), arrival.batch());
+          }
+        });
     team.forEach(team.size(), (thread, stripe) -> link(stripe, byNode.keySet()));
     matcher.insertRouted();
     noteTrouble();
@@ -128,20 +137,31 @@ final class Ingestion {
   /** Holes on a few nodes are told apart. A skip over the whole fleet is one hole. */
   private void noteHoles(List<Reading.Hole> holes) {
     if (holes.size() > 8 && holes.stream().map(Reading.Hole::node).distinct().count() > 2) {
-      matcher.hole(holes.stream().mapToLong(Reading.Hole::from).min().orElseThrow(),
-          holes.stream().mapToLong(Reading.Hole::to).max().orElseThrow(), "", "records of many nodes are missing: " + holes.get(0).reason());
+      matcher.hole(
+          holes.stream().mapToLong(Reading.Hole::from).min().orElseThrow(),
+          holes.stream().mapToLong(Reading.Hole::to).max().orElseThrow(),
+          "",
+          "records of many nodes are missing: " + holes.get(0).reason());
       return;
     }
     for (Reading.Hole hole : holes) {
-      matcher.hole(hole.from(), hole.to(), hole.node().name, "records of " + hole.node().name + " are missing: " + hole.reason());
+      matcher.hole(
+          hole.from(),
+          hole.to(),
+          hole.node().name,
+          "records of " + hole.node().name + " are missing: " + hole.reason());
     }
   }
 
   /** Forgets the expired records that indexes and silent nodes' receives still name. */
   void purge() {
-    team.forEach(team.size(), (thread, stripe) -> {
-      index.purge(stripe);
-      log.nodes().stream().filter(node -> node.id % team.size() == stripe).forEach(linker::retry);
-    });
+    team.forEach(
+        team.size(),
+        (thread, stripe) -> {
+          index.purge(stripe);
+          log.nodes().stream()
+              .filter(node -> node.id % team.size() == stripe)
+              .forEach(linker::retry);
+        });
   }
 }

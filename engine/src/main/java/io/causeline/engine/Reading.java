@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's share of reading batches. It writes only its own nodes' logs. Whatever concerns
@@ -66,11 +65,16 @@ final class Reading implements Appender.Trouble {
       for (String kind : steppedKinds(record)) {
         Role role = graph.role(record);
         boolean entity = role.nature() == Role.Nature.ENTITY && kind.equals(role.kind());
-        long address = entity ? record.actor : Appender.address(kind, Keys.code(graph.actorId(record.id)));
+        long address =
+            entity ? record.actor : Appender.address(kind, Keys.code(graph.actorId(record.id)));
         addPair(steps[index.stripe(address)], address, entity ? record.id : -record.id);
       }
-    } else if ((record.kind == RecordKind.START || record.kind == RecordKind.STOP) && graph.isEntity(record)) {
-      addPair(lifecycles[index.stripe(record.actor)], record.actor, record.kind == RecordKind.START ? record.id : -record.id);
+    } else if ((record.kind == RecordKind.START || record.kind == RecordKind.STOP)
+        && graph.isEntity(record)) {
+      addPair(
+          lifecycles[index.stripe(record.actor)],
+          record.actor,
+          record.kind == RecordKind.START ? record.id : -record.id);
     }
     router.route(record);
   }
@@ -81,7 +85,8 @@ final class Reading implements Appender.Trouble {
     }
     String[] kinds = steppedByRole[record.role];
     if (kinds == null) {
-      kinds = graph.role(record).kinds().stream().filter(steppedKinds::contains).toArray(String[]::new);
+      kinds =
+          graph.role(record).kinds().stream().filter(steppedKinds::contains).toArray(String[]::new);
       steppedByRole[record.role] = kinds;
     }
     return kinds;

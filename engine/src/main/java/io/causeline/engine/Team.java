@@ -25,10 +25,12 @@ public final class Team {
 
   public void forEach(int items, Task task) {
     AtomicInteger next = new AtomicInteger();
-    CompletableFuture<?>[] helpers = new CompletableFuture<?>[Math.max(0, Math.min(size, items) - 1)];
+    CompletableFuture<?>[] helpers =
+        new CompletableFuture<?>[Math.max(0, Math.min(size, items) - 1)];
     for (int helper = 0; helper < helpers.length; helper++) {
       int thread = helper + 1;
-      helpers[helper] = CompletableFuture.runAsync(() -> drain(thread, items, next, task), executor);
+      helpers[helper] =
+          CompletableFuture.runAsync(() -> drain(thread, items, next, task), executor);
     }
     drain(0, items, next, task);
     CompletableFuture.allOf(helpers).join();

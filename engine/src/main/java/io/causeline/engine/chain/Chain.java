@@ -61,8 +61,10 @@ public final class Chain {
 
   public List<Event> events() {
     return events.values().stream()
-        .sorted(Comparator.<Placed, Instant>comparing(placed -> placed.event().time())
-            .thenComparingLong(Placed::record).thenComparingInt(Placed::index))
+        .sorted(
+            Comparator.<Placed, Instant>comparing(placed -> placed.event().time())
+                .thenComparingLong(Placed::record)
+                .thenComparingInt(Placed::index))
         .map(Placed::event)
         .toList();
   }
@@ -114,7 +116,8 @@ public final class Chain {
     long record = within;
     while (record != Stamp.NONE) {
       Vertex at = graph.vertex(record);
-      if (at == null || (at.kind == RecordKind.STEP && graph.role(at).nature() == Role.Nature.OPAQUE)) {
+      if (at == null
+          || (at.kind == RecordKind.STEP && graph.role(at).nature() == Role.Nature.OPAQUE)) {
         complete = false;
         return;
       }
@@ -164,13 +167,19 @@ public final class Chain {
     Fact sender = graph.fact(receive.cause);
     Fact message = graph.fact(receive.id);
     require(sender != null && message != null);
-    return sender == null || message == null ? null : place(sender, receive.causeIndex, Event.Kind.SEND, message);
+    return sender == null || message == null
+        ? null
+        : place(sender, receive.causeIndex, Event.Kind.SEND, message);
   }
 
   private Event place(Fact on, int index, Event.Kind kind, Fact message) {
     Vertex record = on.vertex();
-    String id = Stamp.node(record.id) + "-" + Stamp.seq(record.id) + (index == 0 ? "" : "." + index);
-    return events.computeIfAbsent(id, unused -> new Placed(describe(id, on, kind, message), record.id, index)).event();
+    String id =
+        Stamp.node(record.id) + "-" + Stamp.seq(record.id) + (index == 0 ? "" : "." + index);
+    return events
+        .computeIfAbsent(
+            id, unused -> new Placed(describe(id, on, kind, message), record.id, index))
+        .event();
   }
 
   private Event describe(String id, Fact on, Event.Kind kind, Fact message) {
@@ -186,13 +195,24 @@ public final class Chain {
         fields.put(shape.fields().get(field), value);
       }
     }
-    String name = message.vertex().shape != 0 ? shape.name()
-        : kind == Event.Kind.SEND && message.vertex().kind == RecordKind.START ? "(spawn)" : null;
-    return new Event(id, kind, node == null ? "node-" + Stamp.node(record.id) : node.name,
-        thread ? null : role.kind() + "/" + on.actorId(), thread ? null : role.className(),
-        thread ? String.valueOf(on.actorId()) : null, thread ? null : record.step,
+    String name =
+        message.vertex().shape != 0
+            ? shape.name()
+            : kind == Event.Kind.SEND && message.vertex().kind == RecordKind.START
+                ? "(spawn)"
+                : null;
+    return new Event(
+        id,
+        kind,
+        node == null ? "node-" + Stamp.node(record.id) : node.name,
+        thread ? null : role.kind() + "/" + on.actorId(),
+        thread ? null : role.className(),
+        thread ? String.valueOf(on.actorId()) : null,
+        thread ? null : record.step,
         record.onStrand && record.kind != RecordKind.ROOT && record.kind != RecordKind.DEAD_LETTER,
-        name, fields, Times.instant(record.clock));
+        name,
+        fields,
+        Times.instant(record.clock));
   }
 
   private static boolean isEvent(Vertex record) {

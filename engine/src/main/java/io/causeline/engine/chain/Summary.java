@@ -20,7 +20,10 @@ public final class Summary {
   }
 
   private static String forbidden(Clause clause, List<Event> matches) {
-    String other = matches.size() == 1 ? sentence(matches.get(0)) : matches.size() + " " + target(clause) + " events";
+    String other =
+        matches.size() == 1
+            ? sentence(matches.get(0))
+            : matches.size() + " " + target(clause) + " events";
     String one = matches.size() == 1 ? "" : "there were ";
     return switch (clause.relation()) {
       case PRECEDED_BY -> " after " + other;
@@ -32,9 +35,14 @@ public final class Summary {
   }
 
   private static String missing(Clause clause, boolean stepsRanOut) {
-    String none = (clause.count() == 1 ? "no " : "fewer than " + clause.count() + " ") + target(clause);
-    String time = clause.withinMicros() == Clause.NONE ? "" : " within " + duration(clause.withinMicros());
-    String window = stepsRanOut ? " within " + clause.withinSteps() + (clause.withinSteps() == 1 ? " step" : " steps") : time;
+    String none =
+        (clause.count() == 1 ? "no " : "fewer than " + clause.count() + " ") + target(clause);
+    String time =
+        clause.withinMicros() == Clause.NONE ? "" : " within " + duration(clause.withinMicros());
+    String window =
+        stepsRanOut
+            ? " within " + clause.withinSteps() + (clause.withinSteps() == 1 ? " step" : " steps")
+            : time;
     String way = clause.through().isEmpty() ? "" : " by the allowed path";
     return switch (clause.relation()) {
       case PRECEDED_BY -> " with " + none + " before it" + way + window;
@@ -45,7 +53,10 @@ public final class Summary {
   }
 
   private static String target(Clause clause) {
-    return clause.target().alternatives().stream().map(Summary::name).distinct().collect(Collectors.joining(" or "));
+    return clause.target().alternatives().stream()
+        .map(Summary::name)
+        .distinct()
+        .collect(Collectors.joining(" or "));
   }
 
   private static String name(Pattern pattern) {
@@ -53,9 +64,14 @@ public final class Summary {
   }
 
   private static String sentence(Event event) {
-    String actor = event.actor() == null ? "thread " + event.thread() : event.actor().replaceFirst("/", " ");
-    String message = event.message() + event.fields().entrySet().stream().findFirst()
-        .map(field -> " for " + field.getKey() + " " + field.getValue()).orElse("");
+    String actor =
+        event.actor() == null ? "thread " + event.thread() : event.actor().replaceFirst("/", " ");
+    String message =
+        event.message()
+            + event.fields().entrySet().stream()
+                .findFirst()
+                .map(field -> " for " + field.getKey() + " " + field.getValue())
+                .orElse("");
     return switch (event.kind()) {
       case SEND -> actor + " sent " + message;
       case RECEIVE -> actor + " received " + message;

@@ -126,7 +126,8 @@ public final class Appender {
     record.cause = reader.cause();
     record.causeIndex = reader.causeIndex();
     record.shape = shapeNumber(node, reader);
-    long idHolder = reader.sameActorAs() == Stamp.NONE ? define(node, reader, batch) : inherit(node, reader);
+    long idHolder =
+        reader.sameActorAs() == Stamp.NONE ? define(node, reader, batch) : inherit(node, reader);
     if (record.kind == RecordKind.START || record.kind == RecordKind.STOP) {
       countEntity(node);
     }
@@ -164,7 +165,8 @@ public final class Appender {
     record.step = reader.step(0);
     record.actor =
         switch (role.nature()) {
-          case ENTITY -> address(role.kind(), Values.readCode(idReader.reset(batch, reader.idOffset())));
+          case ENTITY ->
+              address(role.kind(), Values.readCode(idReader.reset(batch, reader.idOffset())));
           case THREAD -> Keys.code(record.id);
           case PLAIN, OPAQUE -> Keys.code(reader.firstRecord());
         };

@@ -51,7 +51,8 @@ public final class Incarnations {
   /** The entity's starts and stops that are known, by clock. */
   public List<Vertex> of(long entity) {
     List<Vertex> found = new ArrayList<>();
-    for (long record : several.getOrDefault(entity, LongArrayList.of(Math.abs(latest.get(entity))))) {
+    for (long record :
+        several.getOrDefault(entity, LongArrayList.of(Math.abs(latest.get(entity))))) {
       Vertex vertex = new Vertex();
       if (log.load(record, vertex)) {
         found.add(vertex);
@@ -80,7 +81,8 @@ public final class Incarnations {
     List<Vertex> records = of(entity);
     for (int at = 1; at < records.size(); at++) {
       Vertex after = records.get(at);
-      if (after.kind == RecordKind.STOP && Stamp.node(records.get(at - 1).id) != Stamp.node(after.id)) {
+      if (after.kind == RecordKind.STOP
+          && Stamp.node(records.get(at - 1).id) != Stamp.node(after.id)) {
         overlapped.add(entity);
       }
     }

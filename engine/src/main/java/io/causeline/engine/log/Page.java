@@ -70,7 +70,10 @@ final class Page {
     words[at + 4] = record.actor;
     words[at + 5] = back << 32;
     words[at + 6] =
-        record.step << 29 | record.id - idHolder << 5 | (record.onStrand ? 16 : 0) | record.kind.ordinal();
+        record.step << 29
+            | record.id - idHolder << 5
+            | (record.onStrand ? 16 : 0)
+            | record.kind.ordinal();
     words[at + 7] = (long) detailSize << 40 | (long) record.shape << Names.BITS | record.role;
     latestClock = Math.max(latestClock, record.clock);
   }

@@ -3,7 +3,9 @@ package io.causeline.engine.log;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 
-/** A record's place in the graph of events. Searches refill a few of these instead of allocating. */
+/**
+ * A record's place in the graph of events. Searches refill a few of these instead of allocating.
+ */
 public final class Vertex {
   public long id;
   public long clock;

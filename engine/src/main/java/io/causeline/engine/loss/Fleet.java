@@ -61,7 +61,8 @@ public final class Fleet {
   public void skipUnreadThrough(long checkedThrough) {
     for (NodeState state : roster) {
       NodeLog node = log.node(state.id());
-      long through = state.status() == Status.LIVE ? checkedThrough : Math.min(checkedThrough, state.since());
+      long through =
+          state.status() == Status.LIVE ? checkedThrough : Math.min(checkedThrough, state.since());
       if (!node.everRead() && through > node.watermark) {
         node.watermark = through;
         log.startsAfter(through);
@@ -141,7 +142,11 @@ public final class Fleet {
       coverage.silences.add(node.watermark + 1, node.endedAt);
       // Only a silence that the ledger knows is left open: any monitor can then close it.
       boolean endKnown = node.endedAt != Long.MAX_VALUE || silence.announced() != 0;
-      gaps.silence(node, silence.from(), silence.announced(), endKnown ? node.endedAt : FleetGaps.roundUp(coverage.frontier));
+      gaps.silence(
+          node,
+          silence.from(),
+          silence.announced(),
+          endKnown ? node.endedAt : FleetGaps.roundUp(coverage.frontier));
     }
   }
 

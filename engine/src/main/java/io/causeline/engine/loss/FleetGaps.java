@@ -50,7 +50,17 @@ public final class FleetGaps {
     // A gap that is still open concerns the new rules too.
     for (Gap gap : List.copyOf(latest.values())) {
       if (gap.to() == null) {
-        put(new Gap(gap.id(), rules, gap.from(), null, gap.reason(), gap.nodes(), null, null, List.of()));
+        put(
+            new Gap(
+                gap.id(),
+                rules,
+                gap.from(),
+                null,
+                gap.reason(),
+                gap.nodes(),
+                null,
+                null,
+                List.of()));
       }
     }
   }
@@ -80,7 +90,13 @@ public final class FleetGaps {
     } else {
       span[1] = Math.max(span[1], to - span[0] > SECOND ? roundUp(to) : to);
     }
-    state(Ids.of("loss", reason, span[0] / SECOND), rules, span[0], span[1], reason, peer ? null : List.of(node.name));
+    state(
+        Ids.of("loss", reason, span[0] / SECOND),
+        rules,
+        span[0],
+        span[1],
+        reason,
+        peer ? null : List.of(node.name));
   }
 
   /** {@code to} is {@code Long.MAX_VALUE} for a silence that stays open. */
@@ -91,41 +107,70 @@ public final class FleetGaps {
 
   /** Flags the time that each node took to start capturing for new rules. */
   public void noteBlindTime() {
-    bySince.forEach((since, group) -> {
-      List<String> prompt = new ArrayList<>();
-      long promptThrough = 0;
-      for (NodeLog node : log.nodes()) {
-        long through = 0;
-        for (long used : node.planUsedThrough.headMap(since).values()) {
-          through = Math.max(through, used);
-        }
-        blindThrough.merge(since, through, Math::max);
-        if (through > group.installedAt() + SECOND) {
-          boolean still = node.planUsedThrough.lastKey() < since && !node.exited;
-          state(Ids.of("blind", since, node.id), group.names(), group.installedAt(), still ? roundUp(through) : through,
-              node.name + " did not yet run this version of the rule", List.of(node.name));
-        } else if (through >= group.installedAt()) {
-          prompt.add(node.name);
-          promptThrough = Math.max(promptThrough, through);
-        }
-      }
-      if (!prompt.isEmpty()) {
-        state(Ids.of("blind", since), group.names(), group.installedAt(), promptThrough,
-            "the rule was being installed", prompt);
-      }
-    });
+    bySince.forEach(
+        (since, group) -> {
+          List<String> prompt = new ArrayList<>();
+          long promptThrough = 0;
+          for (NodeLog node : log.nodes()) {
+            long through = 0;
+            for (long used : node.planUsedThrough.headMap(since).values()) {
+              through = Math.max(through, used);
+            }
+            blindThrough.merge(since, through, Math::max);
+            if (through > group.installedAt() + SECOND) {
+              boolean still = node.planUsedThrough.lastKey() < since && !node.exited;
+              state(
+                  Ids.of("blind", since, node.id),
+                  group.names(),
+                  group.installedAt(),
+                  still ? roundUp(through) : through,
+                  node.name + " did not yet run this version of the rule",
+                  List.of(node.name));
+            } else if (through >= group.installedAt()) {
+              prompt.add(node.name);
+              promptThrough = Math.max(promptThrough, through);
+            }
+          }
+          if (!prompt.isEmpty()) {
+            state(
+                Ids.of("blind", since),
+                group.names(),
+                group.installedAt(),
+                promptThrough,
+                "the rule was being installed",
+                prompt);
+          }
+        });
   }
 
-  private void state(String id, List<String> names, long from, long to, String reason, @Nullable List<String> nodes) {
+  private void state(
+      String id,
+      List<String> names,
+      long from,
+      long to,
+      String reason,
+      @Nullable List<String> nodes) {
     Gap known = latest.get(id);
     long skew = coverage.clocks.skewSince(from);
     // The skew changes from batch to batch, which alone is no reason to state the gap again.
     Instant end = to == Long.MAX_VALUE ? null : Times.instant(to);
-    boolean covered = known != null && !known.from().isAfter(Times.instant(from))
-        && (nodes == null || (known.nodes() != null && known.nodes().containsAll(nodes)))
-        && (end == null || (known.to() != null && !known.to().isBefore(end)));
+    boolean covered =
+        known != null
+            && !known.from().isAfter(Times.instant(from))
+            && (nodes == null || (known.nodes() != null && known.nodes().containsAll(nodes)))
+            && (end == null || (known.to() != null && !known.to().isBefore(end)));
     if (!covered && !names.isEmpty()) {
-      put(new Gap(id, names, Times.instant(from - skew), end == null ? null : Times.instant(to + skew), reason, nodes, null, null, List.of()));
+      put(
+          new Gap(
+              id,
+              names,
+              Times.instant(from - skew),
+              end == null ? null : Times.instant(to + skew),
+              reason,
+              nodes,
+              null,
+              null,
+              List.of()));
     }
   }
 

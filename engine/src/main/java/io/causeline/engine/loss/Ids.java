@@ -16,7 +16,8 @@ public final class Ids {
       out.text(part.toString());
     }
     try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(out.toArray()), 0, 16);
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(out.toArray()), 0, 16);
     } catch (NoSuchAlgorithmException requiredOfEveryJdk) {
       throw new IllegalStateException(requiredOfEveryJdk);
     }

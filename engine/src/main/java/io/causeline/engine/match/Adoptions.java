@@ -39,7 +39,11 @@ final class Adoptions {
     }
     Vertex record = new Vertex();
     for (NodeLog node : log.nodes()) {
-      long from = pending.keySet().stream().mapToLong(partition -> partition.takenBefore.get(node.id)).min().orElse(0);
+      long from =
+          pending.keySet().stream()
+              .mapToLong(partition -> partition.takenBefore.get(node.id))
+              .min()
+              .orElse(0);
       long tooOldBefore = node.expiredSeq();
       for (long seq = Math.max(from, node.expiredSeq()); seq < node.endSeq(); seq++) {
         if (log.load(Stamp.record(node.id, seq), record)) {
@@ -68,13 +72,20 @@ final class Adoptions {
     }
   }
 
-  private void loseWhatNeitherHas(Partition partition, NodeLog node, long snapshotWatermark, long tooOldBefore) {
+  private void loseWhatNeitherHas(
+      Partition partition, NodeLog node, long snapshotWatermark, long tooOldBefore) {
     long from = Math.max(snapshotWatermark + 1, node.joinedAt);
     long to = Math.min(log.horizon(), node.endedAt);
-    boolean missing = node.everRead() ? partition.takenBefore.get(node.id) < tooOldBefore : from <= node.watermark;
+    boolean missing =
+        node.everRead()
+            ? partition.takenBefore.get(node.id) < tooOldBefore
+            : from <= node.watermark;
     if (missing && from <= to) {
       partition.lose(from, to);
-      Blanket last = partition.blankets.isEmpty() ? null : partition.blankets.get(partition.blankets.size() - 1);
+      Blanket last =
+          partition.blankets.isEmpty()
+              ? null
+              : partition.blankets.get(partition.blankets.size() - 1);
       String reason = "no monitor had kept these keys' earlier events";
       if (last != null && last.reason().equals(reason)) {
         partition.blankets.remove(last);

@@ -10,7 +10,8 @@ import java.util.List;
  * @param node empty for all
  * @param mattersUntil once the ledger has passed this time, someone else has dealt with them
  */
-record Blanket(long from, long to, List<String> rules, String node, String reason, long mattersUntil) {
+record Blanket(
+    long from, long to, List<String> rules, String node, String reason, long mattersUntil) {
 
   Blanket(long from, long to, List<String> rules, String node, String reason) {
     this(from, to, rules, node, reason, Long.MAX_VALUE);

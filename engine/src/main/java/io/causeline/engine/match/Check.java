@@ -35,7 +35,14 @@ final class Check {
   /** The last time at which some node ran a plan from before this rule. */
   long blindThrough;
 
-  Check(int index, InstalledRule installed, Clause clause, List<Slot> when, Slot target, @Nullable Slot unless, @Nullable Slot historyUntil) {
+  Check(
+      int index,
+      InstalledRule installed,
+      Clause clause,
+      List<Slot> when,
+      Slot target,
+      @Nullable Slot unless,
+      @Nullable Slot historyUntil) {
     this.index = index;
     this.installed = installed;
     this.rule = installed.rule();
@@ -78,7 +85,9 @@ final class Check {
   }
 
   private boolean needsValues() {
-    if (!earlier.isEmpty() || hasSteps() || clause.distinctVariable() != Clause.NONE
+    if (!earlier.isEmpty()
+        || hasSteps()
+        || clause.distinctVariable() != Clause.NONE
         || trigger.selector.alternatives().size() > 1
         || clause.through().stream().anyMatch(actor -> actor.id() != null)) {
       return true;

@@ -37,14 +37,16 @@ final class Collector {
   /** An event that could not be read is a loss, which the round must know of. */
   void beforeRound(Worker worker) {
     worker.output.suspectsLeft = SUSPECTS_PER_ROUND;
-    worker.router.problems.forEach((problem, span) -> {
-      Slot slot = problem.slot();
-      coverage.add(slot.unreadable, span[0], span[1]);
-      slot.rules.forEach(rule -> add(rule, new RuleCounts(0, 0, 0, 0, List.of(), List.of(problem.text()))));
-      if (slot.part == Slot.Part.TRIGGER && !slot.retired) {
-        gapBook.add(new Blanket(span[0], span[1], slot.rules, "", problem.text()), null);
-      }
-    });
+    worker.router.problems.forEach(
+        (problem, span) -> {
+          Slot slot = problem.slot();
+          coverage.add(slot.unreadable, span[0], span[1]);
+          slot.rules.forEach(
+              rule -> add(rule, new RuleCounts(0, 0, 0, 0, List.of(), List.of(problem.text()))));
+          if (slot.part == Slot.Part.TRIGGER && !slot.retired) {
+            gapBook.add(new Blanket(span[0], span[1], slot.rules, "", problem.text()), null);
+          }
+        });
     worker.router.problems.clear();
     worker.router.firstMatches.forEach(this::noteMatch);
     worker.router.firstMatches.clear();
@@ -52,10 +54,18 @@ final class Collector {
 
   private void noteMatch(Route route) {
     Slot slot = route.slot;
-    plan.rules().stream().filter(rule -> slot.rules.contains(rule.rule().name())).forEach(installed -> {
-      Pattern own = selectorIn(installed.rule(), slot).alternatives().get(slot.selector.alternatives().indexOf(route.pattern));
-      add(installed.rule().name(), new RuleCounts(0, 0, 0, 0, List.of(own.text()), List.of()));
-    });
+    plan.rules().stream()
+        .filter(rule -> slot.rules.contains(rule.rule().name()))
+        .forEach(
+            installed -> {
+              Pattern own =
+                  selectorIn(installed.rule(), slot)
+                      .alternatives()
+                      .get(slot.selector.alternatives().indexOf(route.pattern));
+              add(
+                  installed.rule().name(),
+                  new RuleCounts(0, 0, 0, 0, List.of(own.text()), List.of()));
+            });
   }
 
   /** Rules that share a history may each spell it with their own variables. */
@@ -77,8 +87,14 @@ final class Collector {
       watches.add(triples.getLong(at), (int) triples.getLong(at + 1), triples.getLong(at + 2));
     }
     for (Check check : plan.checks()) {
-      RuleCounts more = new RuleCounts(output.take(check, Count.TRIGGERS), output.take(check, Count.HELD),
-          output.take(check, Count.VIOLATED), output.take(check, Count.UNCHECKED), List.of(), List.of());
+      RuleCounts more =
+          new RuleCounts(
+              output.take(check, Count.TRIGGERS),
+              output.take(check, Count.HELD),
+              output.take(check, Count.VIOLATED),
+              output.take(check, Count.UNCHECKED),
+              List.of(),
+              List.of());
       if (!more.equals(RuleCounts.NONE)) {
         add(check.rule.name(), more);
       }

@@ -93,14 +93,21 @@ final class Counter {
   LongArrayList matching(Trial trial) {
     LongArrayList records = new LongArrayList();
     for (int cell = 0; cell < view.cells.size(); cell++) {
-      Fact fact = view.isOf(cell, trial.check.target) && view.cells.record(cell) != trial.record ? view.fact(cell) : null;
+      Fact fact =
+          view.isOf(cell, trial.check.target) && view.cells.record(cell) != trial.record
+              ? view.fact(cell)
+              : null;
       if (fact != null) {
         long record = fact.vertex().id;
-        routes.forEachMatch(fact, trial.check.target, trial.bindings(), (answer, bindings) -> {
-          if (answer == Answer.YES && (records.isEmpty() || records.topLong() != record)) {
-            records.add(record);
-          }
-        });
+        routes.forEachMatch(
+            fact,
+            trial.check.target,
+            trial.bindings(),
+            (answer, bindings) -> {
+              if (answer == Answer.YES && (records.isEmpty() || records.topLong() != record)) {
+                records.add(record);
+              }
+            });
       }
     }
     return records;
@@ -113,14 +120,21 @@ final class Counter {
     work += cells.size() / 8;
     for (int cell = 0; cell < cells.size(); cell++) {
       long clock = cells.clock(cell);
-      if (view.isOf(cell, trial.check.target) && clock >= trial.from && clock <= trial.to
-          && cells.record(cell) != trial.record && (!trial.onlyFresh || cells.is(cell, Cells.FRESH))) {
+      if (view.isOf(cell, trial.check.target)
+          && clock >= trial.from
+          && clock <= trial.to
+          && cells.record(cell) != trial.record
+          && (!trial.onlyFresh || cells.is(cell, Cells.FRESH))) {
         candidates.add(cell);
       }
     }
     if (candidates.size() > 1) {
       work += candidates.size();
-      candidates.sort((int one, int other) -> Long.compare(Math.abs(cells.clock(one) - trial.clock), Math.abs(cells.clock(other) - trial.clock)));
+      candidates.sort(
+          (int one, int other) ->
+              Long.compare(
+                  Math.abs(cells.clock(one) - trial.clock),
+                  Math.abs(cells.clock(other) - trial.clock)));
     }
   }
 
@@ -136,17 +150,22 @@ final class Counter {
     }
     best = Answer.NO;
     int variable = trial.check.clause.distinctVariable();
-    routes.forEachMatch(fact, trial.check.target, trial.bindings(), (matches, bindings) -> {
-      Answer answer = relates(trial, cell, bindings, state);
-      answer = answer == Answer.NO ? answer : answer.and(unsure(matches, Doubt.LOST, Cause.VALUE));
-      best = answer == Answer.YES || best == Answer.NO ? answer : best;
-      if (variable != Clause.NONE && answer != Answer.NO) {
-        possibleValues.add(bindings[variable]);
-        if (answer == Answer.YES) {
-          sureValues.add(bindings[variable]);
-        }
-      }
-    });
+    routes.forEachMatch(
+        fact,
+        trial.check.target,
+        trial.bindings(),
+        (matches, bindings) -> {
+          Answer answer = relates(trial, cell, bindings, state);
+          answer =
+              answer == Answer.NO ? answer : answer.and(unsure(matches, Doubt.LOST, Cause.VALUE));
+          best = answer == Answer.YES || best == Answer.NO ? answer : best;
+          if (variable != Clause.NONE && answer != Answer.NO) {
+            possibleValues.add(bindings[variable]);
+            if (answer == Answer.YES) {
+              sureValues.add(bindings[variable]);
+            }
+          }
+        });
     return best;
   }
 
@@ -160,7 +179,12 @@ final class Counter {
       answer = answer.and(inTime(trial, record, clock));
     }
     if (answer != Answer.NO && check.hasSteps()) {
-      answer = answer.and(unsure(stepWindow.admits(check, trial.address, trial.record, trial.clock, record, state), ifUnknown, Cause.ORDER));
+      answer =
+          answer.and(
+              unsure(
+                  stepWindow.admits(check, trial.address, trial.record, trial.clock, record, state),
+                  ifUnknown,
+                  Cause.ORDER));
     }
     if (answer != Answer.NO && check.unless != null) {
       answer = answer.and(uninterrupted(trial, check.unless, cell, bindings, ifUnknown));
@@ -172,13 +196,17 @@ final class Counter {
     Clause clause = trial.check.clause;
     if (clause.relation() == Relation.CONCURRENT_WITH) {
       Answer notAfter = search.before(trial.record, record, null).not();
-      return notAfter == Answer.NO ? notAfter : notAfter.and(search.before(record, trial.record, null).not());
+      return notAfter == Answer.NO
+          ? notAfter
+          : notAfter.and(search.before(record, trial.record, null).not());
     }
     long earlier = clause.relation().backward() ? record : trial.record;
     long later = clause.relation().backward() ? trial.record : record;
-    Predicate<Vertex> through = clause.through().isEmpty() ? null : on -> isAmong(on, clause.through(), bindings);
+    Predicate<Vertex> through =
+        clause.through().isEmpty() ? null : on -> isAmong(on, clause.through(), bindings);
     boolean causal = clause.relation().causal();
-    Answer answer = causal ? causes.causes(earlier, later, through) : search.before(earlier, later, through);
+    Answer answer =
+        causal ? causes.causes(earlier, later, through) : search.before(earlier, later, through);
     if (answer == Answer.YES && clause.negated()) {
       path = causal ? causes.path() : search.path();
     }
@@ -188,7 +216,8 @@ final class Counter {
   boolean isAmong(Vertex record, List<ActorPattern> actors, @Nullable Object[] bindings) {
     for (ActorPattern actor : actors) {
       if (actor.kind() == null || graph.role(record).kinds().contains(actor.kind())) {
-        if (actor.id() == null || Objects.equals(Route.valueOf(actor.id(), bindings), graph.actorId(record.id))) {
+        if (actor.id() == null
+            || Objects.equals(Route.valueOf(actor.id(), bindings), graph.actorId(record.id))) {
           return true;
         }
       }
@@ -206,21 +235,29 @@ final class Counter {
       return Answer.YES;
     }
     // An end of history that was not seen would have closed the window before this event.
-    Doubt earlierEnd = view.unseen(check, check.historyUntil, trial.clock - trial.skew, clock).or(trial.closingDoubt);
-    Answer open = unsure(earlierEnd == Doubt.NONE ? Answer.YES : Answer.UNKNOWN, earlierEnd, Cause.LOSS);
+    Doubt earlierEnd =
+        view.unseen(check, check.historyUntil, trial.clock - trial.skew, clock)
+            .or(trial.closingDoubt);
+    Answer open =
+        unsure(earlierEnd == Doubt.NONE ? Answer.YES : Answer.UNKNOWN, earlierEnd, Cause.LOSS);
     if (trial.closingCell == KeyView.NO_CELL) {
       return open;
     }
     long end = view.cells.record(trial.closingCell);
     long endClock = view.cells.clock(trial.closingCell);
-    if (clock < endClock - trial.skew || record == end || search.before(record, end, null) == Answer.YES) {
+    if (clock < endClock - trial.skew
+        || record == end
+        || search.before(record, end, null) == Answer.YES) {
       return open;
     }
-    return search.before(end, record, null) == Answer.YES ? Answer.NO : unsure(Answer.UNKNOWN, Doubt.LOST, Cause.CLOCK);
+    return search.before(end, record, null) == Answer.YES
+        ? Answer.NO
+        : unsure(Answer.UNKNOWN, Doubt.LOST, Cause.CLOCK);
   }
 
   /** Whether no event of the clause's {@code unless} lies between an event and the trigger. */
-  private Answer uninterrupted(Trial trial, Slot unless, int cell, @Nullable Object[] bindings, Doubt ifUnknown) {
+  private Answer uninterrupted(
+      Trial trial, Slot unless, int cell, @Nullable Object[] bindings, Doubt ifUnknown) {
     Cells cells = view.cells;
     boolean backward = trial.check.clause.relation().backward();
     long earlier = backward ? cells.record(cell) : trial.record;
@@ -232,8 +269,14 @@ final class Counter {
     for (int other = 0; other < cells.size() && answer != Answer.NO; other++) {
       if (view.isOf(other, unless) && cells.clock(other) >= from && cells.clock(other) <= to) {
         Answer between = matches(trial.check, unless, other, bindings);
-        between = between == Answer.NO ? between : between.and(search.before(earlier, view.record(other), null));
-        between = between == Answer.NO ? between : between.and(search.before(view.record(other), later, null));
+        between =
+            between == Answer.NO
+                ? between
+                : between.and(search.before(earlier, view.record(other), null));
+        between =
+            between == Answer.NO
+                ? between
+                : between.and(search.before(view.record(other), later, null));
         answer = answer.and(between.not());
       }
     }
@@ -252,7 +295,11 @@ final class Counter {
     Fact fact = view.fact(cell);
     Answer[] any = {fact == null ? Answer.UNKNOWN : Answer.NO};
     if (fact != null) {
-      routes.forEachMatch(fact, slot, bindings, (answer, unused) -> any[0] = any[0] == Answer.YES ? any[0] : answer);
+      routes.forEachMatch(
+          fact,
+          slot,
+          bindings,
+          (answer, unused) -> any[0] = any[0] == Answer.YES ? any[0] : answer);
     }
     return any[0];
   }

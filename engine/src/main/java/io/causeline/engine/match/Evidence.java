@@ -48,7 +48,8 @@ final class Evidence {
   /** {@code partner} is the other event of a concurrent pair, or {@link Stamp#NONE}. */
   static String reportId(Trial trial, long partner) {
     Check check = trial.check;
-    List<Object> parts = new ArrayList<>(List.of(check.rule.name(), check.rule.whenTokens(), check.clause.tokens()));
+    List<Object> parts =
+        new ArrayList<>(List.of(check.rule.name(), check.rule.whenTokens(), check.clause.tokens()));
     if (partner != Stamp.NONE) {
       parts.addAll(List.of(Math.min(trial.record, partner), Math.max(trial.record, partner)));
     } else {
@@ -78,7 +79,8 @@ final class Evidence {
   }
 
   /** Null if the trigger's own record is gone. */
-  @Nullable Report report(String id, Trial trial, Ruling ruling, LongArrayList matches, long settledAt) {
+  @Nullable Report report(
+      String id, Trial trial, Ruling ruling, LongArrayList matches, long settledAt) {
     Check check = trial.check;
     Clause clause = check.clause;
     Chain chain = new Chain(graph);
@@ -98,7 +100,10 @@ final class Evidence {
       Way way = wayToActor(trial, ruling);
       chain.addPath(way.path());
       chain.addSteps(way.steps());
-      chain.require(!check.hasSteps() || (way.steps().size() == ruling.steps && (ruling.steps == 0 || !way.path().isEmpty())));
+      chain.require(
+          !check.hasSteps()
+              || (way.steps().size() == ruling.steps
+                  && (ruling.steps == 0 || !way.path().isEmpty())));
     }
     List<Event> matched = new ArrayList<>();
     for (long match : matches) {
@@ -109,14 +114,25 @@ final class Evidence {
         chain.addCauses(match);
       }
     }
-    boolean onAbsence = !clause.negated() && check.rule.history() != null && clause.relation().backward();
+    boolean onAbsence =
+        !clause.negated() && check.rule.history() != null && clause.relation().backward();
     return new Report(
-        id, check.rule.name(), clause.number(), clause.text(),
-        Summary.of(trigger, clause, matched, ruling.steps > clause.withinSteps() && check.hasSteps()),
+        id,
+        check.rule.name(),
+        clause.number(),
+        clause.text(),
+        Summary.of(
+            trigger, clause, matched, ruling.steps > clause.withinSteps() && check.hasSteps()),
         named(trial, IntStream.range(0, check.rule.whenVariableCount()).boxed().toList()),
-        trigger.id(), matched.stream().map(Event::id).toList(),
-        clause.negated() ? null : clause.target().text(), chain.isComplete(),
-        onAbsence ? "history" : null, Times.instant(settledAt), null, chain.events(), chain.links());
+        trigger.id(),
+        matched.stream().map(Event::id).toList(),
+        clause.negated() ? null : clause.target().text(),
+        chain.isComplete(),
+        onAbsence ? "history" : null,
+        Times.instant(settledAt),
+        null,
+        chain.events(),
+        chain.links());
   }
 
   private void addOrder(Chain chain, long earlier, long later) {
@@ -134,18 +150,38 @@ final class Evidence {
     }
     LongArrayList steps = new LongArrayList();
     if (trial.check.hasSteps()) {
-      steps = stepWindow.counted(StepWindow.address(trial.check, trial.bindings()), ruling, trial.clock, ruling.lastStep != Stamp.NONE ? Long.MAX_VALUE : Stamp.clock(ruling.state));
+      steps =
+          stepWindow.counted(
+              StepWindow.address(trial.check, trial.bindings()),
+              ruling,
+              trial.clock,
+              ruling.lastStep != Stamp.NONE ? Long.MAX_VALUE : Stamp.clock(ruling.state));
       if (steps.size() == ruling.steps) {
-        boolean found = !steps.isEmpty() && orders.search().before(trial.record, steps.getLong(0), null) == Answer.YES;
+        boolean found =
+            !steps.isEmpty()
+                && orders.search().before(trial.record, steps.getLong(0), null) == Answer.YES;
         return new Way(found ? orders.search().path() : new LongArrayList(), steps);
       }
     }
-    LongArrayList path = orders.effects().pathTo(trial.record, 4 * Chain.EVENTS_MAX,
-        on -> !on.onStrand && on.clock <= ruling.closesAt && counter.isAmong(on, List.of(actor), trial.bindings()));
+    LongArrayList path =
+        orders
+            .effects()
+            .pathTo(
+                trial.record,
+                4 * Chain.EVENTS_MAX,
+                on ->
+                    !on.onStrand
+                        && on.clock <= ruling.closesAt
+                        && counter.isAmong(on, List.of(actor), trial.bindings()));
     if (path.isEmpty()) {
       return new Way(path, steps);
     }
-    LongArrayList following = stepsFrom(path.topLong(), trial.record, trial.check.hasSteps() ? ruling.steps : STEPS_SHOWN_FOR_A_DEADLINE, ruling.closesAt);
+    LongArrayList following =
+        stepsFrom(
+            path.topLong(),
+            trial.record,
+            trial.check.hasSteps() ? ruling.steps : STEPS_SHOWN_FOR_A_DEADLINE,
+            ruling.closesAt);
     if (!following.isEmpty() && following.getLong(0) != path.topLong()) {
       path.add(following.getLong(0));
     }
@@ -157,7 +193,9 @@ final class Evidence {
   private LongArrayList stepsFrom(long first, long trigger, int limit, long until) {
     LongArrayList steps = new LongArrayList();
     Vertex at = new Vertex();
-    for (long id = first; steps.size() < limit && graph.load(id, at) && at.clock <= until; id = at.next) {
+    for (long id = first;
+        steps.size() < limit && graph.load(id, at) && at.clock <= until;
+        id = at.next) {
       if (at.kind == RecordKind.STEP && id != trigger) {
         steps.add(id);
       }
@@ -182,12 +220,13 @@ final class Evidence {
 
   byte[] excerpt(LongLinkedOpenHashSet records) {
     List<Fact> facts = new ArrayList<>(records.size());
-    records.forEach((long record) -> {
-      Fact fact = graph.fact(record);
-      if (fact != null) {
-        facts.add(fact);
-      }
-    });
+    records.forEach(
+        (long record) -> {
+          Fact fact = graph.fact(record);
+          if (fact != null) {
+            facts.add(fact);
+          }
+        });
     return Excerpt.encode(facts);
   }
 }

@@ -59,7 +59,9 @@ final class GapBook {
   }
 
   void add(Output.Unchecked trigger) {
-    Tally tally = tallies.computeIfAbsent(new Bucket(trigger.rule(), trigger.cause(), trigger.clock() / SECOND), this::open);
+    Tally tally =
+        tallies.computeIfAbsent(
+            new Bucket(trigger.rule(), trigger.cause(), trigger.clock() / SECOND), this::open);
     tally.from = Math.min(tally.from, trigger.clock());
     tally.to = Math.max(tally.to, trigger.clock());
     tally.keyCount = trigger.key() == null ? KEYS_MAX + 1 : tally.keyCount + 1;
@@ -76,8 +78,10 @@ final class GapBook {
   }
 
   private Tally open(Bucket bucket) {
-    String culprit = bucket.cause() == Ruling.Cause.LOSS ? fleetGaps.latestReason(coverage.frontier()) : null;
-    return new Tally(bucket, bucket.cause().text + (culprit == null ? "" : " (latest loss: " + culprit + ")"));
+    String culprit =
+        bucket.cause() == Ruling.Cause.LOSS ? fleetGaps.latestReason(coverage.frontier()) : null;
+    return new Tally(
+        bucket, bucket.cause().text + (culprit == null ? "" : " (latest loss: " + culprit + ")"));
   }
 
   /**
@@ -88,17 +92,31 @@ final class GapBook {
     Map<Long, List<String>> rulesByStart = new TreeMap<>();
     for (InstalledRule rule : plan.rules()) {
       long reach = plan.reach(rule) + coverage.clocks.skewSince(0);
-      long from = Math.max(blanket.from(), Math.max(rule.installedAt(), partition == null ? 0 : partition.covered - reach));
-      if (from <= blanket.to() && (blanket.rules().isEmpty() || blanket.rules().contains(rule.rule().name()))) {
+      long from =
+          Math.max(
+              blanket.from(),
+              Math.max(rule.installedAt(), partition == null ? 0 : partition.covered - reach));
+      if (from <= blanket.to()
+          && (blanket.rules().isEmpty() || blanket.rules().contains(rule.rule().name()))) {
         rulesByStart.computeIfAbsent(from, unused -> new ArrayList<>()).add(rule.rule().name());
       }
     }
-    rulesByStart.forEach((from, rules) -> {
-      String id = Ids.of(blanket.reason(), blanket.node(), rules, blanket.to() / (2 * SECOND));
-      Gap gap = gap(id, rules, from, blanket.to(), blanket.reason(), blanket.node().isEmpty() ? null : List.of(blanket.node()),
-          null, partition == null ? null : List.of(partition.number), List.of());
-      blankets.merge(id, gap, Gap::mergedWith);
-    });
+    rulesByStart.forEach(
+        (from, rules) -> {
+          String id = Ids.of(blanket.reason(), blanket.node(), rules, blanket.to() / (2 * SECOND));
+          Gap gap =
+              gap(
+                  id,
+                  rules,
+                  from,
+                  blanket.to(),
+                  blanket.reason(),
+                  blanket.node().isEmpty() ? null : List.of(blanket.node()),
+                  null,
+                  partition == null ? null : List.of(partition.number),
+                  List.of());
+          blankets.merge(id, gap, Gap::mergedWith);
+        });
   }
 
   List<Gap> take() {
@@ -106,8 +124,17 @@ final class GapBook {
     blankets.clear();
     for (Tally tally : changed) {
       Bucket bucket = tally.bucket;
-      gaps.add(gap(Ids.of(bucket.rule(), bucket.cause(), bucket.second()), List.of(bucket.rule()), tally.from, tally.to, tally.reason,
-          null, tally.keyCount > KEYS_MAX ? null : List.copyOf(tally.keys), null, List.copyOf(tally.suspects)));
+      gaps.add(
+          gap(
+              Ids.of(bucket.rule(), bucket.cause(), bucket.second()),
+              List.of(bucket.rule()),
+              tally.from,
+              tally.to,
+              tally.reason,
+              null,
+              tally.keyCount > KEYS_MAX ? null : List.copyOf(tally.keys),
+              null,
+              List.copyOf(tally.suspects)));
       tally.keys.clear();
       tally.suspects.clear();
     }
@@ -115,9 +142,26 @@ final class GapBook {
     return gaps;
   }
 
-  private Gap gap(String id, List<String> rules, long from, long to, String reason, @Nullable List<String> nodes,
-      @Nullable List<Map<String, Object>> keys, @Nullable List<Integer> ranges, List<Report> suspects) {
+  private Gap gap(
+      String id,
+      List<String> rules,
+      long from,
+      long to,
+      String reason,
+      @Nullable List<String> nodes,
+      @Nullable List<Map<String, Object>> keys,
+      @Nullable List<Integer> ranges,
+      List<Report> suspects) {
     long skew = coverage.clocks.skewSince(from);
-    return new Gap(id, rules, Times.instant(from - skew), Times.instant(to + skew), reason, nodes, keys, ranges, suspects);
+    return new Gap(
+        id,
+        rules,
+        Times.instant(from - skew),
+        Times.instant(to + skew),
+        reason,
+        nodes,
+        keys,
+        ranges,
+        suspects);
   }
 }

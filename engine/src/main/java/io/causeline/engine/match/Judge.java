@@ -37,7 +37,9 @@ final class Judge {
     long skew = skew(check, clock);
     int closing = view.closingCell(check, clock - skew);
     long deadline = closing == KeyView.NO_CELL ? check.deadline(clock) : view.cells.clock(closing);
-    return deadline == KeyedCells.NEVER || check.clause.relation().backward() ? deadline : deadline + skew;
+    return deadline == KeyedCells.NEVER || check.clause.relation().backward()
+        ? deadline
+        : deadline + skew;
   }
 
   void judge(Trial trial, long state, Ruling ruling) {
@@ -51,19 +53,27 @@ final class Judge {
       return;
     }
     ruling.closed = coverage.frontier() >= trial.to;
-    ruling.settledAt = clause.relation().backward() || trial.to == KeyedCells.NEVER ? trial.to : trial.to - trial.skew;
+    ruling.settledAt =
+        clause.relation().backward() || trial.to == KeyedCells.NEVER
+            ? trial.to
+            : trial.to - trial.skew;
     long seenTo = Math.min(trial.to, coverage.frontier());
     Doubt closing = trial.closingDoubt;
     if (trial.check.hasSteps()) {
       closing = countSteps(trial, seenTo, ruling);
       seenTo = ruling.steps > clause.withinSteps() ? ruling.settledAt : seenTo;
     } else if (trial.check.closesWithHistory() && trial.check.historyUntil != null) {
-      closing = closing.or(view.unseen(trial.check, trial.check.historyUntil, trial.clock - trial.skew, seenTo));
+      closing =
+          closing.or(
+              view.unseen(trial.check, trial.check.historyUntil, trial.clock - trial.skew, seenTo));
     }
     doubtUnseenEvents(trial, seenTo, ruling);
     if (ruling.closed) {
       ruling.doubt(trial.closingDoubt, Cause.CLOCK);
-      ruling.verdict = ruling.doubt != Doubt.NONE ? Verdict.IN_DOUBT : clause.negated() ? Verdict.HELD : Verdict.VIOLATED;
+      ruling.verdict =
+          ruling.doubt != Doubt.NONE
+              ? Verdict.IN_DOUBT
+              : clause.negated() ? Verdict.HELD : Verdict.VIOLATED;
       return;
     }
     if (!clause.negated()) {
@@ -82,12 +92,17 @@ final class Judge {
     Check check = trial.check;
     Relation relation = check.clause.relation();
     trial.skew = skew(check, trial.clock);
-    trial.from = relation.forward() ? trial.clock : check.hasTime() ? trial.clock - check.clause.withinMicros() - trial.skew : 0;
+    trial.from =
+        relation.forward()
+            ? trial.clock
+            : check.hasTime() ? trial.clock - check.clause.withinMicros() - trial.skew : 0;
     trial.to = closesAt(check, trial.clock);
     trial.closingCell = view.closingCell(check, trial.clock - trial.skew);
-    if (trial.closingCell != KeyView.NO_CELL && view.cells.clock(trial.closingCell) <= trial.clock + trial.skew) {
+    if (trial.closingCell != KeyView.NO_CELL
+        && view.cells.clock(trial.closingCell) <= trial.clock + trial.skew) {
       long end = view.cells.record(trial.closingCell);
-      boolean after = end == trial.record || orders.search().before(trial.record, end, null) == Answer.YES;
+      boolean after =
+          end == trial.record || orders.search().before(trial.record, end, null) == Answer.YES;
       trial.closingDoubt = after ? Doubt.NONE : coverage.unknownAt(trial.to);
     }
     if (check.hasSteps()) {
@@ -100,7 +115,8 @@ final class Judge {
     if (!stepWindow.count(trial.check, trial.address, trial.record, trial.clock, until, ruling)) {
       return coverage.unknownAt(until).or(coverage.links(trial.clock, until));
     }
-    if (ruling.steps > trial.check.clause.withinSteps() && orders.graph().load(ruling.lastStep, lastStep)) {
+    if (ruling.steps > trial.check.clause.withinSteps()
+        && orders.graph().load(ruling.lastStep, lastStep)) {
       ruling.closed = true;
       ruling.settledAt = Math.min(ruling.settledAt, lastStep.clock);
     }

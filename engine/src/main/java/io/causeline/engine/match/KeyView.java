@@ -89,7 +89,9 @@ final class KeyView {
     Slot until = check.historyUntil;
     if (until != null && endedAt != Long.MAX_VALUE && check.closesWithHistory()) {
       for (int cell = 0; cell < cells.size(); cell++) {
-        if (isOf(cell, until) && cells.clock(cell) >= from && (first == NO_CELL || cells.clock(cell) < cells.clock(first))) {
+        if (isOf(cell, until)
+            && cells.clock(cell) >= from
+            && (first == NO_CELL || cells.clock(cell) < cells.clock(first))) {
           first = cell;
         }
       }
@@ -99,8 +101,10 @@ final class KeyView {
 
   /** Whether an event of the slot could lie in this time unseen. */
   Doubt unseen(Check check, Slot slot, long from, long to) {
-    boolean lost = (check.blindThrough != 0 && from <= check.blindThrough)
-        || slot.unreadable.overlaps(from, to) || partition.hasLost(slot, from, to);
+    boolean lost =
+        (check.blindThrough != 0 && from <= check.blindThrough)
+            || slot.unreadable.overlaps(from, to)
+            || partition.hasLost(slot, from, to);
     return lost ? Doubt.LOST : coverage.events(from, to);
   }
 

@@ -45,14 +45,22 @@ public final class Matcher {
   private final GapBook gapBook;
   private final Collector collector;
 
-  public Matcher(EngineConfig config, Team team, StepLog log, ActorIndex index, Coverage coverage, FleetGaps fleetGaps) {
+  public Matcher(
+      EngineConfig config,
+      Team team,
+      StepLog log,
+      ActorIndex index,
+      Coverage coverage,
+      FleetGaps fleetGaps) {
     this.team = team;
     this.log = log;
     this.coverage = coverage;
     this.fleetGaps = fleetGaps;
     Arrays.setAll(partitions, number -> new Partition(number, new Arena(config.stateMemory())));
     workers = new Worker[team.size()];
-    Arrays.setAll(workers, unused -> new Worker(plan, log, index, coverage, partitions, config.searchBudget()));
+    Arrays.setAll(
+        workers,
+        unused -> new Worker(plan, log, index, coverage, partitions, config.searchBudget()));
     snapshots = new Snapshots(plan, log, coverage);
     adoptions = new Adoptions(log, plan);
     gapBook = new GapBook(plan, coverage, fleetGaps);
@@ -80,11 +88,13 @@ public final class Matcher {
 
   /** Files what the routers have sorted. */
   public void insertRouted() {
-    team.forEach(partitions.length, (thread, number) -> {
-      for (Worker worker : workers) {
-        partitions[number].insert(worker.router.routed[number], plan);
-      }
-    });
+    team.forEach(
+        partitions.length,
+        (thread, number) -> {
+          for (Worker worker : workers) {
+            partitions[number].insert(worker.router.routed[number], plan);
+          }
+        });
   }
 
   /** Takes pairs whose first is the address of an actor that has taken a step. */
@@ -102,35 +112,57 @@ public final class Matcher {
     if (holes.size() > HOLES_REMEMBERED) {
       Blanket first = holes.remove();
       Blanket second = holes.remove();
-      holes.push(new Blanket(Math.min(first.from(), second.from()), Math.max(first.to(), second.to()), List.of(), "", second.reason()));
+      holes.push(
+          new Blanket(
+              Math.min(first.from(), second.from()),
+              Math.max(first.to(), second.to()),
+              List.of(),
+              "",
+              second.reason()));
     }
-    Stream.of(partitions).filter(partition -> partition.held).forEach(partition -> partition.cover(hole));
+    Stream.of(partitions)
+        .filter(partition -> partition.held)
+        .forEach(partition -> partition.cover(hole));
   }
 
   public Findings advance() {
-    plan.checks().forEach(check -> check.blindThrough = fleetGaps.blindThrough(check.installed.since()));
+    plan.checks()
+        .forEach(check -> check.blindThrough = fleetGaps.blindThrough(check.installed.since()));
     Stream.of(workers).forEach(collector::beforeRound);
     long newLoss = coverage.takeNewLoss();
-    long agedThrough = Math.min(coverage.complete(), Math.max(coverage.frontier(), log.horizon() + log.retentionMicros()) - log.retentionMicros() * 2 / 3);
-    team.forEach(partitions.length, (thread, number) -> {
-      if (partitions[number].held) {
-        partitions[number].oweSweep(true, newLoss);
-        workers[thread].advance(partitions[number], agedThrough);
-      }
-    });
+    long agedThrough =
+        Math.min(
+            coverage.complete(),
+            Math.max(coverage.frontier(), log.latestClock()) - log.retentionMicros() * 2 / 3);
+    team.forEach(
+        partitions.length,
+        (thread, number) -> {
+          if (partitions[number].held) {
+            partitions[number].oweSweep(true, newLoss);
+            workers[thread].advance(partitions[number], agedThrough);
+          }
+        });
     Stream.of(workers).forEach(collector::afterRound);
     Map<Integer, Long> checkedThrough = new HashMap<>();
     for (Partition partition : partitions) {
       if (partition.acting) {
-        partition.blankets.stream().filter(blanket -> blanket.mattersUntil() > partition.covered).forEach(blanket -> gapBook.add(blanket, partition));
+        partition.blankets.stream()
+            .filter(blanket -> blanket.mattersUntil() > partition.covered)
+            .forEach(blanket -> gapBook.add(blanket, partition));
         partition.blankets.clear();
-        partition.covered = Math.max(partition.covered, Math.min(progress(), partition.sweepOwedFrom - 1));
+        partition.covered =
+            Math.max(partition.covered, Math.min(progress(), partition.sweepOwedFrom - 1));
         checkedThrough.put(partition.number, partition.covered);
       }
     }
     List<Gap> gaps = new ArrayList<>(gapBook.take());
     if (checkedThrough.isEmpty()) {
-      fleetGaps.forgetBefore(Stream.of(partitions).filter(partition -> partition.held).mapToLong(partition -> partition.covered).min().orElse(0));
+      fleetGaps.forgetBefore(
+          Stream.of(partitions)
+              .filter(partition -> partition.held)
+              .mapToLong(partition -> partition.covered)
+              .min()
+              .orElse(0));
     } else {
       gaps.addAll(fleetGaps.take());
     }
@@ -138,14 +170,17 @@ public final class Matcher {
   }
 
   public long progress() {
-    return Math.max(0, coverage.complete() - SLACK - coverage.clocks.skewSince(coverage.complete()));
+    return Math.max(
+        0, coverage.complete() - SLACK - coverage.clocks.skewSince(coverage.complete()));
   }
 
   public void adopt(int number, byte @Nullable [] snapshot, long checkedThrough) {
     release(number);
     Partition partition = partitions[number];
     try {
-      adoptions.add(partition, snapshot == null ? new Int2LongOpenHashMap() : snapshots.read(snapshot, partition));
+      adoptions.add(
+          partition,
+          snapshot == null ? new Int2LongOpenHashMap() : snapshots.read(snapshot, partition));
     } catch (RuntimeException unreadable) {
       release(number);
       throw unreadable;
@@ -170,13 +205,17 @@ public final class Matcher {
     partition.acting = false;
     partition.covered = Math.max(partition.covered, checkedThrough);
     if (!partition.blankets.isEmpty()) {
-      long reach = plan.rules().stream().mapToLong(plan::reach).max().orElse(0) + coverage.clocks.skewSince(0);
-      partition.blankets.removeIf(blanket -> Math.min(blanket.mattersUntil(), blanket.to() + reach) <= partition.covered);
+      long reach =
+          plan.rules().stream().mapToLong(plan::reach).max().orElse(0)
+              + coverage.clocks.skewSince(0);
+      partition.blankets.removeIf(
+          blanket -> Math.min(blanket.mattersUntil(), blanket.to() + reach) <= partition.covered);
     }
   }
 
   public boolean ready(int number) {
-    return partitions[number].held && partitions[number].covered >= partitions[number].judgedThrough;
+    return partitions[number].held
+        && partitions[number].covered >= partitions[number].judgedThrough;
   }
 
   public void act(int number) {

@@ -18,7 +18,12 @@ final class Output {
   }
 
   /** {@code key} is null where the trigger's values are unknown or say nothing. */
-  record Unchecked(String rule, Ruling.Cause cause, long clock, @Nullable Map<String, Object> key, @Nullable Report suspect) {}
+  record Unchecked(
+      String rule,
+      Ruling.Cause cause,
+      long clock,
+      @Nullable Map<String, Object> key,
+      @Nullable Report suspect) {}
 
   private static final int COUNTS = Count.values().length;
 

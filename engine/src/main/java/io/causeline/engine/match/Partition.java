@@ -98,14 +98,18 @@ final class Partition {
     } else if (lostTo != 0) {
       outOfMemory = true;
       lose(lostFrom, lostTo);
-      cover(new Blanket(lostFrom, lostTo, List.of(), "", "there was no room for more open matches"));
+      cover(
+          new Blanket(lostFrom, lostTo, List.of(), "", "there was no room for more open matches"));
     }
   }
 
   private boolean add(long key, Slot slot, long record, long clock) {
     boolean trigger = slot.part == Slot.Part.TRIGGER;
     int flags = Cells.FRESH | (trigger && clock <= retiredThrough ? Cells.LATE : 0);
-    long expires = slot.lookBack == Slot.FOREVER ? KeyedCells.NEVER : clock + Math.min(slot.lookBack, Visit.PARKED_AT_LEAST) + Visit.TIDY_DELAY;
+    long expires =
+        slot.lookBack == Slot.FOREVER
+            ? KeyedCells.NEVER
+            : clock + Math.min(slot.lookBack, Visit.PARKED_AT_LEAST) + Visit.TIDY_DELAY;
     return cells.add(key, slot.id, flags, record, clock, trigger, expires, slot.needsOrder());
   }
 
@@ -140,7 +144,14 @@ final class Partition {
     if (blankets.size() > BLANKETS_MAX) {
       Blanket first = blankets.remove(0);
       Blanket second = blankets.get(0);
-      blankets.set(0, new Blanket(Math.min(first.from(), second.from()), Math.max(first.to(), second.to()), List.of(), "", second.reason()));
+      blankets.set(
+          0,
+          new Blanket(
+              Math.min(first.from(), second.from()),
+              Math.max(first.to(), second.to()),
+              List.of(),
+              "",
+              second.reason()));
     }
   }
 
@@ -153,7 +164,8 @@ final class Partition {
     if (check.index >= workSpentUntil.length) {
       workSpentUntil = Arrays.copyOf(workSpentUntil, check.index + 1);
     }
-    workSpentUntil[check.index] = Math.max(workSpentUntil[check.index], now) + work * 1_000_000 / WORK_PER_SECOND;
+    workSpentUntil[check.index] =
+        Math.max(workSpentUntil[check.index], now) + work * 1_000_000 / WORK_PER_SECOND;
   }
 
   /** Returns false if this report went out lately with as many matching events. */

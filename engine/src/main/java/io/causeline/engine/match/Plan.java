@@ -46,8 +46,10 @@ final class Plan {
       }
       History history = rule.rule().history();
       for (Slot slot : slots) {
-        boolean own = slot.check != null ? slot.check.installed.serial() == rule.serial()
-            : history != null && slot.name.startsWith(history.signature());
+        boolean own =
+            slot.check != null
+                ? slot.check.installed.serial() == rule.serial()
+                : history != null && slot.name.startsWith(history.signature());
         if (own) {
           slot.retired = false;
           slot.rules.add(rule.rule().name());
@@ -66,23 +68,40 @@ final class Plan {
       String prefix = installed.serial() + "/" + clause.number() + "/";
       // Rules with the same history share its events, and so each key's block.
       boolean shared = history != null && !history.key().isEmpty();
-      String spaceName = history == null ? prefix : history.signature() + (shared ? "" : rule.name());
-      Filing filing = new Filing(clause.indexKey(), rule.variables().size(), Keys.code(spaceName), Keys.code(rule.name()));
+      String spaceName =
+          history == null ? prefix : history.signature() + (shared ? "" : rule.name());
+      Filing filing =
+          new Filing(
+              clause.indexKey(),
+              rule.variables().size(),
+              Keys.code(spaceName),
+              Keys.code(rule.name()));
       Slot until = null;
       if (history != null) {
         slot(spaceName + "/from", Part.HISTORY_FROM, history.from(), filing, Slot.FOREVER);
-        until = history.until() == null ? null : slot(spaceName + "/until", Part.HISTORY_UNTIL, history.until(), filing, 0);
+        until =
+            history.until() == null
+                ? null
+                : slot(spaceName + "/until", Part.HISTORY_UNTIL, history.until(), filing, 0);
       }
       List<Slot> when = new ArrayList<>();
       for (Selector selector : rule.when()) {
         Part part = when.size() == rule.when().size() - 1 ? Part.TRIGGER : Part.EARLIER;
         when.add(slot(prefix + "when" + when.size(), part, selector, filing, Slot.FOREVER));
       }
-      long lookBack = clause.relation().forward() ? 0 : clause.withinMicros() == Clause.NONE ? Slot.FOREVER : clause.withinMicros();
+      long lookBack =
+          clause.relation().forward()
+              ? 0
+              : clause.withinMicros() == Clause.NONE ? Slot.FOREVER : clause.withinMicros();
       Slot target = slot(prefix + "target", Part.TARGET, clause.target(), filing, lookBack);
-      Slot unless = clause.unless() == null ? null : slot(prefix + "unless", Part.UNLESS, clause.unless(), filing, lookBack);
+      Slot unless =
+          clause.unless() == null
+              ? null
+              : slot(prefix + "unless", Part.UNLESS, clause.unless(), filing, lookBack);
       Check check = new Check(checksEver++, installed, clause, when, target, unless, until);
-      slots.stream().filter(slot -> slot.name.startsWith(prefix)).forEach(slot -> slot.check = check);
+      slots.stream()
+          .filter(slot -> slot.name.startsWith(prefix))
+          .forEach(slot -> slot.check = check);
       compiled.add(check);
     }
     return compiled;
@@ -132,6 +151,9 @@ final class Plan {
 
   /** How long after its trigger a violation of this rule can be settled. */
   long reach(InstalledRule rule) {
-    return bySerial.getOrDefault(rule.serial(), List.of()).stream().mapToLong(Check::reach).max().orElse(0);
+    return bySerial.getOrDefault(rule.serial(), List.of()).stream()
+        .mapToLong(Check::reach)
+        .max()
+        .orElse(0);
   }
 }

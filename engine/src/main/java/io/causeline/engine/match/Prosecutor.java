@@ -48,7 +48,13 @@ final class Prosecutor {
   private boolean violated;
   private long settledAt;
 
-  Prosecutor(KeyView view, Routes routes, Orders orders, StepWindow stepWindow, Coverage coverage, Output output) {
+  Prosecutor(
+      KeyView view,
+      Routes routes,
+      Orders orders,
+      StepWindow stepWindow,
+      Coverage coverage,
+      Output output) {
     this.view = view;
     this.stepWindow = stepWindow;
     this.coverage = coverage;
@@ -57,7 +63,13 @@ final class Prosecutor {
     counter = new Counter(view, routes, orders, stepWindow, coverage);
     judge = new Judge(view, counter, stepWindow, orders, coverage);
     evidence = new Evidence(orders, counter, stepWindow);
-    work = () -> triggers.work() + counter.work() + stepWindow.work() + orders.search().work() + orders.causes().work();
+    work =
+        () ->
+            triggers.work()
+                + counter.work()
+                + stepWindow.work()
+                + orders.search().work()
+                + orders.causes().work();
   }
 
   long closesAt(Check check, int cell) {
@@ -86,9 +98,13 @@ final class Prosecutor {
     for (Trial trial : trials) {
       trial.onlyFresh = paired && check.clause.relation() == Relation.CONCURRENT_WITH;
       // The step count has one word, so it is kept only for a trigger with one set of values.
-      boolean keepsState = trials.size() == 1 && check.earlier.isEmpty() && !cells.is(cell, Cells.SETTLED);
+      boolean keepsState =
+          trials.size() == 1 && check.earlier.isEmpty() && !cells.is(cell, Cells.SETTLED);
       judge.judge(trial, keepsState ? cells.state(cell) : 0, ruling);
-      if (!keepsState && check.hasSteps() && cells.is(cell, Cells.AGED) && !cells.is(cell, Cells.SETTLED)) {
+      if (!keepsState
+          && check.hasSteps()
+          && cells.is(cell, Cells.AGED)
+          && !cells.is(cell, Cells.SETTLED)) {
         ruling.verdict = Verdict.IN_DOUBT;
         ruling.doubt(Doubt.LOST, Cause.ORDER);
       }
@@ -146,9 +162,13 @@ final class Prosecutor {
     }
     if (!view.partition.acting) {
       boolean clean = !violated && keptUntil == 0;
-      return clean || settledAt + Partition.STANDBY_LAG <= view.partition.covered ? DONE : settledAt;
+      return clean || settledAt + Partition.STANDBY_LAG <= view.partition.covered
+          ? DONE
+          : settledAt;
     }
-    if (isTrigger && !cells.is(cell, Cells.FLAGGED | Cells.SETTLED) && settledAt > view.partition.coveredByOthers) {
+    if (isTrigger
+        && !cells.is(cell, Cells.FLAGGED | Cells.SETTLED)
+        && settledAt > view.partition.coveredByOthers) {
       output.count(check, violated ? Count.VIOLATED : Count.HELD);
     }
     if (keptUntil <= coverage.frontier()) {
@@ -185,7 +205,10 @@ final class Prosecutor {
     Report report = null;
     if (trial != null) {
       String id = Evidence.reportId(trial, partner);
-      LongArrayList matches = partner != Stamp.NONE ? LongArrayList.of(partner) : trial.check.clause.negated() ? ruling.counted : counter.matching(trial);
+      LongArrayList matches =
+          partner != Stamp.NONE
+              ? LongArrayList.of(partner)
+              : trial.check.clause.negated() ? ruling.counted : counter.matching(trial);
       if (!view.partition.isNews(id, matches.size())) {
         return;
       }
@@ -208,8 +231,15 @@ final class Prosecutor {
     } else if (!ruling.closed || ruling.settledAt > view.partition.coveredByOthers) {
       boolean suspect = ruling.closed && !bare.check.clause.negated() && ruling.cause != Cause.LATE;
       Trial trial = triggers.withValues(bare);
-      flag(bare.check, bare.cell, ruling.cause, trial, suspect && trial != null ? suspect(trial) : null);
-      if (suspect && coverage.awaitsSilentNode(bare.from, ruling.settledAt) && coverage.frontier() < ruling.settledAt + SUSPECT_KEPT_MICROS) {
+      flag(
+          bare.check,
+          bare.cell,
+          ruling.cause,
+          trial,
+          suspect && trial != null ? suspect(trial) : null);
+      if (suspect
+          && coverage.awaitsSilentNode(bare.from, ruling.settledAt)
+          && coverage.frontier() < ruling.settledAt + SUSPECT_KEPT_MICROS) {
         open = true;
         view.cells.set(bare.cell, Cells.UNSURE, true);
         due = Math.min(due, coverage.frontier() + SUSPECT_RETRY_MICROS);
@@ -227,7 +257,10 @@ final class Prosecutor {
   }
 
   private void clearSuspect(Trial bare) {
-    Trial trial = view.cells.is(bare.cell, Cells.FLAGGED) && view.partition.acting ? triggers.withValues(bare) : null;
+    Trial trial =
+        view.cells.is(bare.cell, Cells.FLAGGED) && view.partition.acting
+            ? triggers.withValues(bare)
+            : null;
     if (trial != null && !trial.check.clause.negated()) {
       output.cleared.add(Evidence.reportId(trial, Stamp.NONE));
     }
@@ -239,7 +272,9 @@ final class Prosecutor {
       await(cell);
     } else if (view.partition.acting) {
       countOnce(check, cell);
-      Trial bare = new Trial(check, cell, view.record(cell), view.cells.clock(cell), Trial.NO_VALUES, List.of());
+      Trial bare =
+          new Trial(
+              check, cell, view.record(cell), view.cells.clock(cell), Trial.NO_VALUES, List.of());
       flag(check, cell, triggers.doubts.cause, triggers.withValues(bare), null);
     } else {
       keepUntil(1);
@@ -261,7 +296,9 @@ final class Prosecutor {
     if (latest > coverage.frontier()) {
       view.cells.set(trial.cell, Cells.UNSURE, true);
       due = Math.min(due, coverage.frontier() + STEP_POLL_MICROS);
-    } else if (!view.cells.is(trial.cell, Cells.WATCHING) || !trial.check.earlier.isEmpty() || trial.check.trigger.selector.alternatives().size() > 1) {
+    } else if (!view.cells.is(trial.cell, Cells.WATCHING)
+        || !trial.check.earlier.isEmpty()
+        || trial.check.trigger.selector.alternatives().size() > 1) {
       view.cells.set(trial.cell, Cells.WATCHING, true);
       output.watches.add(trial.address);
       output.watches.add(view.partition.number);
@@ -269,11 +306,19 @@ final class Prosecutor {
     }
   }
 
-  private void flag(Check check, int cell, Cause cause, @Nullable Trial trial, @Nullable Report suspect) {
+  private void flag(
+      Check check, int cell, Cause cause, @Nullable Trial trial, @Nullable Report suspect) {
     boolean first = !view.cells.is(cell, Cells.FLAGGED);
     if (view.partition.acting && (first || suspect != null)) {
-      Map<String, Object> key = trial == null ? Map.of() : Evidence.named(trial, check.clause.indexKey());
-      output.unchecked.add(new Output.Unchecked(check.rule.name(), cause, view.cells.clock(cell), key.isEmpty() ? null : key, suspect));
+      Map<String, Object> key =
+          trial == null ? Map.of() : Evidence.named(trial, check.clause.indexKey());
+      output.unchecked.add(
+          new Output.Unchecked(
+              check.rule.name(),
+              cause,
+              view.cells.clock(cell),
+              key.isEmpty() ? null : key,
+              suspect));
       view.cells.set(cell, Cells.FLAGGED, true);
       if (first) {
         output.count(check, Count.UNCHECKED);

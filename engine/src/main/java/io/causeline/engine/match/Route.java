@@ -33,10 +33,14 @@ final class Route {
     this.slot = slot;
     this.pattern = pattern;
     this.shape = shape;
-    positions = pattern.fields().stream().mapToInt(field -> shape.fields().indexOf(field.path())).toArray();
+    positions =
+        pattern.fields().stream().mapToInt(field -> shape.fields().indexOf(field.path())).toArray();
     terms = pattern.fields().stream().map(FieldPattern::term).toArray(Term[]::new);
     key = slot.key.stream().mapToInt(Integer::intValue).toArray();
-    conditionNeeds = pattern.where() == null ? new int[0] : pattern.where().variables().stream().mapToInt(Integer::intValue).toArray();
+    conditionNeeds =
+        pattern.where() == null
+            ? new int[0]
+            : pattern.where().variables().stream().mapToInt(Integer::intValue).toArray();
   }
 
   static @Nullable Object[] unbound(int variables) {
@@ -87,7 +91,9 @@ final class Route {
   }
 
   static @Nullable Object valueOf(Term term, @Nullable Object[] bindings) {
-    return term instanceof Term.Variable variable ? bindings[variable.index()] : ((Term.Literal) term).value();
+    return term instanceof Term.Variable variable
+        ? bindings[variable.index()]
+        : ((Term.Literal) term).value();
   }
 
   private @Nullable Object value(int field, @Nullable Object[] values) {

@@ -57,7 +57,10 @@ public final class Router {
       if (answer == Answer.YES) {
         file(route, record);
       } else if (answer == Answer.UNKNOWN) {
-        long[] span = problems.computeIfAbsent(new Problem(route.slot, route.problem(values)), unused -> new long[] {record.clock, record.clock});
+        long[] span =
+            problems.computeIfAbsent(
+                new Problem(route.slot, route.problem(values)),
+                unused -> new long[] {record.clock, record.clock});
         span[0] = Math.min(span[0], record.clock);
         span[1] = Math.max(span[1], record.clock);
       }
@@ -77,7 +80,9 @@ public final class Router {
     long key = hash ^ route.slot.space;
     LongArrayList entries = routed[partition];
     // An event that matches two alternatives is still one event.
-    for (int at = entries.size() - ENTRY; at >= 0 && entries.getLong(at + 2) == record.id; at -= ENTRY) {
+    for (int at = entries.size() - ENTRY;
+        at >= 0 && entries.getLong(at + 2) == record.id;
+        at -= ENTRY) {
       if (entries.getLong(at) == key && entries.getLong(at + 1) == route.slot.id) {
         return;
       }

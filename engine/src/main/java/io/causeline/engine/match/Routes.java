@@ -39,7 +39,11 @@ final class Routes {
   }
 
   /** Gives each way in which an event may match a slot, as bindings that extend the given ones. */
-  void forEachMatch(Fact fact, Slot slot, @Nullable Object[] bindings, BiConsumer<Answer, @Nullable Object[]> action) {
+  void forEachMatch(
+      Fact fact,
+      Slot slot,
+      @Nullable Object[] bindings,
+      BiConsumer<Answer, @Nullable Object[]> action) {
     for (Route route : of(fact.vertex())) {
       if (route.slot == slot) {
         @Nullable Object[] extended = bindings.clone();
@@ -58,9 +62,13 @@ final class Routes {
     for (Slot slot : plan.slots()) {
       for (Pattern pattern : slot.selector.alternatives()) {
         String kind = pattern.actor().kind();
-        boolean actorFits = role.planVersion() >= slot.since && (kind == null || role.kinds().contains(kind))
-            && (pattern.actor().id() == null || role.nature() != Role.Nature.THREAD);
-        boolean messageFits = pattern.type() == null || (shape.planVersion() >= slot.since && shape.types().contains(pattern.type()));
+        boolean actorFits =
+            role.planVersion() >= slot.since
+                && (kind == null || role.kinds().contains(kind))
+                && (pattern.actor().id() == null || role.nature() != Role.Nature.THREAD);
+        boolean messageFits =
+            pattern.type() == null
+                || (shape.planVersion() >= slot.since && shape.types().contains(pattern.type()));
         if (!slot.retired && pattern.kind() == record.kind.event() && actorFits && messageFits) {
           routes.add(new Route(slot, pattern, shape));
         }

@@ -17,7 +17,6 @@ import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * A partition's state as bytes, for another monitor or for this one after a restart. It names the
@@ -38,11 +37,16 @@ final class Snapshots {
 
   byte[] write(Partition partition) {
     ByteWriter out = new ByteWriter();
-    out.varint(FORMAT_VERSION).varint(partition.number).varint(partition.judgedThrough).varint(partition.retiredThrough);
+    out.varint(FORMAT_VERSION)
+        .varint(partition.number)
+        .varint(partition.judgedThrough)
+        .varint(partition.retiredThrough);
     out.varint(plan.rules().stream().mapToLong(InstalledRule::installedAt).max().orElse(0));
     out.varint(log.latestClock()).varint(log.nodes().size());
     for (NodeLog node : log.nodes()) {
-      out.varint(node.id).varint(Math.max(node.endSeq(), partition.takenBefore.get(node.id))).varint(node.watermark);
+      out.varint(node.id)
+          .varint(Math.max(node.endSeq(), partition.takenBefore.get(node.id)))
+          .varint(node.watermark);
     }
     Intervals losses = new Intervals();
     losses.addAll(partition.losses);
@@ -95,7 +99,8 @@ final class Snapshots {
   Int2LongMap read(byte[] snapshot, Partition partition) {
     ByteReader in = new ByteReader(snapshot);
     if (in.count() != FORMAT_VERSION || in.count() != partition.number) {
-      throw new WireException("this is no snapshot of partition " + partition.number + " in format " + FORMAT_VERSION);
+      throw new WireException(
+          "this is no snapshot of partition " + partition.number + " in format " + FORMAT_VERSION);
     }
     partition.judgedThrough = in.varint();
     partition.retiredThrough = in.varint();
@@ -108,9 +113,20 @@ final class Snapshots {
       watermarks.put(node, in.varint());
     }
     partition.losses.read(in);
-    partition.blankets.addAll(in.list(at -> new Blanket(at.varint(), at.varint(), at.texts(), at.text(), at.text(), at.varint())));
+    partition.blankets.addAll(
+        in.list(
+            at ->
+                new Blanket(
+                    at.varint(), at.varint(), at.texts(), at.text(), at.text(), at.varint())));
     // Its maker dropped the triggers that it had judged, and may have died before it could tell.
-    partition.cover(new Blanket(0, partition.judgedThrough, List.of(), "", "a monitor stopped before its findings were stored", partition.judgedThrough));
+    partition.cover(
+        new Blanket(
+            0,
+            partition.judgedThrough,
+            List.of(),
+            "",
+            "a monitor stopped before its findings were stored",
+            partition.judgedThrough));
     List<Integer> roles = in.list(at -> log.roles.numberOf(Role.read(at)));
     List<Integer> shapes = in.list(at -> log.shapes.numberOf(Shape.read(at)));
     List<Integer> slots = in.list(at -> readSlot(at, partition, newestRuleAt, latest));
@@ -129,13 +145,24 @@ final class Snapshots {
       partition.lossesOf(name).add(0, latest);
       boolean newer = plan.rules().stream().allMatch(rule -> rule.installedAt() < newestRuleAt);
       if (newer) {
-        partition.cover(new Blanket(newestRuleAt, latest, List.of(), "", "the rules changed while a monitor took over"));
+        partition.cover(
+            new Blanket(
+                newestRuleAt,
+                latest,
+                List.of(),
+                "",
+                "the rules changed while a monitor took over"));
       }
     }
     return slot == null ? 0 : slot.id;
   }
 
-  private void readKeys(ByteReader in, Partition partition, List<Integer> slots, List<Integer> roles, List<Integer> shapes) {
+  private void readKeys(
+      ByteReader in,
+      Partition partition,
+      List<Integer> slots,
+      List<Integer> roles,
+      List<Integer> shapes) {
     Cells cells = new Cells();
     Arena arena = partition.cells.arena();
     for (int keys = in.count(); keys > 0; keys--) {
@@ -149,13 +176,20 @@ final class Snapshots {
         long state = in.varint();
         byte[] excerpt = in.blob();
         if (slot != 0) {
-          cells.add(slot, flags, excerpt.length == 0 ? Arena.NONE : arena.putBytes(renumbered(excerpt, roles, shapes)), record, clock, state);
+          cells.add(
+              slot,
+              flags,
+              excerpt.length == 0 ? Arena.NONE : arena.putBytes(renumbered(excerpt, roles, shapes)),
+              record,
+              clock,
+              state);
         }
       }
       if (cells.size() > 0 && !partition.cells.restore(key, cells)) {
         long latest = Math.max(log.latestClock(), partition.judgedThrough);
         partition.lose(0, latest);
-        partition.cover(new Blanket(0, latest, List.of(), "", "there was no room for more open matches"));
+        partition.cover(
+            new Blanket(0, latest, List.of(), "", "there was no room for more open matches"));
         return;
       }
     }

@@ -61,13 +61,15 @@ final class StepWindow {
   }
 
   /** Whether an event of the actor came before step N+1 began. */
-  Answer admits(Check check, long address, long trigger, long triggerClock, long record, long state) {
+  Answer admits(
+      Check check, long address, long trigger, long triggerClock, long record, long state) {
     if (!graph.load(record, event) || latest(address).isShared(address, triggerClock)) {
       return Answer.UNKNOWN;
     }
     int room = check.clause.withinSteps() - Stamp.index(state);
     long last = event.onStrand ? latest(address).of(address) : record;
-    boolean whole = walk(last, Math.max(triggerClock, Stamp.clock(state) + 1), event.clock, record, room + 1);
+    boolean whole =
+        walk(last, Math.max(triggerClock, Stamp.clock(state) + 1), event.clock, record, room + 1);
     if (steps.size() <= room) {
       boolean blind = event.onStrand && coverage.links(triggerClock, event.clock) != Doubt.NONE;
       return whole && !blind ? Answer.YES : Answer.UNKNOWN;
@@ -76,10 +78,12 @@ final class StepWindow {
   }
 
   /** Counts the steps up to a time into the ruling, and returns false if that cannot be done. */
-  boolean count(Check check, long address, long trigger, long triggerClock, long until, Ruling ruling) {
+  boolean count(
+      Check check, long address, long trigger, long triggerClock, long until, Ruling ruling) {
     int before = Stamp.index(ruling.state);
     long from = Math.max(triggerClock, Stamp.clock(ruling.state) + 1);
-    if (latest(address).isShared(address, triggerClock) || !walk(latest(address).of(address), from, until, Stamp.NONE, Integer.MAX_VALUE)) {
+    if (latest(address).isShared(address, triggerClock)
+        || !walk(latest(address).of(address), from, until, Stamp.NONE, Integer.MAX_VALUE)) {
       return false;
     }
     int after = before > 0 ? steps.size() : countAfter(trigger);
@@ -136,7 +140,8 @@ final class StepWindow {
       if (at.clock < from) {
         return true;
       }
-      boolean later = at.clock > until || (Stamp.node(record) == Stamp.node(notAfter) && record > notAfter);
+      boolean later =
+          at.clock > until || (Stamp.node(record) == Stamp.node(notAfter) && record > notAfter);
       if (at.kind == RecordKind.STEP && !later) {
         steps.add(record);
       }

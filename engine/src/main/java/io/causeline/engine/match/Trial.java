@@ -33,7 +33,13 @@ final class Trial {
 
   private final @Nullable Object[] bindings;
 
-  Trial(Check check, int cell, long record, long clock, @Nullable Object[] bindings, List<Long> earlier) {
+  Trial(
+      Check check,
+      int cell,
+      long record,
+      long clock,
+      @Nullable Object[] bindings,
+      List<Long> earlier) {
     this.check = check;
     this.cell = cell;
     this.record = record;

@@ -70,7 +70,9 @@ final class Triggers {
         extend(bare, fact, bindings, new ArrayList<>(), Answer.YES);
       }
     }
-    if (!check.earlier.isEmpty() && (found.isEmpty() || check.trigger.selector.alwaysBound().size() < check.rule.whenVariableCount())) {
+    if (!check.earlier.isEmpty()
+        && (found.isEmpty()
+            || check.trigger.selector.alwaysBound().size() < check.rule.whenVariableCount())) {
       doubtUnseenBeginnings(check, cell, clock);
     }
     return found;
@@ -92,7 +94,8 @@ final class Triggers {
     for (Route route : routes.of(fact.vertex())) {
       if (route.slot == check.trigger) {
         @Nullable Object[] bindings = Route.unbound(route.slot.variables);
-        if (route.bind(fact.actorId(), fact.values(), bindings) == Answer.YES && (route.keyHash(bindings) ^ route.slot.space) == view.key) {
+        if (route.bind(fact.actorId(), fact.values(), bindings) == Answer.YES
+            && (route.keyHash(bindings) ^ route.slot.space) == view.key) {
           ways.add(bindings);
         }
       }
@@ -100,21 +103,31 @@ final class Triggers {
     return ways;
   }
 
-  private void extend(Trial bare, Fact trigger, @Nullable Object[] bindings, List<Long> earlier, Answer sure) {
+  private void extend(
+      Trial bare, Fact trigger, @Nullable Object[] bindings, List<Long> earlier, Answer sure) {
     Check check = bare.check;
     long last = earlier.isEmpty() ? Stamp.NONE : earlier.get(earlier.size() - 1);
     if (earlier.size() == check.earlier.size()) {
       // The trigger's condition may read variables that only now have values.
-      routes.forEachMatch(trigger, check.trigger, bindings, (matches, all) -> {
-        List<@Nullable Object> values = Arrays.asList(all).subList(0, check.rule.whenVariableCount());
-        Answer answer = seen.contains(values) ? Answer.NO : sure.and(matches).and(follows(last, bare.record));
-        if (answer == Answer.YES) {
-          seen.add(values);
-          found.add(new Trial(check, bare.cell, bare.record, bare.clock, all, List.copyOf(earlier)));
-        } else if (answer == Answer.UNKNOWN) {
-          doubts.doubt(coverage.unknownAt(bare.clock), Cause.ORDER);
-        }
-      });
+      routes.forEachMatch(
+          trigger,
+          check.trigger,
+          bindings,
+          (matches, all) -> {
+            List<@Nullable Object> values =
+                Arrays.asList(all).subList(0, check.rule.whenVariableCount());
+            Answer answer =
+                seen.contains(values)
+                    ? Answer.NO
+                    : sure.and(matches).and(follows(last, bare.record));
+            if (answer == Answer.YES) {
+              seen.add(values);
+              found.add(
+                  new Trial(check, bare.cell, bare.record, bare.clock, all, List.copyOf(earlier)));
+            } else if (answer == Answer.UNKNOWN) {
+              doubts.doubt(coverage.unknownAt(bare.clock), Cause.ORDER);
+            }
+          });
       return;
     }
     Slot slot = check.earlier.get(earlier.size());
@@ -127,14 +140,18 @@ final class Triggers {
         doubts.doubt(Doubt.LOST, work > workLimit ? Cause.BUDGET : Cause.LOSS);
         return;
       }
-      routes.forEachMatch(fact, slot, bindings, (matches, more) -> {
-        Answer answer = sure.and(matches).and(follows(last, fact.vertex().id));
-        if (answer != Answer.NO) {
-          earlier.add(fact.vertex().id);
-          extend(bare, trigger, more, earlier, answer);
-          earlier.remove(earlier.size() - 1);
-        }
-      });
+      routes.forEachMatch(
+          fact,
+          slot,
+          bindings,
+          (matches, more) -> {
+            Answer answer = sure.and(matches).and(follows(last, fact.vertex().id));
+            if (answer != Answer.NO) {
+              earlier.add(fact.vertex().id);
+              extend(bare, trigger, more, earlier, answer);
+              earlier.remove(earlier.size() - 1);
+            }
+          });
     }
   }
 

@@ -139,8 +139,12 @@ final class Visit {
       long closesAt = prosecutor.closesAt(check, cell);
       return closesAt <= now ? Prosecutor.DONE : closesAt;
     }
-    boolean unchanged = cells.is(cell, Cells.JUDGED) && !cells.is(cell, Cells.UNSURE) && !news && !ageing
-        && (reason == Reason.DUE || (reason == Reason.STEP && !check.hasSteps()));
+    boolean unchanged =
+        cells.is(cell, Cells.JUDGED)
+            && !cells.is(cell, Cells.UNSURE)
+            && !news
+            && !ageing
+            && (reason == Reason.DUE || (reason == Reason.STEP && !check.hasSteps()));
     long closesAt = unchanged ? prosecutor.closesAt(check, cell) : 0;
     return closesAt > coverage.frontier() ? closesAt : prosecutor.prosecute(check, cell);
   }
@@ -151,8 +155,14 @@ final class Visit {
     long skew = coverage.clocks.skewSince(0);
     boolean hasTrigger = oldestTriggerOfAll != KeyedCells.NEVER;
     boolean ends = view.endedAt != Long.MAX_VALUE && view.starts <= 1;
-    long over = ends && view.endedAt + skew < Math.min(partition.retiredThrough, oldestTriggerOfAll) ? view.endedAt : 0;
-    long tidyAt = ends && over == 0 && oldestTriggerOfAll > view.endedAt + skew ? view.endedAt + skew : KeyedCells.NEVER;
+    long over =
+        ends && view.endedAt + skew < Math.min(partition.retiredThrough, oldestTriggerOfAll)
+            ? view.endedAt
+            : 0;
+    long tidyAt =
+        ends && over == 0 && oldestTriggerOfAll > view.endedAt + skew
+            ? view.endedAt + skew
+            : KeyedCells.NEVER;
     long due = triggersDue;
     long unaged = KeyedCells.NEVER;
     long newest = 0;
@@ -164,9 +174,13 @@ final class Visit {
       long clock = cells.clock(cell);
       boolean unneeded = clock < forgetBefore;
       if (slot.part != Slot.Part.TRIGGER) {
-        long expires = slot.check == null || slot.lookBack == Slot.FOREVER ? KeyedCells.NEVER : clock + slot.lookBack + skew;
+        long expires =
+            slot.check == null || slot.lookBack == Slot.FOREVER
+                ? KeyedCells.NEVER
+                : clock + slot.lookBack + skew;
         long wanted = slot.check == null ? KeyedCells.NEVER : oldestTrigger[touch(slot.check)];
-        unneeded |= slot.retired || clock <= over || expires < Math.min(partition.retiredThrough, wanted);
+        unneeded |=
+            slot.retired || clock <= over || expires < Math.min(partition.retiredThrough, wanted);
         tidyAt = unneeded || wanted <= expires ? tidyAt : Math.min(tidyAt, expires);
       }
       if (unneeded) {
@@ -220,7 +234,8 @@ final class Visit {
     Slot slot = plan.slot(busiest);
     view.partition.lose(slot, from, to);
     if (slot.part == Slot.Part.TRIGGER && !slot.retired) {
-      view.partition.cover(new Blanket(from, to, List.copyOf(slot.rules), "", "one key has too many open matches"));
+      view.partition.cover(
+          new Blanket(from, to, List.copyOf(slot.rules), "", "one key has too many open matches"));
     }
   }
 }

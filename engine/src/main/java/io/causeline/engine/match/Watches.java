@@ -1,6 +1,5 @@
 package io.causeline.engine.match;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -11,7 +10,7 @@ final class Watches {
 
   private final Long2IntOpenHashMap firstByAddress = new Long2IntOpenHashMap();
   private final LongArrayList keys = LongArrayList.of(0);
-  private final ByteArrayList partitions = ByteArrayList.of((byte) 0);
+  private final IntArrayList partitions = IntArrayList.of(0);
   private final IntArrayList next = IntArrayList.of(END);
   private int firstFree = END;
 
@@ -19,20 +18,20 @@ final class Watches {
     if (firstFree == END) {
       firstFree = keys.size();
       keys.add(0);
-      partitions.add((byte) 0);
+      partitions.add(0);
       next.add(END);
     }
     int entry = firstFree;
     firstFree = next.getInt(entry);
     keys.set(entry, key);
-    partitions.set(entry, (byte) partition);
+    partitions.set(entry, partition);
     next.set(entry, firstByAddress.put(address, entry));
   }
 
   void wake(long address, Partition[] into) {
     int entry = firstByAddress.isEmpty() ? END : firstByAddress.remove(address);
     while (entry != END) {
-      Partition partition = into[partitions.getByte(entry)];
+      Partition partition = into[partitions.getInt(entry)];
       if (partition.held) {
         partition.woken.add(keys.getLong(entry));
       }

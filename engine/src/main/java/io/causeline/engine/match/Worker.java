@@ -25,7 +25,13 @@ final class Worker {
   private final Visit visit;
   private final Coverage coverage;
 
-  Worker(Plan plan, StepLog log, ActorIndex index, Coverage coverage, Partition[] partitions, int searchBudget) {
+  Worker(
+      Plan plan,
+      StepLog log,
+      ActorIndex index,
+      Coverage coverage,
+      Partition[] partitions,
+      int searchBudget) {
     this.coverage = coverage;
     Graph graph = new Graph(log);
     HandOffs handOffs = new HandOffs(graph, index, coverage);
@@ -35,18 +41,29 @@ final class Worker {
     StepWindow stepWindow = new StepWindow(graph, index, handOffs, search, coverage);
     routes = new Routes(plan, graph);
     router = new Router(graph, routes, partitions);
-    visit = new Visit(plan, view, new Prosecutor(view, routes, orders, stepWindow, coverage, output), coverage);
+    visit =
+        new Visit(
+            plan,
+            view,
+            new Prosecutor(view, routes, orders, stepWindow, coverage, output),
+            coverage);
   }
 
   void advance(Partition partition, long agedThrough) {
     long frontier = coverage.frontier();
-    visit.now = partition.acting ? frontier : Math.max(0, Math.min(frontier, partition.covered - Partition.STANDBY_LAG));
+    visit.now =
+        partition.acting
+            ? frontier
+            : Math.max(0, Math.min(frontier, partition.covered - Partition.STANDBY_LAG));
     visit.agedThrough = agedThrough;
     visit.forgetBefore = 0;
-    partition.retiredThrough = Math.max(partition.retiredThrough, Math.min(visit.now, coverage.complete()));
+    partition.retiredThrough =
+        Math.max(partition.retiredThrough, Math.min(visit.now, coverage.complete()));
 
-    boolean sweeps = partition.acting && partition.sweepOwedFrom != Long.MAX_VALUE
-        && (frontier >= partition.sweptAt + SWEEP_EVERY || partition.sweepOwedFrom == 0);
+    boolean sweeps =
+        partition.acting
+            && partition.sweepOwedFrom != Long.MAX_VALUE
+            && (frontier >= partition.sweptAt + SWEEP_EVERY || partition.sweepOwedFrom == 0);
     if (sweeps || partition.waitingOn != coverage.complete()) {
       partition.waitingOn = coverage.complete();
       visitAll(partition, partition.waiting, Reason.DUE);
@@ -88,7 +105,8 @@ final class Worker {
       long oldest = clocks.getLong(0);
       long median = clocks.getLong(clocks.size() / 2);
       partition.lose(oldest, median);
-      partition.cover(new Blanket(oldest, median, List.of(), "", "old matches were forgotten to make room"));
+      partition.cover(
+          new Blanket(oldest, median, List.of(), "", "old matches were forgotten to make room"));
       visit.forgetBefore = median + 1;
       for (long key : keys) {
         visit.visit(partition, key, Reason.DUE);

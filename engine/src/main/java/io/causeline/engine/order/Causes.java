@@ -93,7 +93,10 @@ public final class Causes {
       return;
     }
     if (!graph.load(cause, parent)) {
-      whole &= cause != Stamp.UNKNOWN && graph.log().isExpired(cause) && from.clock > graph.log().horizon();
+      whole &=
+          cause != Stamp.UNKNOWN
+              && graph.log().isExpired(cause)
+              && from.clock > graph.log().horizon();
       return;
     }
     if (parent.clock < from.clock) {

@@ -47,10 +47,14 @@ public final class Effects {
       if (goal.test(record)) {
         return at;
       }
-      for (long child = record.firstChild; reached.size() < limit && graph.load(child, effect); child = effect.nextSibling) {
+      for (long child = record.firstChild;
+          reached.size() < limit && graph.load(child, effect);
+          child = effect.nextSibling) {
         add(child, at);
       }
-      if (reached.size() < limit && graph.load(record.next, effect) && effect.causeIndex == Stamp.OWN) {
+      if (reached.size() < limit
+          && graph.load(record.next, effect)
+          && effect.causeIndex == Stamp.OWN) {
         add(effect.id, at);
       }
     }

@@ -38,7 +38,8 @@ public final class HandOffs {
       if (other.id == edge.id) {
         continue;
       }
-      if (Stamp.node(other.id) != Stamp.node(edge.id) && Math.abs(other.clock - edge.clock) <= skew(other, edge)) {
+      if (Stamp.node(other.id) != Stamp.node(edge.id)
+          && Math.abs(other.clock - edge.clock) <= skew(other, edge)) {
         return Stamp.UNKNOWN;
       }
       boolean later = other.clock != edge.clock ? other.clock > edge.clock : other.id > edge.id;
@@ -77,10 +78,15 @@ public final class HandOffs {
       return Answer.YES;
     }
     // The hand-off has expired, and while it was in the log no two incarnations overlapped.
-    boolean endExpired = earlier.clock <= graph.log().horizon() && !overlap(known)
-        && !incarnations.everOverlapped(earlier.actor)
-        && known.stream().noneMatch(edge -> isAtOrAfter(edge, earlier) && edge.id != earlier.id);
-    return endExpired && earlier.clock < (began != 0 ? began : later.clock) - skew ? Answer.YES : Answer.UNKNOWN;
+    boolean endExpired =
+        earlier.clock <= graph.log().horizon()
+            && !overlap(known)
+            && !incarnations.everOverlapped(earlier.actor)
+            && known.stream()
+                .noneMatch(edge -> isAtOrAfter(edge, earlier) && edge.id != earlier.id);
+    return endExpired && earlier.clock < (began != 0 ? began : later.clock) - skew
+        ? Answer.YES
+        : Answer.UNKNOWN;
   }
 
   private static boolean isAtOrAfter(Vertex one, Vertex other) {
@@ -89,7 +95,8 @@ public final class HandOffs {
 
   private static boolean overlap(List<Vertex> known) {
     for (int at = 1; at < known.size(); at++) {
-      if (known.get(at).kind == RecordKind.STOP && Stamp.node(known.get(at).id) != Stamp.node(known.get(at - 1).id)) {
+      if (known.get(at).kind == RecordKind.STOP
+          && Stamp.node(known.get(at).id) != Stamp.node(known.get(at - 1).id)) {
         return true;
       }
     }

@@ -68,7 +68,10 @@ public final class Search {
       return Answer.NO;
     }
     begin(through);
-    Answer answer = offer(backward, b, Side.NO_VISIT) || expand(forward) || tryCauses() ? Answer.YES : explore();
+    Answer answer =
+        offer(backward, b, Side.NO_VISIT) || expand(forward) || tryCauses()
+            ? Answer.YES
+            : explore();
     work += forward.size() + backward.size();
     return answer;
   }
@@ -107,9 +110,12 @@ public final class Search {
 
   private Answer explore() {
     boolean inLog = from.clock > graph.log().horizon();
-    boolean nothingLost = inLog && coverage.links(from.clock, to.clock) == Doubt.NONE
-        && !coverage.hidesHandOff(from.clock, to.clock);
-    int limit = nothingLost ? budget : Math.max(budget / SHARE_WHEN_IN_DOUBT, Math.min(budget, 1000));
+    boolean nothingLost =
+        inLog
+            && coverage.links(from.clock, to.clock) == Doubt.NONE
+            && !coverage.hidesHandOff(from.clock, to.clock);
+    int limit =
+        nothingLost ? budget : Math.max(budget / SHARE_WHEN_IN_DOUBT, Math.min(budget, 1000));
     while (!backward.isExhausted()) {
       boolean crossed = forward.isExhausted() || forward.nextClock() > backward.nextClock();
       if (crossed && nothingLost) {
@@ -169,7 +175,10 @@ public final class Search {
       return false;
     }
     if (record == Stamp.UNKNOWN || !graph.load(record, offered)) {
-      boolean tooEarly = record != Stamp.UNKNOWN && graph.log().isExpired(record) && from.clock > graph.log().horizon();
+      boolean tooEarly =
+          record != Stamp.UNKNOWN
+              && graph.log().isExpired(record)
+              && from.clock > graph.log().horizon();
       pastIsWhole &= side == forward || tooEarly;
       return false;
     }
@@ -177,10 +186,15 @@ public final class Search {
   }
 
   private boolean accept(Side side, int parent) {
-    if (offered.clock < from.clock || offered.clock > to.clock || side.visitOf(offered.id) != Side.NO_VISIT) {
+    if (offered.clock < from.clock
+        || offered.clock > to.clock
+        || side.visitOf(offered.id) != Side.NO_VISIT) {
       return false;
     }
-    if (allowed != null && offered.actor != from.actor && offered.actor != to.actor && !allowed.test(offered)) {
+    if (allowed != null
+        && offered.actor != from.actor
+        && offered.actor != to.actor
+        && !allowed.test(offered)) {
       return false;
     }
     offeredVisit = side.add(offered, parent);
@@ -207,7 +221,10 @@ public final class Search {
       inOrder = Answer.of(other == forward ? record < offered.id : offered.id < record);
     } else {
       graph.load(record, opposite);
-      inOrder = other == forward ? handOffs.inOrder(opposite, offered) : handOffs.inOrder(offered, opposite);
+      inOrder =
+          other == forward
+              ? handOffs.inOrder(opposite, offered)
+              : handOffs.inOrder(offered, opposite);
     }
     edgeInDoubt |= inOrder == Answer.UNKNOWN;
     return inOrder == Answer.YES ? visit : Side.NO_VISIT;

@@ -19,7 +19,8 @@ public final class Arena {
   private static final int[] WORDS = new int[33];
 
   static {
-    Arrays.setAll(WORDS, size -> 1 + Cells.WORDS * (size < 2 ? size + 1 : (2 + size % 2) << size / 2));
+    Arrays.setAll(
+        WORDS, size -> 1 + Cells.WORDS * (size < 2 ? size + 1 : (2 + size % 2) << size / 2));
   }
 
   private final StateMemory memory;
@@ -95,8 +96,10 @@ public final class Arena {
 
   private boolean grow(int words) {
     int doubled = chunks.length == 0 ? FIRST_CHUNK : 2 * chunks[chunks.length - 1].capacity();
-    LongBuffer more = chunks.length == CHUNKS_MAX ? null
-        : memory.allocate(Math.min(1 << OFFSET_BITS, Math.max(doubled, 2 * words)));
+    LongBuffer more =
+        chunks.length == CHUNKS_MAX
+            ? null
+            : memory.allocate(Math.min(1 << OFFSET_BITS, Math.max(doubled, 2 * words)));
     if (more != null) {
       chunks = Arrays.copyOf(chunks, chunks.length + 1);
       chunks[chunks.length - 1] = more;

@@ -3,9 +3,9 @@ package io.causeline.engine.state;
 import java.util.Arrays;
 
 /**
- * The events that one key holds, copied out while the key is judged. A cell is four words: slot
- * (24 bits), flags (8) and the excerpt's address (32); the record; its clock; and a state whose
- * meaning depends on the clause.
+ * The events that one key holds, copied out while the key is judged. A cell is four words: slot (24
+ * bits), flags (8) and the excerpt's address (32); the record; its clock; and a state whose meaning
+ * depends on the clause.
  */
 public final class Cells {
   /** The cell has not been looked at since the frontier passed it. */

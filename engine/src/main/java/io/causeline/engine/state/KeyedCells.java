@@ -6,7 +6,8 @@ import java.util.function.LongConsumer;
 
 /**
  * One partition's state: for each key one block of {@link Cells}, and when to look at it next. A
- * block's first word is: due tick (39 bits), cells (17), size (6), has a trigger (1), is ageing (1).
+ * block's first word is: due tick (39 bits), cells (17), size (6), has a trigger (1), is ageing
+ * (1).
  */
 public final class KeyedCells {
   public static final long NEVER = Long.MAX_VALUE;
@@ -58,7 +59,15 @@ public final class KeyedCells {
    * @param expires when to visit the key if it has no trigger that the event could concern
    * @param ages whether the event needs an excerpt when it gets old
    */
-  public boolean add(long key, int slot, int flags, long record, long clock, boolean trigger, long expires, boolean ages) {
+  public boolean add(
+      long key,
+      int slot,
+      int flags,
+      long record,
+      long clock,
+      boolean trigger,
+      long expires,
+      boolean ages) {
     int block = blocks.get(key);
     long header = block == Arena.NONE ? NO_TICK << TICK_SHIFT : arena.get(block);
     int count = count(header);
@@ -148,9 +157,13 @@ public final class KeyedCells {
     return loaded != Arena.NONE;
   }
 
-  private void write(long key, long old, Cells cells, boolean hasTrigger, long dueAt, long oldestUnaged) {
+  private void write(
+      long key, long old, Cells cells, boolean hasTrigger, long dueAt, long oldestUnaged) {
     arena.write(loaded + 1, cells.words, cells.size * Cells.WORDS);
-    long header = old & ~((long) CELLS_MAX << COUNT_SHIFT | HAS_TRIGGER) | (long) cells.size << COUNT_SHIFT | (hasTrigger ? HAS_TRIGGER : 0);
+    long header =
+        old & ~((long) CELLS_MAX << COUNT_SHIFT | HAS_TRIGGER)
+            | (long) cells.size << COUNT_SHIFT
+            | (hasTrigger ? HAS_TRIGGER : 0);
     if (tick(dueAt) != header >>> TICK_SHIFT) {
       header = withDue(key, header, tick(dueAt));
     }

@@ -22,7 +22,9 @@ final class Wheel {
 
   /** Removes the keys of the earliest tick, if that is no later than {@code tick}. */
   @Nullable LongArrayList poll(long tick) {
-    return ticks.isEmpty() || ticks.firstLong() > tick ? null : keysByTick.remove(ticks.dequeueLong());
+    return ticks.isEmpty() || ticks.firstLong() > tick
+        ? null
+        : keysByTick.remove(ticks.dequeueLong());
   }
 
   void clear() {
