@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 
-/** Runs many cases. Arguments: {@code COUNT [FIRST_SEED]}, or {@code seed SEED} to explain one. */
+/** Runs many cases. Arguments: {@code COUNT [FIRST_SEED]}, or {@code seed SEED...} to explain some. */
 public final class Campaign {
   private static final int SEEDS_SHOWN = 6;
 
@@ -24,8 +24,12 @@ public final class Campaign {
   private Campaign() {}
 
   public static void main(String[] args) throws IOException {
-    if (args.length == 2 && args[0].equals("seed")) {
-      System.exit(explain(Case.of(Long.parseLong(args[1]))) ? 0 : 1);
+    if (args.length > 1 && args[0].equals("seed")) {
+      boolean allPass = true;
+      for (int i = 1; i < args.length; i++) {
+        allPass &= explain(Case.of(Long.parseLong(args[i])));
+      }
+      System.exit(allPass ? 0 : 1);
     }
     long count = args.length > 0 ? Long.parseLong(args[0]) : 10_000;
     Campaign campaign = run(args.length > 1 ? Long.parseLong(args[1]) : 0, count);

@@ -9,7 +9,7 @@ import java.util.Set;
 
 /** Writes rules about a {@link RandomRun}, drawing on the whole language. */
 final class RandomRules {
-  private static final String NAMED = "actor Named = name \"1*\"\n";
+  private static final String NAMED = "actor Named = path \"/user/1*\"\n";
   private static final String HISTORY = "  history from any sends Open(k: x)";
 
   private final Dice dice;
