@@ -16,7 +16,7 @@ final class ClusterClock {
   private final LongSupplier localNanos;
   private volatile long offsetNanos;
 
-  /** When the offset falls, time stands at this value until it has caught up. */
+  /** A recent time. When the offset falls, time stands at this value until it has caught up. */
   private volatile long floor;
 
   private long lowestOffset;
@@ -91,6 +91,7 @@ final class ClusterClock {
 
   /** A bound in microseconds on the error of every time read since the last call. */
   int takeError() {
+    floor = now();
     long current = errorNanos(localNanos());
     long worst = Math.max(worstErrorNanos, current);
     worstErrorNanos = current;
