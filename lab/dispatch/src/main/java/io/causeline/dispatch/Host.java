@@ -46,6 +46,10 @@ final class Host implements Context {
     return actor;
   }
 
+  ActorContext<Message> context() {
+    return context;
+  }
+
   Lane lane() {
     return lane;
   }

@@ -53,13 +53,8 @@ final class Site {
   Behavior<Void> guardian() {
     return Behaviors.setup(
         context -> {
-          Behavior<Message> gateway =
-              Behaviors.setup(
-                  own ->
-                      Behaviors.withTimers(
-                          timers ->
-                              new Gateway(own, new Host(this, Kind.GATEWAY, index, own, timers))));
-          localActors.put(Kind.GATEWAY, context.spawn(gateway, Integer.toString(index)));
+          localActors.put(
+              Kind.GATEWAY, context.spawn(actor(Kind.GATEWAY, index), Integer.toString(index)));
           localActors.put(Kind.PRINTER, context.spawn(Behaviors.stopped(), "printer"));
           startRegions(context.getSystem());
           return Behaviors.empty();
@@ -102,13 +97,13 @@ final class Site {
                         .withIdleEntityPassivation(PASSIVATE_AFTER));
           }
           regions.init(
-              Entity.of(type, entity -> entity(kind, Long.parseLong(entity.getEntityId())))
+              Entity.of(type, entity -> actor(kind, Long.parseLong(entity.getEntityId())))
                   .withSettings(settings));
         });
     sharding.complete(regions);
   }
 
-  private Behavior<Message> entity(Kind kind, long id) {
+  private Behavior<Message> actor(Kind kind, long id) {
     return Behaviors.setup(
         context ->
             Behaviors.withTimers(
@@ -118,7 +113,7 @@ final class Site {
   private Behavior<Message> behavior(Host host, Kind kind, long id) {
     return isPersistent(kind)
         ? new PersistentEntity(kind, id, host)
-        : Behaviors.withStash(16, stash -> PlainEntity.behavior(host, stash));
+        : Behaviors.withStash(16, stash -> PlainActor.of(kind, host, stash));
   }
 
   private static Behavior<Message> resumed(Behavior<Message> behavior) {
