@@ -96,9 +96,9 @@ final class ScriptedRun {
     now = Math.max(now, micros);
   }
 
-  /** Every node exits cleanly. */
+  /** Every node exits cleanly, just after the last event. */
   void end() {
-    flush(now, true);
+    flush(now + 1, true);
   }
 
   /** An actor starts; {@code spawn} is {@link Cause#NONE} if nothing spawned it. */
