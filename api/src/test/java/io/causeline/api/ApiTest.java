@@ -226,6 +226,7 @@ class ApiTest {
       GET /api/v1/changes?after=-1          |                              | 400 | after must be
       GET /api/v1/reports?limit=501         |                              | 400 | from 1 to 500
       GET /api/v1/reports?from=yesterday    |                              | 400 | RFC 3339
+      GET /api/v1/reports?page=nonsense     |                              | 400 | page
       GET /api/v1/reports/x?format=pdf      |                              | 400 | format must be
       GET /api/v1/gaps/none                 |                              | 404 | no gap
       POST /api/v1/rules                    | {"name": "x"}                | 400 | text
