@@ -8,7 +8,7 @@ import { Layout, laneOf } from "./layout.js";
 
 const GUTTER = 76;
 const LINE_HEIGHT = 46;
-const LANE_LEAST = 124;
+const LANE_LEAST = 104;
 const LANE_MOST = 240;
 const CHAR_WIDTH = 6.7;
 const UNFOLD_STEP = 25;

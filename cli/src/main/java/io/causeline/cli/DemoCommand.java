@@ -29,7 +29,8 @@ final class DemoCommand implements Callable<Integer> {
   private static final int HEAP_MIB = 512;
 
   /** A report every second or two: enough to see them come, few enough to read. */
-  private static final List<String> LOAD = List.of("--rate", "300", "--bug-rate", "0.05");
+  private static final List<String> LOAD =
+      List.of("--rate", "300", "--bug-rate", "0.1", "--warm-up", "1");
 
   /** Eight JVMs start at once, maybe on two cores, and have little work: start-up matters most. */
   private static final List<String> QUICK_START = List.of("-XX:TieredStopAtLevel=1");
