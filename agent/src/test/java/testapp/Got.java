@@ -1,5 +1,7 @@
 package testapp;
 
+import java.util.List;
+
 /** One receive, as the application has logged it. */
 record Got(String actor, Note note) {
   String name() {
@@ -8,7 +10,8 @@ record Got(String actor, Note note) {
 
   /** A new message that this receive causes. */
   Note then(String what) {
-    return Note.root(what).causedBy(name(), actor);
+    String scenario = note.id().substring(0, note.id().indexOf('/'));
+    return new Note(Scene.newId(scenario, what), what, List.of(name()), actor, "");
   }
 
   boolean is(String what) {

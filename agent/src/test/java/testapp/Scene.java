@@ -59,7 +59,11 @@ final class Scene {
   }
 
   static String newId(String what) {
-    return current + "/" + what + "#" + PROCESS + "-" + IDS.incrementAndGet();
+    return newId(current, what);
+  }
+
+  static String newId(String scenario, String what) {
+    return scenario + "/" + what + "#" + PROCESS + "-" + IDS.incrementAndGet();
   }
 
   /** An actor's name that no other scenario uses. */
@@ -96,7 +100,9 @@ final class Scene {
 
   private static Got log(String kind, String actor, Note note) {
     String causes = String.join(",", note.causes());
-    LOG.add(String.join("\t", "LOG", current, kind, actor, note.id(), causes, note.sender()));
+    int slash = note.id().indexOf('/');
+    String scenario = slash < 0 ? current : note.id().substring(0, slash);
+    LOG.add(String.join("\t", "LOG", scenario, kind, actor, note.id(), causes, note.sender()));
     RECEIVES.release();
     return new Got(actor, note);
   }

@@ -29,7 +29,7 @@ final class App implements AutoCloseable {
 
   private static final List<String> BUILD_JARS =
       Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-          .filter(entry -> entry.endsWith(".jar") && !entry.contains("causeline-"))
+          .filter(entry -> entry.endsWith(".jar") && !entry.matches(".*causeline-[^/]*"))
           .toList();
 
   private static final int PATIENCE_SECONDS = 180;

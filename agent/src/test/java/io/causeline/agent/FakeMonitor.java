@@ -154,7 +154,7 @@ final class FakeMonitor implements AutoCloseable {
     return number;
   }
 
-  private long now() {
+  long now() {
     return epoch + System.nanoTime() / 1000;
   }
 

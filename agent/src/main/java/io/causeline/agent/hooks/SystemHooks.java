@@ -36,6 +36,11 @@ public final class SystemHooks {
       if (!Framework.isA(scheduler, "actor.LightArrayRevolverScheduler")) {
         Node.blind("the scheduler " + scheduler.getName() + " is not covered");
       }
+      Object provider = Reflect.call(system, "provider");
+      if (Framework.isA(provider.getClass(), "remote.RemoteActorRefProvider")
+          && !(Boolean) Reflect.call(provider, "remoteSettings", "Artery", "Enabled")) {
+        Node.blind("classic remoting is not covered, only Artery");
+      }
       if (CHECKED.add(system.getClass())) {
         String product = system.getClass().getName().startsWith("akka.") ? "Akka " : "Pekko ";
         String version = product + Reflect.call(system, "settings", "ConfigVersion");
@@ -50,14 +55,6 @@ public final class SystemHooks {
           && !Node.recorder().awaitPlan(RULES_WAIT)) {
         Node.warn("no monitor has answered yet; this node is unchecked until one does");
       }
-    }
-  }
-
-  @Hook(in = "remote.Remoting", method = Hook.CONSTRUCTOR)
-  public static final class ClassicRemoting {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
-    public static void exit() {
-      Node.blind("classic remoting is not covered, only Artery");
     }
   }
 }

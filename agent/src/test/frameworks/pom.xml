@@ -1,0 +1,16 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>io.causeline</groupId>
+  <artifactId>causeline-agent-test-framework</artifactId>
+  <version>0.1.0</version>
+  <packaging>pom</packaging>
+  <description>The test applications' jars for one framework. agent/matrix sets group, product and release.</description>
+  <dependencies>
+    <dependency><groupId>${group}</groupId><artifactId>${product}-cluster-sharding-typed_2.13</artifactId><version>${release}</version></dependency>
+    <dependency><groupId>${group}</groupId><artifactId>${product}-persistence-typed_2.13</artifactId><version>${release}</version></dependency>
+    <dependency><groupId>${group}</groupId><artifactId>${product}-serialization-jackson_2.13</artifactId><version>${release}</version></dependency>
+    <dependency><groupId>${group}</groupId><artifactId>${product}-testkit_2.13</artifactId><version>${release}</version></dependency>
+    <dependency><groupId>com.esotericsoftware</groupId><artifactId>kryo</artifactId><version>5.7.1</version></dependency>
+  </dependencies>
+</project>
