@@ -40,7 +40,7 @@ public final class Coverage {
 
   /** Whether an entity may have moved on in this time with no record of its stop. */
   public boolean hidesHandOff(long from, long to) {
-    return abandonedEntities.overlaps(from, to);
+    return abandonedEntities.overlaps(from, to - 1);
   }
 
   public boolean awaitsSilentNode(long from, long to) {
