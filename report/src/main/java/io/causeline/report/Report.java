@@ -38,17 +38,16 @@ public record Report(
     List<Link> links) {
 
   public Report acknowledged(Instant at) {
-    return with(at, matches, events, links);
+    return with(at, complete, matches, events, links);
   }
 
-  /** Adds what a later copy of this report knows. Nothing that is already here changes. */
+  /** Adds what a later copy of this report knows. No event or link that is already here changes. */
   public Report grownBy(Report later) {
     Map<String, Event> allEvents = new LinkedHashMap<>();
     events.forEach(event -> allEvents.put(event.id(), event));
     later.events.forEach(event -> allEvents.putIfAbsent(event.id(), event));
     return with(
-        acknowledgedAt,
-        union(matches, later.matches),
+        acknowledgedAt, complete && (later.complete || matches.containsAll(later.matches)), union(matches, later.matches),
         List.copyOf(allEvents.values()),
         union(links, later.links));
   }
@@ -60,7 +59,7 @@ public record Report(
   }
 
   private Report with(
-      @Nullable Instant at, List<String> newMatches, List<Event> newEvents, List<Link> newLinks) {
+      @Nullable Instant at, boolean whole, List<String> newMatches, List<Event> newEvents, List<Link> newLinks) {
     return new Report(
         id,
         rule,
@@ -70,11 +69,7 @@ public record Report(
         bindings,
         trigger,
         newMatches,
-        missing,
-        complete,
-        assumes,
-        settledAt,
-        at,
+        missing, whole, assumes, settledAt, at,
         newEvents,
         newLinks);
   }

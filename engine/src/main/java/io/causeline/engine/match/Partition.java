@@ -168,15 +168,13 @@ final class Partition {
         Math.max(workSpentUntil[check.index], now) + work * 1_000_000 / WORK_PER_SECOND;
   }
 
-  /** Returns false if this report went out lately with as many matching events. */
-  boolean isNews(String reportId, int matches) {
-    if (reported.getOrDefault(reportId, -1) >= matches) {
-      return false;
-    }
-    reported.put(reportId, matches);
-    if (reported.size() > REPORTS_REMEMBERED) {
-      reported.removeFirstInt();
-    }
-    return true;
-  }
+  /** Whether this report went out lately with these matching events. */
+boolean hasSaid(String reportId, LongArrayList matches) {
+return reported.containsKey(reportId) && reported.getInt(reportId) == matches.hashCode();
+}
+
+void said(String reportId, LongArrayList matches) {
+reported.put(reportId, matches.hashCode());
+if (reported.size() > REPORTS_REMEMBERED) { reported.removeFirstInt(); }
+}
 }

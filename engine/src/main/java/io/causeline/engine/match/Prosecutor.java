@@ -8,6 +8,7 @@ import io.causeline.engine.match.Ruling.Verdict;
 import io.causeline.engine.state.Cells;
 import io.causeline.engine.state.KeyedCells;
 import io.causeline.report.Report;
+import io.causeline.report.Times;
 import io.causeline.rules.Relation;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -171,7 +172,7 @@ final class Prosecutor {
         && settledAt > view.partition.coveredByOthers) {
       output.count(check, violated ? Count.VIOLATED : Count.HELD);
     }
-    if (keptUntil <= coverage.frontier()) {
+    if (keptUntil <= coverage.complete()) {
       return DONE;
     }
     cells.set(cell, Cells.SETTLED, true);
@@ -209,10 +210,14 @@ final class Prosecutor {
           partner != Stamp.NONE
               ? LongArrayList.of(partner)
               : trial.check.clause.negated() ? ruling.counted : counter.matching(trial);
-      if (!view.partition.isNews(id, matches.size())) {
-        return;
-      }
-      report = evidence.report(id, trial, ruling, matches, at);
+      if (view.partition.hasSaid(id, matches)) { return; }
+report = evidence.report(id, trial, ruling, matches, at);
+if (report != null && !report.complete() && latestClock(report) > coverage.complete()) {
+// The rest of the chain may be on its way from a node that lags.
+await(bare.cell);
+return;
+}
+view.partition.said(id, matches);
     }
     if (report == null) {
       flag(bare.check, bare.cell, Cause.LOSS, trial, null);
@@ -221,7 +226,11 @@ final class Prosecutor {
     }
   }
 
-  private void doubt(Trial bare) {
+  private static long latestClock(Report report) {
+return Times.micros(report.events().get(report.events().size() - 1).time());
+}
+
+private void doubt(Trial bare) {
     if (view.cells.is(bare.cell, Cells.SETTLED)) {
       keepUntil(view.cells.state(bare.cell));
     } else if (ruling.doubt == Doubt.PENDING) {
@@ -249,9 +258,8 @@ final class Prosecutor {
 
   private @Nullable Report suspect(Trial trial) {
     String id = Evidence.reportId(trial, Stamp.NONE);
-    if (output.suspectsLeft <= 0 || !view.partition.isNews("suspect " + id, 0)) {
-      return null;
-    }
+    if (output.suspectsLeft <= 0 || view.partition.hasSaid("suspect " + id, LongArrayList.of())) { return null; }
+view.partition.said("suspect " + id, LongArrayList.of());
     output.suspectsLeft--;
     return evidence.report(id, trial, ruling, counter.matching(trial), ruling.settledAt);
   }

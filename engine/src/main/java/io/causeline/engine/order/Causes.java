@@ -80,7 +80,8 @@ public final class Causes {
       int visit = walk.takeNext();
       graph.load(walk.record(visit), record);
       follow(record.cause, record.receivesMessage() && record.causeIndex == 0, visit);
-      if (record.kind == RecordKind.JOIN) {
+      // The set-up causes what a continuation sends, but not what it receives.
+if (record.kind == RecordKind.JOIN && visit != 0) {
         follow(record.previous, false, visit);
       }
     }
