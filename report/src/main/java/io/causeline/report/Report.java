@@ -47,7 +47,13 @@ public record Report(
     events.forEach(event -> allEvents.put(event.id(), event));
     later.events.forEach(event -> allEvents.putIfAbsent(event.id(), event));
     return with(
-        acknowledgedAt, complete && (later.complete || matches.containsAll(later.matches)), union(matches, later.matches),
+        acknowledgedAt,
+        complete
+            && (later.complete
+                || matches.containsAll(
+                    later.matches)), // The other event of a concurrent pair may have reported it as
+        // its own.
+        union(matches, later.matches).stream().filter(match -> !match.equals(trigger)).toList(),
         List.copyOf(allEvents.values()),
         union(links, later.links));
   }
@@ -59,7 +65,11 @@ public record Report(
   }
 
   private Report with(
-      @Nullable Instant at, boolean whole, List<String> newMatches, List<Event> newEvents, List<Link> newLinks) {
+      @Nullable Instant at,
+      boolean whole,
+      List<String> newMatches,
+      List<Event> newEvents,
+      List<Link> newLinks) {
     return new Report(
         id,
         rule,
@@ -69,7 +79,11 @@ public record Report(
         bindings,
         trigger,
         newMatches,
-        missing, whole, assumes, settledAt, at,
+        missing,
+        whole,
+        assumes,
+        settledAt,
+        at,
         newEvents,
         newLinks);
   }

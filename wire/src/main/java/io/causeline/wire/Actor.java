@@ -8,6 +8,7 @@ public class Actor {
   long firstSeq = -1;
   long lastSeq = -1;
   long lastStep;
+  long definedAt;
   int lastRole;
 
   /** Forgets what one writer knew, before another takes over. */

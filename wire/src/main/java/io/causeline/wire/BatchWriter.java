@@ -61,7 +61,11 @@ public final class BatchWriter {
       boolean onStrand,
       long previous) {
     long seq = nextSeq++;
-    boolean known = actor.lastSeq >= epochFirstSeq && rolesInOrder.get(actor.lastRole) == role;
+    // After a pause an epoch is long, and the monitor may no longer have its first records.
+    boolean known =
+        actor.lastSeq >= epochFirstSeq
+            && clock - actor.definedAt <= BatchHeader.EPOCH_MICROS
+            && rolesInOrder.get(actor.lastRole) == role;
     boolean stepFollows = !known || step != actor.lastStep + (kind == RecordKind.STEP ? 1 : 0);
     int previousMode = previousMode(previous, known ? actor.lastSeq : -1);
     body.int8(
@@ -76,6 +80,7 @@ public final class BatchWriter {
       body.varint(seq - actor.lastSeq);
     } else {
       define(actor, role, id, seq);
+      actor.definedAt = clock;
     }
     if (stepFollows) {
       body.varint(step);

@@ -40,21 +40,25 @@ public final class Incarnations {
         records.add(Math.abs(record));
       } else if (known != Stamp.NONE && !isStopOf(known, record)) {
         LongArrayList both = LongArrayList.of(Math.abs(known), Math.abs(record));
-if (known < 0) { addStartOf(-known, both); }
-several.put(entity, both);
+        if (known < 0) {
+          addStartOf(-known, both);
+        }
+        several.put(entity, both);
       }
     }
   }
 
   /** Finds again the start that a stop replaced. */
-private void addStartOf(long stop, LongArrayList into) {
-Vertex at = new Vertex();
-for (long record = stop; log.load(record, at); record = at.previous) {
-if (at.kind == RecordKind.START) { into.add(record); }
-}
-}
+  private void addStartOf(long stop, LongArrayList into) {
+    Vertex at = new Vertex();
+    for (long record = stop; log.load(record, at); record = at.previous) {
+      if (at.kind == RecordKind.START) {
+        into.add(record);
+      }
+    }
+  }
 
-private static boolean isStopOf(long start, long stop) {
+  private static boolean isStopOf(long start, long stop) {
     return start > 0 && stop < 0 && Stamp.node(start) == Stamp.node(-stop);
   }
 

@@ -6,7 +6,6 @@ import io.causeline.rules.ActorPattern;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Pattern;
 import io.causeline.rules.Rule;
-import io.causeline.rules.Selector;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,8 +25,8 @@ final class Check {
   final @Nullable Slot unless;
   final @Nullable Slot historyUntil;
 
-  /** The one actor that all of the target's alternatives name, if they do. */
-  final @Nullable ActorPattern namedActor;
+  /** The actors that the target names by their id. A step window has exactly one. */
+  final List<ActorPattern> namedActors;
 
   /** False where sharing a key is all that makes two events match, so no values need be read. */
   final boolean needsValues;
@@ -52,7 +51,12 @@ final class Check {
     this.target = target;
     this.unless = unless;
     this.historyUntil = historyUntil;
-    this.namedActor = namedActor(clause.target());
+    this.namedActors =
+        clause.target().alternatives().stream()
+            .map(Pattern::actor)
+            .filter(actor -> actor.id() != null)
+            .distinct()
+            .toList();
     this.needsValues = needsValues();
   }
 
@@ -76,12 +80,6 @@ final class Check {
 
   long deadline(long triggerClock) {
     return reach() == Slot.FOREVER ? KeyedCells.NEVER : triggerClock + reach();
-  }
-
-  private static @Nullable ActorPattern namedActor(Selector target) {
-    ActorPattern first = target.alternatives().get(0).actor();
-    boolean one = target.alternatives().stream().allMatch(other -> other.actor().equals(first));
-    return one && first.kind() != null && first.id() != null ? first : null;
   }
 
   private boolean needsValues() {

@@ -144,8 +144,8 @@ final class Evidence {
   }
 
   private Way wayToActor(Trial trial, Ruling ruling) {
-    ActorPattern actor = trial.check.namedActor;
-    if (actor == null) {
+    List<ActorPattern> actors = trial.check.namedActors;
+    if (actors.isEmpty()) {
       return new Way(new LongArrayList(), new LongArrayList());
     }
     LongArrayList steps = new LongArrayList();
@@ -172,7 +172,7 @@ final class Evidence {
                 on ->
                     !on.onStrand
                         && on.clock <= ruling.closesAt
-                        && counter.isAmong(on, List.of(actor), trial.bindings()));
+                        && counter.isAmong(on, actors, trial.bindings()));
     if (path.isEmpty()) {
       return new Way(path, steps);
     }

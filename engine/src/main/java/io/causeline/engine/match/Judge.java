@@ -112,15 +112,14 @@ final class Judge {
 
   /** Closes the window if step N+1 has begun, and returns the doubt that it has done so unseen. */
   private Doubt countSteps(Trial trial, long until, Ruling ruling) {
-    if (!stepWindow.count(trial.check, trial.address, trial.record, trial.clock, until, ruling)) {
-      return coverage.unknownAt(until).or(coverage.links(trial.clock, until));
-    }
+    Doubt uncounted =
+        stepWindow.count(trial.check, trial.address, trial.record, trial.clock, until, ruling);
     if (ruling.steps > trial.check.clause.withinSteps()
         && orders.graph().load(ruling.lastStep, lastStep)) {
       ruling.closed = true;
       ruling.settledAt = Math.min(ruling.settledAt, lastStep.clock);
     }
-    return coverage.links(trial.clock, until);
+    return uncounted.or(coverage.links(trial.clock, until));
   }
 
   private void doubtUnseenEvents(Trial trial, long to, Ruling ruling) {

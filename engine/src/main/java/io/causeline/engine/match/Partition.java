@@ -169,12 +169,14 @@ final class Partition {
   }
 
   /** Whether this report went out lately with these matching events. */
-boolean hasSaid(String reportId, LongArrayList matches) {
-return reported.containsKey(reportId) && reported.getInt(reportId) == matches.hashCode();
-}
+  boolean hasSaid(String reportId, LongArrayList matches) {
+    return reported.containsKey(reportId) && reported.getInt(reportId) == matches.hashCode();
+  }
 
-void said(String reportId, LongArrayList matches) {
-reported.put(reportId, matches.hashCode());
-if (reported.size() > REPORTS_REMEMBERED) { reported.removeFirstInt(); }
-}
+  void said(String reportId, LongArrayList matches) {
+    reported.put(reportId, matches.hashCode());
+    if (reported.size() > REPORTS_REMEMBERED) {
+      reported.removeFirstInt();
+    }
+  }
 }

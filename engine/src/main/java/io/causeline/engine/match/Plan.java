@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,8 @@ final class Plan {
     for (InstalledRule rule : rules) {
       for (Check check : bySerial.computeIfAbsent(rule.serial(), unused -> compile(rule))) {
         checks.add(check);
-        if (check.hasSteps() && check.namedActor != null && check.namedActor.kind() != null) {
-          steppedKinds.add(check.namedActor.kind());
+        if (check.hasSteps()) {
+          steppedKinds.add(Objects.requireNonNull(check.namedActors.get(0).kind()));
         }
       }
       History history = rule.rule().history();

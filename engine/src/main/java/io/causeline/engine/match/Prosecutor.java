@@ -210,14 +210,17 @@ final class Prosecutor {
           partner != Stamp.NONE
               ? LongArrayList.of(partner)
               : trial.check.clause.negated() ? ruling.counted : counter.matching(trial);
-      if (view.partition.hasSaid(id, matches)) { return; }
-report = evidence.report(id, trial, ruling, matches, at);
-if (report != null && !report.complete() && latestClock(report) > coverage.complete()) {
-// The rest of the chain may be on its way from a node that lags.
-await(bare.cell);
-return;
-}
-view.partition.said(id, matches);
+      LongArrayList content = partner == Stamp.NONE ? matches : LongArrayList.of();
+      if (view.partition.hasSaid(id, content)) {
+        return;
+      }
+      report = evidence.report(id, trial, ruling, matches, at);
+      if (report != null && !report.complete() && latestClock(report) > coverage.complete()) {
+        // The rest of the chain may be on its way from a node that lags.
+        await(bare.cell);
+        return;
+      }
+      view.partition.said(id, content);
     }
     if (report == null) {
       flag(bare.check, bare.cell, Cause.LOSS, trial, null);
@@ -227,10 +230,10 @@ view.partition.said(id, matches);
   }
 
   private static long latestClock(Report report) {
-return Times.micros(report.events().get(report.events().size() - 1).time());
-}
+    return Times.micros(report.events().get(report.events().size() - 1).time());
+  }
 
-private void doubt(Trial bare) {
+  private void doubt(Trial bare) {
     if (view.cells.is(bare.cell, Cells.SETTLED)) {
       keepUntil(view.cells.state(bare.cell));
     } else if (ruling.doubt == Doubt.PENDING) {
@@ -258,8 +261,10 @@ private void doubt(Trial bare) {
 
   private @Nullable Report suspect(Trial trial) {
     String id = Evidence.reportId(trial, Stamp.NONE);
-    if (output.suspectsLeft <= 0 || view.partition.hasSaid("suspect " + id, LongArrayList.of())) { return null; }
-view.partition.said("suspect " + id, LongArrayList.of());
+    if (output.suspectsLeft <= 0 || view.partition.hasSaid("suspect " + id, LongArrayList.of())) {
+      return null;
+    }
+    view.partition.said("suspect " + id, LongArrayList.of());
     output.suspectsLeft--;
     return evidence.report(id, trial, ruling, counter.matching(trial), ruling.settledAt);
   }

@@ -46,7 +46,7 @@ final class StepWindow {
   }
 
   static long address(Check check, @Nullable Object[] bindings) {
-    ActorPattern actor = Objects.requireNonNull(check.namedActor);
+    ActorPattern actor = check.namedActors.get(0);
     Object id = Route.valueOf(Objects.requireNonNull(actor.id()), bindings);
     return Appender.address(Objects.requireNonNull(actor.kind()), Keys.code(id));
   }
@@ -69,7 +69,13 @@ final class StepWindow {
     int room = check.clause.withinSteps() - Stamp.index(state);
     long last = event.onStrand ? latest(address).of(address) : record;
     boolean whole =
-        walk(last, Math.max(triggerClock, Stamp.clock(state) + 1), event.clock, record, room + 1);
+        Doubt.NONE
+            == walk(
+                last,
+                Math.max(triggerClock, Stamp.clock(state) + 1),
+                event.clock,
+                record,
+                room + 1);
     if (steps.size() <= room) {
       boolean blind = event.onStrand && coverage.links(triggerClock, event.clock) != Doubt.NONE;
       return whole && !blind ? Answer.YES : Answer.UNKNOWN;
@@ -77,25 +83,28 @@ final class StepWindow {
     return Stamp.index(state) > 0 ? Answer.NO : search.before(trigger, steps.topLong(), null).not();
   }
 
-  /** Counts the steps up to a time into the ruling, and returns false if that cannot be done. */
-  boolean count(
+  /** Counts the steps up to a time into the ruling, or returns what keeps it from that. */
+  Doubt count(
       Check check, long address, long trigger, long triggerClock, long until, Ruling ruling) {
     int before = Stamp.index(ruling.state);
     long from = Math.max(triggerClock, Stamp.clock(ruling.state) + 1);
-    if (latest(address).isShared(address, triggerClock)
-        || !walk(latest(address).of(address), from, until, Stamp.NONE, Integer.MAX_VALUE)) {
-      return false;
+    Doubt doubt =
+        latest(address).isShared(address, triggerClock)
+            ? Doubt.LOST
+            : walk(latest(address).of(address), from, until, Stamp.NONE, Integer.MAX_VALUE);
+    if (doubt != Doubt.NONE) {
+      return doubt;
     }
     int after = before > 0 ? steps.size() : countAfter(trigger);
     if (after < 0) {
-      return false;
+      return coverage.unknownAt(until);
     }
     ruling.steps = Math.min(before + after, check.clause.withinSteps() + 1);
     ruling.lastStep = after == 0 ? Stamp.NONE : steps.getLong(before + after - ruling.steps);
     if (ruling.steps <= check.clause.withinSteps() && coverage.links(from, until) == Doubt.NONE) {
       ruling.state = Stamp.tick(Math.max(until, from - 1), ruling.steps);
     }
-    return true;
+    return Doubt.NONE;
   }
 
   /** The steps that a ruling counted, earliest first, as far as they can still be found. */
@@ -125,20 +134,20 @@ final class StepWindow {
   }
 
   /**
-   * Lists an actor's steps between two clocks, going back from a record, and returns whether none
-   * can be missing. Steps that began after {@code notAfter} are left out.
+   * Lists an actor's steps between two clocks, going back from a record, and returns the doubt that
+   * some are missing. Steps that began after {@code notAfter} are left out.
    */
-  private boolean walk(long start, long from, long until, long notAfter, int limit) {
+  private Doubt walk(long start, long from, long until, long notAfter, int limit) {
     steps.clear();
     long record = start;
     while (record != Stamp.NONE && steps.size() < limit) {
       work++;
       if (!graph.load(record, at)) {
         // A match is woken by each step, so what has expired has been counted.
-        return record != Stamp.UNKNOWN && graph.log().isExpired(record);
+        return record != Stamp.UNKNOWN && graph.log().isExpired(record) ? Doubt.NONE : Doubt.LOST;
       }
       if (at.clock < from) {
-        return true;
+        return Doubt.NONE;
       }
       boolean later =
           at.clock > until || (Stamp.node(record) == Stamp.node(notAfter) && record > notAfter);
@@ -147,13 +156,15 @@ final class StepWindow {
       }
       record = at.previous;
       if (at.kind == RecordKind.START && graph.isEntity(at)) {
-        if (coverage.links(from, at.clock) != Doubt.NONE || coverage.hidesHandOff(from, at.clock)) {
-          return false;
+        Doubt earlierLife =
+            coverage.hidesHandOff(from, at.clock) ? Doubt.LOST : coverage.links(from, at.clock);
+        if (earlierLife != Doubt.NONE) {
+          return earlierLife;
         }
         record = handOffs.across(at);
       }
     }
-    return true;
+    return Doubt.NONE;
   }
 
   private LatestSteps latest(long address) {

@@ -127,8 +127,15 @@ final class Visit {
     }
     if (cells.is(cell, Cells.SETTLED)) {
       long keptUntil = cells.state(cell);
-      if ((news || cells.is(cell, Cells.UNSURE)) && view.partition.acting) { prosecutor.prosecute(check, cell); cells.setState(cell, keptUntil); } else if (news) { cells.set(cell, Cells.UNSURE, true); }
-return keptUntil <= Math.min(now, coverage.complete()) ? Prosecutor.DONE : Math.max(keptUntil, now + Prosecutor.STEP_POLL_MICROS);
+      if ((news || cells.is(cell, Cells.UNSURE)) && view.partition.acting) {
+        prosecutor.prosecute(check, cell);
+        cells.setState(cell, keptUntil);
+      } else if (news) {
+        cells.set(cell, Cells.UNSURE, true);
+      }
+      return keptUntil <= Math.min(now, coverage.complete())
+          ? Prosecutor.DONE
+          : Math.max(keptUntil, now + Prosecutor.STEP_POLL_MICROS);
     }
     boolean ageing = clock <= agedThrough && !cells.is(cell, Cells.AGED);
     if (!view.partition.acting && !ageing && !cells.is(cell, Cells.AGED)) {

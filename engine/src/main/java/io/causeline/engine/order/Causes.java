@@ -81,7 +81,7 @@ public final class Causes {
       graph.load(walk.record(visit), record);
       follow(record.cause, record.receivesMessage() && record.causeIndex == 0, visit);
       // The set-up causes what a continuation sends, but not what it receives.
-if (record.kind == RecordKind.JOIN && visit != 0) {
+      if (record.kind == RecordKind.JOIN && visit != 0) {
         follow(record.previous, false, visit);
       }
     }
