@@ -80,7 +80,7 @@ final class BenchCommand implements Callable<Integer> {
     }
     Out.line(String.format(Locale.ROOT, "%.1f monitor core-seconds", coreSeconds));
     Out.line(
-        Math.round(outcome.get("messages").asLong() / coreSeconds)
+        Math.round(load.get("messages").asLong() / coreSeconds)
             + " messages checked per monitor core-second");
     return Exit.OK;
   }
