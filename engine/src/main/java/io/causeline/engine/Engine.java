@@ -72,6 +72,11 @@ public final class Engine {
     ingestion.ingest(batches);
   }
 
+  /** Says, before the first batch, that the streams of the roster's nodes begin after this time. */
+  public void startsAfter(long time) {
+    fleet.skipUnreadThrough(time);
+  }
+
   /** Judges what has become due, and says what the partitions that act have found. */
   public Findings advance() {
     matcher.finishAdoptions();
@@ -87,7 +92,6 @@ public final class Engine {
    * step log; whatever neither of them has is a loss.
    */
   public void adopt(int partition, byte @Nullable [] snapshot, long checkedThrough) {
-    fleet.skipUnreadThrough(checkedThrough);
     ingestion.hasJoined();
     matcher.adopt(partition, snapshot, checkedThrough);
   }

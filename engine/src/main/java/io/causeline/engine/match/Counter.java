@@ -61,6 +61,7 @@ final class Counter {
     Clause clause = trial.check.clause;
     gather(trial);
     if (candidates.size() < clause.count()) {
+      ruling.unmatched = candidates.isEmpty();
       return false;
     }
     boolean distinct = clause.distinctVariable() != Clause.NONE;
@@ -83,6 +84,7 @@ final class Counter {
         }
       }
     }
+    ruling.unmatched = possible == 0;
     if ((distinct ? possibleValues.size() : possible) >= clause.count()) {
       ruling.doubt(doubts.doubt, doubts.cause);
     }
@@ -124,7 +126,8 @@ final class Counter {
           && clock >= trial.from
           && clock <= trial.to
           && cells.record(cell) != trial.record
-          && (!trial.onlyFresh || cells.is(cell, Cells.FRESH))) {
+          && (cells.is(cell, Cells.FRESH)
+              || (!trial.onlyFresh && clock > trial.unmatchedThrough))) {
         candidates.add(cell);
       }
     }
@@ -179,12 +182,12 @@ final class Counter {
       answer = answer.and(inTime(trial, record, clock));
     }
     if (answer != Answer.NO && check.hasSteps()) {
+      Answer admitted =
+          stepWindow.admits(check, trial.address, trial.record, trial.clock, record, state);
       answer =
           answer.and(
               unsure(
-                  stepWindow.admits(check, trial.address, trial.record, trial.clock, record, state),
-                  ifUnknown,
-                  Cause.ORDER));
+                  admitted, stepWindow.waitsForRecords() ? Doubt.PENDING : ifUnknown, Cause.ORDER));
     }
     if (answer != Answer.NO && check.unless != null) {
       answer = answer.and(uninterrupted(trial, check.unless, cell, bindings, ifUnknown));

@@ -102,7 +102,8 @@ final class Evidence {
       chain.addSteps(way.steps());
       chain.require(
           !check.hasSteps()
-              || (way.steps().size() == ruling.steps
+              || (ruling.stepsKnown
+                  && way.steps().size() == ruling.steps
                   && (ruling.steps == 0 || !way.path().isEmpty())));
     }
     List<Event> matched = new ArrayList<>();
@@ -163,16 +164,20 @@ final class Evidence {
         return new Way(found ? orders.search().path() : new LongArrayList(), steps);
       }
     }
-    LongArrayList path =
-        orders
-            .effects()
-            .pathTo(
-                trial.record,
-                4 * Chain.EVENTS_MAX,
-                on ->
-                    !on.onStrand
-                        && on.clock <= ruling.closesAt
-                        && counter.isAmong(on, actors, trial.bindings()));
+    LongArrayList path = new LongArrayList();
+    for (int at = 0; at < actors.size() && path.isEmpty(); at++) {
+      List<ActorPattern> actor = List.of(actors.get(at));
+      path =
+          orders
+              .effects()
+              .pathTo(
+                  trial.record,
+                  4 * Chain.EVENTS_MAX,
+                  on ->
+                      !on.onStrand
+                          && on.clock <= ruling.closesAt
+                          && counter.isAmong(on, actor, trial.bindings()));
+    }
     if (path.isEmpty()) {
       return new Way(path, steps);
     }

@@ -114,6 +114,8 @@ final class Judge {
   private Doubt countSteps(Trial trial, long until, Ruling ruling) {
     Doubt uncounted =
         stepWindow.count(trial.check, trial.address, trial.record, trial.clock, until, ruling);
+    ruling.stepsKnown = uncounted == Doubt.NONE;
+    ruling.doubt(uncounted == Doubt.PENDING ? uncounted : Doubt.NONE, Cause.LOSS);
     if (ruling.steps > trial.check.clause.withinSteps()
         && orders.graph().load(ruling.lastStep, lastStep)) {
       ruling.closed = true;

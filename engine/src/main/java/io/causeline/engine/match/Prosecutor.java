@@ -101,6 +101,8 @@ final class Prosecutor {
       // The step count has one word, so it is kept only for a trigger with one set of values.
       boolean keepsState =
           trials.size() == 1 && check.earlier.isEmpty() && !cells.is(cell, Cells.SETTLED);
+      trial.unmatchedThrough =
+          keepsState && cells.is(cell, Cells.UNMATCHED) ? Stamp.clock(cells.state(cell)) : 0;
       judge.judge(trial, keepsState ? cells.state(cell) : 0, ruling);
       if (!keepsState
           && check.hasSteps()
@@ -109,8 +111,13 @@ final class Prosecutor {
         ruling.verdict = Verdict.IN_DOUBT;
         ruling.doubt(Doubt.LOST, Cause.ORDER);
       }
-      if (keepsState && !ruling.closed) {
-        cells.setState(cell, ruling.state);
+      if (keepsState && !ruling.closed && check.clause.relation().forward()) {
+        long through =
+            ruling.unmatched
+                ? Math.min(coverage.complete(), ruling.closesAt)
+                : trial.unmatchedThrough;
+        cells.setState(cell, check.hasSteps() ? ruling.state : Stamp.tick(through, 0));
+        cells.set(cell, Cells.UNMATCHED, ruling.unmatched || !check.hasSteps());
       }
       act(trial);
     }

@@ -58,6 +58,12 @@ final class Ruling {
 
   long lastStep;
 
+  /** Whether the steps could all be counted. */
+  boolean stepsKnown;
+
+  /** Whether every event in the window so far surely does not count. */
+  boolean unmatched;
+
   /** The step count to keep for the next judging. */
   long state;
 
@@ -71,6 +77,8 @@ final class Ruling {
     paths.clear();
     steps = 0;
     lastStep = Stamp.NONE;
+    stepsKnown = true;
+    unmatched = false;
     state = oldState;
   }
 

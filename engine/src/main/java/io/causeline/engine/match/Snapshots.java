@@ -87,7 +87,7 @@ final class Snapshots {
       partition.cells.load(key, cells);
       out.int64(key).varint(cells.size());
       for (int cell = 0; cell < cells.size(); cell++) {
-        out.varint(cells.slot(cell)).int8(cells.flags(cell)).varint(cells.record(cell));
+        out.varint(cells.slot(cell)).varint(cells.flags(cell)).varint(cells.record(cell));
         out.varint(cells.clock(cell)).varint(cells.state(cell));
         int excerpt = cells.excerpt(cell);
         out.blob(excerpt == Arena.NONE ? new byte[0] : partition.cells.arena().getBytes(excerpt));
@@ -170,7 +170,7 @@ final class Snapshots {
       cells.clear();
       for (int left = in.count(); left > 0; left--) {
         int slot = slots.get(in.count() - 1);
-        int flags = in.int8() & ~Cells.WATCHING | Cells.UNSURE;
+        int flags = in.count() & ~Cells.WATCHING | Cells.UNSURE;
         long record = in.varint();
         long clock = in.varint();
         long state = in.varint();

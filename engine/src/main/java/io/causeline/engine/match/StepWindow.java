@@ -36,6 +36,7 @@ final class StepWindow {
   private final LongArrayList steps = new LongArrayList();
 
   private long work;
+  private Doubt lastWalk = Doubt.NONE;
 
   StepWindow(Graph graph, ActorIndex index, HandOffs handOffs, Search search, Coverage coverage) {
     this.graph = graph;
@@ -63,24 +64,24 @@ final class StepWindow {
   /** Whether an event of the actor came before step N+1 began. */
   Answer admits(
       Check check, long address, long trigger, long triggerClock, long record, long state) {
+    lastWalk = Doubt.NONE;
     if (!graph.load(record, event) || latest(address).isShared(address, triggerClock)) {
       return Answer.UNKNOWN;
     }
     int room = check.clause.withinSteps() - Stamp.index(state);
     long last = event.onStrand ? latest(address).of(address) : record;
-    boolean whole =
-        Doubt.NONE
-            == walk(
-                last,
-                Math.max(triggerClock, Stamp.clock(state) + 1),
-                event.clock,
-                record,
-                room + 1);
+    lastWalk =
+        walk(last, Math.max(triggerClock, Stamp.clock(state) + 1), event.clock, record, room + 1);
     if (steps.size() <= room) {
       boolean blind = event.onStrand && coverage.links(triggerClock, event.clock) != Doubt.NONE;
-      return whole && !blind ? Answer.YES : Answer.UNKNOWN;
+      return lastWalk == Doubt.NONE && !blind ? Answer.YES : Answer.UNKNOWN;
     }
     return Stamp.index(state) > 0 ? Answer.NO : search.before(trigger, steps.topLong(), null).not();
+  }
+
+  /** Whether {@link #admits} could not tell only because a hand-off is still arriving. */
+  boolean waitsForRecords() {
+    return lastWalk == Doubt.PENDING;
   }
 
   /** Counts the steps up to a time into the ruling, or returns what keeps it from that. */

@@ -31,6 +31,9 @@ final class Trial {
   /** Whether older events have been paired with this trigger already. */
   boolean onlyFresh;
 
+  /** Events up to this time were found not to count, while their records were still there. */
+  long unmatchedThrough;
+
   private final @Nullable Object[] bindings;
 
   Trial(

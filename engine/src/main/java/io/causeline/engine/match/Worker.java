@@ -19,6 +19,8 @@ final class Worker {
   /** A sweep judges every open match, so losses that come close together share one. */
   private static final long SWEEP_EVERY = 1_500_000;
 
+  private static final int FEW_KEYS = 500;
+
   final Routes routes;
   final Router router;
   final Output output = new Output();
@@ -63,7 +65,9 @@ final class Worker {
     boolean sweeps =
         partition.acting
             && partition.sweepOwedFrom != Long.MAX_VALUE
-            && (frontier >= partition.sweptAt + SWEEP_EVERY || partition.sweepOwedFrom == 0);
+            && (frontier >= partition.sweptAt + SWEEP_EVERY
+                || partition.sweepOwedFrom == 0
+                || partition.cells.size() < FEW_KEYS);
     if (sweeps || partition.waitingOn != coverage.complete()) {
       partition.waitingOn = coverage.complete();
       visitAll(partition, partition.waiting, Reason.DUE);

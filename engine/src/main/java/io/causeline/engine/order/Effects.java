@@ -54,7 +54,7 @@ public final class Effects {
       }
       if (reached.size() < limit
           && graph.load(record.next, effect)
-          && effect.causeIndex == Stamp.OWN) {
+          && (effect.causeIndex == Stamp.OWN || effect.onStrand)) {
         add(effect.id, at);
       }
     }

@@ -32,9 +32,12 @@ public final class Cells {
   /** The step log is about to drop the event, and what it needs has been copied if possible. */
   public static final int AGED = 128;
 
+  /** No event up to the time in the trigger's state counts for it, so none need be asked again. */
+  public static final int UNMATCHED = 256;
+
   static final int WORDS = 4;
   private static final int FLAGS_SHIFT = 32;
-  private static final int SLOT_SHIFT = 40;
+  private static final int SLOT_SHIFT = 44;
 
   long[] words = new long[16 * WORDS];
   int size;
@@ -73,7 +76,7 @@ public final class Cells {
   }
 
   public int flags(int cell) {
-    return (int) (words[cell * WORDS] >>> FLAGS_SHIFT) & 0xFF;
+    return (int) (words[cell * WORDS] >>> FLAGS_SHIFT) & 0xFFF;
   }
 
   public boolean is(int cell, int flag) {

@@ -41,6 +41,10 @@ public final class KeyedCells {
     return arena;
   }
 
+  public int size() {
+    return blocks.size();
+  }
+
   public long[] keys() {
     return blocks.keySet().toLongArray();
   }
