@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /** Runs every example, and the samples in the manual. */
@@ -36,6 +37,13 @@ class ExamplesTest {
             .map(text -> dynamicTest(text, () -> RuleCompiler.compile("language.md", text))),
         samples("rule-tests.md", "tests")
             .map(text -> dynamicTest(text, () -> assertPass(RuleTests.run(freight, "", text)))));
+  }
+
+  @Test
+  void cornersOfTheLanguage() throws RuleException {
+    RuleSet rules = RuleCompiler.compile(Path.of("src/test/resources/edges.rules"));
+    Path tests = Path.of("src/test/resources/edges.tests");
+    assertPass(RuleTests.run(rules, tests.toString(), SourceText.read(tests)));
   }
 
   private static void check(Path ruleFile) throws RuleException {
