@@ -63,6 +63,8 @@ public final class MemberApp {
       case "join" -> cluster.join(address(words.get(1)));
       case "await" -> awaitMembers(Integer.parseInt(words.get(1)));
       case "circle" -> circle(words.get(1), new ArrayList<>(words.subList(2, words.size())));
+      case "post" -> Doer.tell(post, Note.root("lap").with(words.subList(1, 2)));
+      case "collect" -> returned.acquire();
       case "sweep" -> {
         return sweep(words.get(1));
       }

@@ -75,6 +75,22 @@ class RollingIT {
       assertThat(records.losses()).allMatch(loss -> loss.contains(portB) || loss.contains(portC));
       assertThat(monitor.transcript("a").notices())
           .anyMatch(notice -> notice instanceof Notice.Gone g && g.node() == monitor.node("c1"));
+      assertThat(monitor.transcript("c1").notices())
+          .as("a node that leaves says nothing of those that stay")
+          .noneMatch(notice -> notice instanceof Notice.Gone);
+    }
+  }
+
+  @Test
+  void aPeerThatOnlyReceivesIsNoticed() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      App sender = member("a", "0", List.of(App.agent(monitor, "a")), App.classPath());
+      App receiver = member("b", "0", List.of(), App.classPath());
+      String port = receiver.ask("await 0");
+      sender.ask("post b:" + port);
+      receiver.ask("collect");
+      sender.finish();
+      assertThat(peerLosses(monitor.records(), port)).isNotEmpty();
     }
   }
 

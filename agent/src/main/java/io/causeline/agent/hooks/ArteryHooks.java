@@ -14,6 +14,7 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Recorder;
 import io.causeline.wire.Stamp;
 import java.nio.ByteBuffer;
+import java.util.List;
 import net.bytebuddy.asm.Advice.Argument;
 import net.bytebuddy.asm.Advice.OnMethodEnter;
 import net.bytebuddy.asm.Advice.OnMethodExit;
@@ -77,13 +78,11 @@ public final class ArteryHooks {
         @Argument(6) @Nullable Object buffer,
         @Argument(7) @Nullable Object association) {
       envelope.causelineCarry(Stamp.NONE, 0, null);
-      // Until this node is registered, it cannot tell its own cluster's stamps from another's.
-      if (buffer != null && Node.recorder().nodeId() != StampEntry.NO_NODE) {
+      // Until this node is registered its tag is 0, and every peer counts as unmonitored.
+      if (buffer != null) {
         ByteBuffer frame = bytesOf(buffer);
         int node = StampEntry.read(frame, Node.recorder().clusterTag(), envelope);
-        if (association instanceof Holder peer) {
-          Peer.heard(peer, peerUid, node, frame.limit());
-        }
+        Peer.heard(association, peerUid, node, frame.limit());
       }
     }
   }
@@ -102,6 +101,15 @@ public final class ArteryHooks {
     }
   }
 
+  @Hook(in = ASSOCIATION, method = "completeHandshake")
+  public static final class Handshake {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@This Holder association, @Argument(0) Object peer) {
+      long uid = (Long) Reflect.call(peer, "uid");
+      Peer.associated(association, uid, Reflect.call(peer, "address").toString());
+    }
+  }
+
   @Hook(in = ASSOCIATION, method = "quarantine", arity = 3)
   public static final class Quarantine {
     @OnMethodExit(inline = false, suppress = Throwable.class)
@@ -115,8 +123,13 @@ public final class ArteryHooks {
   @Hook(in = "cluster.ClusterRemoteWatcher", method = "memberRemoved")
   public static final class MemberRemoved {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
-    public static void enter(@Argument(0) Object member) {
-      Peer.removed((Long) Reflect.call(member, "uniqueAddress", "longUid"));
+    public static void enter(
+        @This Object watcher, @Argument(0) Object member, @Argument(1) Object status) {
+      // A node that shuts down announces the removal of every member, from its own view only.
+      boolean forGood =
+          List.of("Down", "Exiting").contains(status.toString())
+              && !(Boolean) Reflect.call(watcher, "cluster", "isTerminated");
+      Peer.removed((Long) Reflect.call(member, "uniqueAddress", "longUid"), forGood);
     }
   }
 

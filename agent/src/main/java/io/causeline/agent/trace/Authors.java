@@ -137,8 +137,17 @@ public final class Authors {
     return Framework.isA(field.getType(), "actor.typed.Behavior");
   }
 
+  /** The class itself, or for an anonymous one, the application's class that stands for it. */
+  static Class<?> named(Class<?> type) {
+    if (!type.isAnonymousClass()) {
+      return type;
+    }
+    Class<?> base = type.getSuperclass();
+    return base == Object.class || Framework.owns(base) ? host(type) : base;
+  }
+
   /** The named class in whose source a lambda or an anonymous class stands. */
-  public static Class<?> host(Class<?> type) {
+  private static Class<?> host(Class<?> type) {
     String name = type.getName().replaceFirst("\\$(\\$Lambda|\\$anon|\\d).*", "");
     try {
       return Class.forName(name, false, type.getClassLoader());

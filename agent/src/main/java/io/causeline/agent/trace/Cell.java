@@ -95,7 +95,7 @@ public final class Cell extends Slot implements Supplier<String> {
     if (role == Role.UNIDENTIFIED) {
       Traits traits = TRAITS.get(type);
       mayStash |= traits.stashes();
-      become(traits.role(), type);
+      become(traits.role(), Authors.named(type));
     }
   }
 
@@ -118,7 +118,7 @@ public final class Cell extends Slot implements Supplier<String> {
   public void refine(Class<?> type) {
     if (state != null && role == Role.APPLICATION && !typeIsFinal && !Framework.owns(type)) {
       typeIsFinal = true;
-      state.setType(type.isAnonymousClass() ? Authors.host(type) : type);
+      state.setType(Authors.named(type));
     }
   }
 

@@ -2,8 +2,12 @@ package io.causeline.agent.trace;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** One run of a remote actor system, and whether its messages show that it is monitored. */
+/**
+ * One run of a remote actor system, and whether its frames show that it is monitored. A peer is
+ * present from its handshake until it is removed, quarantined or replaced by a new run.
+ */
 public final class Peer {
   /** Artery's frames hold at least 32 KiB, so one below this size had room for a stamp. */
   private static final int SURELY_ROOM_BYTES = 32 * 1024 - 64;
@@ -12,28 +16,46 @@ public final class Peer {
   private static final Map<Long, Peer> BY_UID = new ConcurrentHashMap<>();
 
   private final long uid;
-  private final String name;
   private volatile int node = UNHEARD;
-  private volatile boolean ended;
 
-  private Peer(long uid, Object association) {
+  /** Null before the handshake. */
+  private @Nullable String name;
+
+  private boolean ended;
+  private boolean reported;
+
+  private Peer(long uid) {
     this.uid = uid;
-    this.name = Reflect.call(association, "remoteAddress") + "#" + uid;
   }
 
   /** Notes a frame from a peer, and the node that its stamp entry named, if it had one. */
-  public static void heard(Holder association, long uid, int node, int frameBytes) {
+  public static void heard(@Nullable Object association, long uid, int node, int frameBytes) {
     if (node == StampEntry.NO_NODE && frameBytes > SURELY_ROOM_BYTES) {
       return;
     }
-    Peer peer = (Peer) association.causelineHeld();
-    if (peer == null || peer.uid != uid) {
-      peer = BY_UID.computeIfAbsent(uid, unused -> new Peer(uid, association));
-      association.causelineHold(peer);
-    }
+    Peer peer =
+        association instanceof Holder holder
+                && holder.causelineHeld() instanceof Peer held
+                && held.uid == uid
+            ? held
+            : BY_UID.computeIfAbsent(uid, Peer::new);
     if (peer.node != node) {
-      peer.became(node);
+      peer.node = node;
+      peer.report();
     }
+  }
+
+  /** Notes a handshake, which is all that a peer that only receives may ever send. */
+  public static void associated(Holder association, long uid, String address) {
+    Peer earlier = (Peer) association.causelineHeld();
+    if (earlier != null && earlier.uid == uid) {
+      return;
+    } else if (earlier != null) {
+      quarantined(earlier.uid);
+    }
+    Peer peer = BY_UID.computeIfAbsent(uid, Peer::new);
+    association.causelineHold(peer);
+    peer.introduce(address + "#" + uid);
   }
 
   /** Notes that nothing more will be taken from this run of the peer. */
@@ -44,29 +66,36 @@ public final class Peer {
     }
   }
 
-  /** Notes that the peer has been removed from the application's cluster. */
-  public static void removed(long uid) {
+  /**
+   * Notes that the peer is no longer in this node's view of the cluster.
+   *
+   * @param forGood whether the cluster has removed it, as against this node losing sight of it
+   */
+  public static void removed(long uid, boolean forGood) {
     Peer peer = BY_UID.remove(uid);
     if (peer != null) {
       peer.end();
-      if (peer.node > StampEntry.NO_NODE) {
+      if (forGood && peer.node > StampEntry.NO_NODE && peer.node != Node.recorder().nodeId()) {
         Node.recorder().peerGone(peer.node);
       }
     }
   }
 
-  private synchronized void became(int sender) {
-    boolean wasUnmonitored = node == StampEntry.NO_NODE;
-    node = sender;
-    if (!ended && wasUnmonitored != (sender == StampEntry.NO_NODE)) {
-      Node.recorder().unmonitoredPeer(name, !wasUnmonitored);
-    }
+  private synchronized void introduce(String address) {
+    name = address;
+    report();
   }
 
   private synchronized void end() {
-    if (!ended && node == StampEntry.NO_NODE) {
-      Node.recorder().unmonitoredPeer(name, false);
-    }
     ended = true;
+    report();
+  }
+
+  private synchronized void report() {
+    boolean unmonitored = node == StampEntry.NO_NODE && !ended;
+    if (name != null && unmonitored != reported) {
+      reported = unmonitored;
+      Node.recorder().unmonitoredPeer(name, unmonitored);
+    }
   }
 }
