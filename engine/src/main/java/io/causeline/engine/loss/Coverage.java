@@ -1,5 +1,7 @@
 package io.causeline.engine.loss;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
 /** What the engine has seen of the run, and so what its silence about an event is worth. */
 public final class Coverage {
   public final ClockErrors clocks = new ClockErrors();
@@ -15,7 +17,7 @@ public final class Coverage {
 
   long complete;
   long frontier;
-  private long newLossFrom = Long.MAX_VALUE;
+  private LongArrayList newLosses = new LongArrayList();
 
   /** Everything up to this time has been read, or is known as a loss. */
   public long complete() {
@@ -76,13 +78,13 @@ public final class Coverage {
   }
 
   void noteNewLoss(long from) {
-    newLossFrom = Math.min(newLossFrom, from);
+    newLosses.add(from);
   }
 
-  /** The start of the earliest loss that is new since the last call, or {@code Long.MAX_VALUE}. */
-  public long takeNewLoss() {
-    long from = newLossFrom;
-    newLossFrom = Long.MAX_VALUE;
-    return from;
+  /** The starts of the losses that are new since the last call. */
+  public LongArrayList takeNewLosses() {
+    LongArrayList starts = newLosses;
+    newLosses = new LongArrayList();
+    return starts;
   }
 }

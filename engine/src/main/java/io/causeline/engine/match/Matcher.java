@@ -129,7 +129,7 @@ public final class Matcher {
     plan.checks()
         .forEach(check -> check.blindThrough = fleetGaps.blindThrough(check.installed.since()));
     Stream.of(workers).forEach(collector::beforeRound);
-    long newLoss = coverage.takeNewLoss();
+    LongArrayList newLosses = coverage.takeNewLosses();
     long agedThrough =
         Math.min(
             coverage.complete(),
@@ -138,7 +138,7 @@ public final class Matcher {
         partitions.length,
         (thread, number) -> {
           if (partitions[number].held) {
-            partitions[number].oweSweep(true, newLoss);
+            newLosses.forEach((long from) -> partitions[number].oweSweep(true, from));
             workers[thread].advance(partitions[number], agedThrough);
           }
         });

@@ -63,6 +63,9 @@ final class Partition {
   /** The start of the earliest loss that open matches have not been judged against. */
   long sweepOwedFrom = Long.MAX_VALUE;
 
+  /** The start of the latest such loss. News of a loss can come before the frontier is there. */
+  long sweepOwedUntil;
+
   long sweptAt;
   long waitingOn;
   private long shedFrom;
@@ -136,7 +139,10 @@ final class Partition {
   }
 
   void oweSweep(boolean owed, long from) {
-    sweepOwedFrom = owed ? Math.min(sweepOwedFrom, from) : sweepOwedFrom;
+    if (owed) {
+      sweepOwedFrom = Math.min(sweepOwedFrom, from);
+      sweepOwedUntil = Math.max(sweepOwedUntil, from);
+    }
   }
 
   void cover(Blanket blanket) {

@@ -177,7 +177,7 @@ final class Prosecutor {
     if (isTrigger
         && !cells.is(cell, Cells.FLAGGED | Cells.SETTLED)
         && settledAt > view.partition.coveredByOthers) {
-      output.count(check, violated ? Count.VIOLATED : Count.HELD);
+      output.count(check, violated || cells.is(cell, Cells.PAIRED) ? Count.VIOLATED : Count.HELD);
     }
     if (keptUntil <= coverage.complete()) {
       return DONE;
@@ -206,6 +206,7 @@ final class Prosecutor {
     Trial trial = view.partition.acting ? triggers.withValues(bare) : null;
     if (partner != Stamp.NONE) {
       at = Math.max(bare.clock, evidence.clockOf(partner));
+      view.cells.set(bare.cell, Cells.PAIRED, true);
     }
     if (!view.partition.acting || at + Partition.STANDBY_LAG <= view.partition.coveredByOthers) {
       return;

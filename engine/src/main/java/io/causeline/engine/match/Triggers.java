@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the values of the {@code when} variables with which an event is a trigger. */
 final class Triggers {
-  /** A sequence with more combinations than this leaves its trigger unchecked. */
-  private static final int COMBINATIONS_MAX = 100_000;
+  /** A sequence that takes more events and records than this leaves its trigger unchecked. */
+  private static final int WORK_MAX = 1_000_000;
 
   private final KeyView view;
   private final Routes routes;
@@ -62,7 +62,7 @@ final class Triggers {
     if (!seen.isEmpty()) {
       seen.clear();
     }
-    workLimit = work + COMBINATIONS_MAX;
+    workLimit = work + search.work() + WORK_MAX;
     for (@Nullable Object[] bindings : own(check, fact)) {
       if (check.earlier.isEmpty() && check.trigger.selector.alternatives().size() == 1) {
         found.add(bare.with(bindings));
@@ -135,9 +135,10 @@ final class Triggers {
       if (!view.isOf(cell, slot) || view.cells.clock(cell) > bare.clock) {
         continue;
       }
-      Fact fact = ++work > workLimit ? null : view.fact(cell);
+      boolean overBudget = ++work + search.work() > workLimit;
+      Fact fact = overBudget ? null : view.fact(cell);
       if (fact == null) {
-        doubts.doubt(Doubt.LOST, work > workLimit ? Cause.BUDGET : Cause.LOSS);
+        doubts.doubt(Doubt.LOST, overBudget ? Cause.BUDGET : Cause.LOSS);
         return;
       }
       routes.forEachMatch(

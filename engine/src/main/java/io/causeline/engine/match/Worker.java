@@ -64,7 +64,7 @@ final class Worker {
 
     boolean sweeps =
         partition.acting
-            && partition.sweepOwedFrom != Long.MAX_VALUE
+            && partition.sweepOwedFrom <= frontier
             && (frontier >= partition.sweptAt + SWEEP_EVERY
                 || partition.sweepOwedFrom == 0
                 || partition.cells.size() < FEW_KEYS);
@@ -74,7 +74,7 @@ final class Worker {
     }
     visitAll(partition, partition.woken, Reason.STEP);
     if (sweeps) {
-      partition.sweepOwedFrom = Long.MAX_VALUE;
+      partition.sweepOwedFrom = partition.sweepOwedUntil > frontier ? frontier + 1 : Long.MAX_VALUE;
       partition.sweptAt = frontier;
       partition.cells.forEachWithTrigger(key -> visit.visit(partition, key, Reason.SWEEP));
     }

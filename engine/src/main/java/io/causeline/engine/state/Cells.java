@@ -3,9 +3,9 @@ package io.causeline.engine.state;
 import java.util.Arrays;
 
 /**
- * The events that one key holds, copied out while the key is judged. A cell is four words: slot (24
- * bits), flags (8) and the excerpt's address (32); the record; its clock; and a state whose meaning
- * depends on the clause.
+ * The events that one key holds, copied out while the key is judged. A cell is four words: slot (20
+ * bits), flags (12) and the excerpt's address (32); the record; its clock; and a state whose
+ * meaning depends on the clause.
  */
 public final class Cells {
   /** The cell has not been looked at since the frontier passed it. */
@@ -34,6 +34,9 @@ public final class Cells {
 
   /** No event up to the time in the trigger's state counts for it, so none need be asked again. */
   public static final int UNMATCHED = 256;
+
+  /** The trigger has been found concurrent with some event. */
+  public static final int PAIRED = 512;
 
   static final int WORDS = 4;
   private static final int FLAGS_SHIFT = 32;
