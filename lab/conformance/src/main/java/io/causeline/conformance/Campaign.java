@@ -7,11 +7,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.LongStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** Runs many cases. Arguments: {@code COUNT [FIRST_SEED]}, or {@code seed SEED...} to explain some. */
 public final class Campaign {
   private static final int SEEDS_SHOWN = 6;
+  private static final int CASE_SECONDS_MAX = 60;
 
   long cases;
   long triggers;
@@ -39,11 +45,38 @@ public final class Campaign {
 
   static Campaign run(long firstSeed, long count) {
     var campaign = new Campaign();
-    LongStream.range(firstSeed, firstSeed + count)
-        .parallel()
-        .mapToObj(Case::of)
-        .forEach(each -> campaign.add(each, each.run()));
+    var next = new AtomicLong(firstSeed);
+    ExecutorService runners = Executors.newCachedThreadPool(Campaign::daemon);
+    IntStream.range(0, Runtime.getRuntime().availableProcessors())
+        .mapToObj(
+            core ->
+                CompletableFuture.runAsync(
+                    () -> {
+                      for (long seed; (seed = next.getAndIncrement()) < firstSeed + count; ) {
+                        campaign.runWithLimit(Case.of(seed), runners);
+                      }
+                    },
+                    runners))
+        .toList()
+        .forEach(CompletableFuture::join);
+    runners.shutdown();
     return campaign;
+  }
+
+  /** A case takes milliseconds, so one that reaches the limit is in an endless loop. */
+  private void runWithLimit(Case drawn, ExecutorService runners) {
+    var hung = Case.Result.broken("hang: no end in " + CASE_SECONDS_MAX + " s");
+    add(
+        drawn,
+        CompletableFuture.supplyAsync(drawn::run, runners)
+            .completeOnTimeout(hung, CASE_SECONDS_MAX, TimeUnit.SECONDS)
+            .join());
+  }
+
+  private static Thread daemon(Runnable task) {
+    var thread = new Thread(task, "case");
+    thread.setDaemon(true);
+    return thread;
   }
 
   String summary() {

@@ -21,8 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** One random rule file, run and set of faults. All of it follows from the seed. */
 record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<String> rules) {
 
-  /** {@code outcome} is null if the engine threw. No faults means that the case passed. */
-  record Result(@Nullable Outcome outcome, List<String> faults, Claims claims) {}
+  /** {@code outcome} is null if the engine threw or hung. No faults means that the case passed. */
+  record Result(@Nullable Outcome outcome, List<String> faults, Claims claims) {
+    static Result broken(String fault) {
+      return new Result(null, List.of(fault), new Claims(List.of(), List.of(), List.of(), false));
+    }
+  }
 
   static Case of(long seed) {
     var dice = new Dice(seed, "case");
@@ -52,8 +56,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
       claims = new Monitors(ruleSet, agents, truth.nodes().size(), twists, dice, tickMicros).run();
     } catch (RuntimeException | AssertionError crash) {
       List<StackTraceElement> top = Stream.of(crash.getStackTrace()).limit(4).toList();
-      var nothing = new Claims(List.of(), List.of(), List.of(), false);
-      return new Result(null, List.of("crash: " + crash + " at " + top), nothing);
+      return Result.broken("crash: " + crash + " at " + top);
     }
     Duration tolerance = Duration.of(2L * agents.clockError, ChronoUnit.MICROS);
     Outcome outcome = new Verifier(truth, tolerance).check(ruleSet, claims);

@@ -118,14 +118,16 @@ final class ChainDuties {
           lives.contains(run.life(trigger))
               || reached.intStream().anyMatch(event -> lives.contains(run.life(event)));
       int step = arrives ? Run.NONE : firstStepCaused(lives, settledAt - desk.tolerance());
-      if (step != Run.NONE) {
+      if (step != Run.NONE && !mayBeLost.test(run.time(step))) {
         lackUnlessCut(step, settledAt, "the path from the trigger to the actor");
       }
       return;
     }
     int[] steps = window.steps().intStream().limit(inquiry.plan.clause().withinSteps()).toArray();
     for (int i = 0; i < steps.length && run.time(steps[i]) + desk.tolerance() < settledAt; i++) {
-      if (!chain.holds(steps[i])) {
+      if (mayBeLost.test(run.time(steps[i]))) {
+        return;
+      } else if (!chain.holds(steps[i])) {
         lackUnlessCut(steps[i], settledAt, "step " + (i + 1) + " after the trigger");
       } else if (i == 0 && !reached.contains(steps[0])) {
         lackUnlessCut(trigger, settledAt, "the path to step 1 from the trigger");
@@ -193,7 +195,12 @@ final class ChainDuties {
   }
 
   private void lackUnlessCut(int event, long asOf, String what) {
-    boolean expired = run.time(event) < asOf - KEPT_MICROS + desk.tolerance();
+    // Agents record most sends only as part of their step, so those expire with it.
+    int recorded = event;
+    while (run.kind(recorded) == EventKind.SEND) {
+      recorded--;
+    }
+    boolean expired = run.time(recorded) < asOf - KEPT_MICROS + desk.tolerance();
     if (report.complete() || !(expired || isFull() || mayBeLost.test(run.time(event)))) {
       lack(event, what);
     }

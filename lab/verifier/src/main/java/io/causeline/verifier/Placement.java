@@ -69,9 +69,20 @@ final class Placement {
     return slot.options
         .intStream()
         .boxed()
-        .sorted(Comparator.comparingLong(event -> Math.abs(run.time(event) - time)))
+        .sorted(
+            Comparator.<Integer>comparingLong(event -> Math.abs(run.time(event) - time))
+                .thenComparingLong(event -> -neighboursInLane(slot, run.lane(event))))
         .mapToInt(event -> event)
         .toArray();
+  }
+
+  /** Tells twins in two incarnations of an entity apart, when the clock cannot. */
+  private long neighboursInLane(Slot slot, int lane) {
+    return slot.links.stream()
+        .filter(link -> link.from().equals(slot.described.id()))
+        .filter(link -> link.kind() == Link.Kind.SAME_ACTOR)
+        .filter(link -> slot(link.to()).options.intStream().anyMatch(e -> run.lane(e) == lane))
+        .count();
   }
 
   void choose(String id, int event) {

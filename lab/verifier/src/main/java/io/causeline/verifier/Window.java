@@ -47,7 +47,11 @@ final class Window {
   /** The incarnations of the one actor that the clause's pattern names; none if it names no one. */
   static IntArrayList named(ClausePlan plan, Trigger trigger, Desk desk) {
     Object id = plan.actors().get(0).id(trigger.bindings());
-    IntArrayList lives = id == null ? new IntArrayList() : desk.lives().withId(id);
+    if (id == null
+        || plan.actors().stream().anyMatch(actor -> !id.equals(actor.id(trigger.bindings())))) {
+      return new IntArrayList();
+    }
+    IntArrayList lives = desk.lives().withId(id);
     lives.removeIf(
         (IntPredicate)
             life ->
