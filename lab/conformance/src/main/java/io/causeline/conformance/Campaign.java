@@ -14,7 +14,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
-/** Runs many cases. Arguments: {@code COUNT [FIRST_SEED]}, or {@code seed SEED...} to explain some. */
+/**
+ * Runs many cases. Arguments: {@code COUNT [FIRST_SEED]}, or {@code seed SEED...} to explain some.
+ */
 public final class Campaign {
   private static final int SEEDS_SHOWN = 6;
   private static final int CASE_SECONDS_MAX = 60;

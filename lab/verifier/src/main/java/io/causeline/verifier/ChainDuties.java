@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -129,10 +130,23 @@ final class ChainDuties {
         return;
       } else if (!chain.holds(steps[i])) {
         lackUnlessCut(steps[i], settledAt, "step " + (i + 1) + " after the trigger");
-      } else if (i == 0 && !reached.contains(steps[0])) {
+      } else if (i == 0 && !reached.contains(steps[0]) && !hasCloseHandOver(steps[0])) {
         lackUnlessCut(trigger, settledAt, "the path to step 1 from the trigger");
       }
     }
+  }
+
+  /** A path may run through a hand-over that the monitors' clocks are too coarse to show. */
+  private boolean hasCloseHandOver(int step) {
+    return !report.complete()
+        && Arrays.stream(run.handOvers.packed())
+            .anyMatch(
+                pair -> {
+                  long begun = run.time((int) pair);
+                  return begun - run.time(Pairs.left(pair)) <= 2 * desk.tolerance()
+                      && begun >= run.time(trigger)
+                      && begun <= run.time(step);
+                });
   }
 
   private int firstStepCaused(IntArrayList lives, long until) {

@@ -1,6 +1,8 @@
 package io.causeline.verifier;
 
+import io.causeline.rules.ActorPattern;
 import io.causeline.rules.Clause;
+import io.causeline.rules.Pattern;
 import io.causeline.rules.Rule;
 import io.causeline.rules.Selector;
 import java.util.HashSet;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The indexes that judging one clause needs. All threads share it.
  *
  * @param ends the events of the history's {@code until}, where they close this clause's windows
- * @param actors the actor of each of the target's alternatives
+ * @param actor the kind of actor that all of the target's alternatives name, if they agree
  */
 record ClausePlan(
     Rule rule,
@@ -20,7 +22,7 @@ record ClausePlan(
     Candidates targets,
     @Nullable Candidates excuses,
     @Nullable HistoryEvents ends,
-    List<ActorFilter> actors,
+    @Nullable ActorFilter actor,
     List<ActorFilter> through) {
 
   static ClausePlan of(Kinds kinds, Rule rule, Clause clause, @Nullable HistoryEvents ends) {
@@ -30,15 +32,17 @@ record ClausePlan(
     var targets = new Candidates(kinds, clause.target(), variables, known);
     known.addAll(clause.target().alwaysBound());
     Selector unless = clause.unless();
+    List<Pattern> alternatives = clause.target().alternatives();
+    ActorPattern first = alternatives.get(0).actor();
+    boolean oneActor =
+        first.kind() != null && alternatives.stream().allMatch(each -> each.actor().equals(first));
     return new ClausePlan(
         rule,
         clause,
         targets,
         unless == null ? null : new Candidates(kinds, unless, variables, known),
         isClosedByHistory(clause) ? ends : null,
-        clause.target().alternatives().stream()
-            .map(pattern -> new ActorFilter(kinds, pattern.actor()))
-            .toList(),
+        oneActor ? new ActorFilter(kinds, first) : null,
         clause.through().stream().map(actor -> new ActorFilter(kinds, actor)).toList());
   }
 

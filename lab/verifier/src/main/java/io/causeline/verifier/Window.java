@@ -46,16 +46,13 @@ final class Window {
 
   /** The incarnations of the one actor that the clause's pattern names; none if it names no one. */
   static IntArrayList named(ClausePlan plan, Trigger trigger, Desk desk) {
-    Object id = plan.actors().get(0).id(trigger.bindings());
-    if (id == null
-        || plan.actors().stream().anyMatch(actor -> !id.equals(actor.id(trigger.bindings())))) {
+    ActorFilter actor = plan.actor();
+    Object id = actor == null ? null : actor.id(trigger.bindings());
+    if (actor == null || id == null) {
       return new IntArrayList();
     }
     IntArrayList lives = desk.lives().withId(id);
-    lives.removeIf(
-        (IntPredicate)
-            life ->
-                plan.actors().stream().anyMatch(actor -> !actor.admits(life, trigger.bindings())));
+    lives.removeIf((IntPredicate) life -> !actor.admitsKind(life));
     return lives;
   }
 
