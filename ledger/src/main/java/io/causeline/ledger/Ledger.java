@@ -35,7 +35,10 @@ public interface Ledger extends AutoCloseable {
   /** Adds a node to the roster. The same {@code run} token always gives the same node. */
   CompletableFuture<NodeState> registerNode(String run, String name);
 
-  /** Changes a node's status. A node that has exited or is gone stays so. */
+  /**
+   * Changes a node's status. A node that has exited or is gone stays so. One that is live again is
+   * so from the time of this write, whatever {@code since} says.
+   */
   CompletableFuture<Void> setNodeStatus(int node, NodeState.Status status, long since);
 
   /** Installs a rule file. Installing the current one again changes nothing. */

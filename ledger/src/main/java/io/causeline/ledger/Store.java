@@ -5,6 +5,7 @@ import io.causeline.ledger.Head.Receipt;
 import io.causeline.ledger.RuleSet.Installed;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
@@ -178,7 +179,9 @@ final class Store implements AutoCloseable {
     } else if (command instanceof Command.RegisterNode node) {
       return roster.register(node.run(), node.name(), head, writing);
     } else if (command instanceof Command.SetNodeStatus change) {
-      roster.setStatus(change.node(), change.status(), change.since(), writing);
+      // A silence ends with this entry: until a monitor has seen it, it counts on the open gap.
+      long since = change.status() == NodeState.Status.LIVE ? head.time : change.since();
+      roster.setStatus(change.node(), change.status(), since, writing);
     } else if (command instanceof Command.ApplyRules file) {
       install(rules.apply(file.text(), file.rules(), head.time), archive, writing);
     } else if (command instanceof Command.SwitchRule wish) {

@@ -23,6 +23,10 @@ public final class Fleet {
   private final Coverage coverage;
   private final FleetGaps gaps;
   private final Map<Integer, Silence> silences = new HashMap<>();
+
+  /** By node, the start of the silence that the ledger has, whose gap is open. */
+  private final Map<Integer, Long> announced = new HashMap<>();
+
   private List<NodeState> roster = List.of();
 
   /** The roster without the nodes that are over and done with. */
@@ -71,6 +75,7 @@ public final class Fleet {
   }
 
   public void advance() {
+    present.forEach(this::followLedger);
     present.removeIf(this::isOver);
     long newest = 0;
     boolean anyLive = false;
@@ -97,6 +102,24 @@ public final class Fleet {
     coverage.frontier = Math.max(frontier, coverage.complete);
     if (!behind.isEmpty() || !silences.isEmpty()) {
       noteSilences(behind);
+    }
+  }
+
+  /**
+   * Opens and closes a silence's gap as the ledger says. A monitor that has the node's records back
+   * must not close it sooner: another may still lack them, and be leaning on the open gap.
+   */
+  private void followLedger(NodeState state) {
+    NodeLog node = log.node(state.id());
+    boolean silent = state.status() == Status.SILENT;
+    Long since = announced.get(node.id);
+    if (since != null && !(silent && since == state.since())) {
+      announced.remove(node.id);
+      gaps.silence(node, since + 1, since, state.since());
+      endSilence(node, state.since());
+    }
+    if (silent && announced.putIfAbsent(node.id, state.since()) == null) {
+      gaps.silence(node, state.since() + 1, state.since(), Long.MAX_VALUE);
     }
   }
 
@@ -153,7 +176,9 @@ public final class Fleet {
   private void endSilence(NodeLog node, long at) {
     Silence silence = silences.remove(node.id);
     if (silence != null) {
-      gaps.silence(node, silence.from(), silence.announced(), at);
+      if (silence.announced() == 0) {
+        gaps.silence(node, silence.from(), 0, at);
+      }
       coverage.silences = silences.isEmpty() ? new Intervals() : coverage.silences;
     }
   }
