@@ -168,7 +168,8 @@ public final class Monitor implements AutoCloseable {
                     config.self().member(),
                     config.members().stream().map(MonitorAddress::member).toList(),
                     config.credentials(),
-                    () -> clock.known() ? clock.now() : timeBeforeClock.getAsLong())));
+                    () -> clock.known() ? clock.now() : timeBeforeClock.getAsLong(),
+                    config.bindHost())));
     // A leader that has not yet learnt the cluster's time must not bring in its own wall clock.
     timeBeforeClock =
         () -> ledger.view().rosterTime() > 0 ? ledger.view().rosterTime() : wallClock();

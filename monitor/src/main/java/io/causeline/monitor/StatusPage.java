@@ -128,6 +128,7 @@ final class StatusPage {
     if (standing.position() > 0) {
       all.put("lagMs", Math.max(0, now - standing.position()) / 1_000);
     }
+    all.put("stepLogSeconds", standing.stepLogMicros() / 1_000_000);
     all.put("nodesConnected", agents);
     all.put("partitionsHeld", Long.bitCount(standing.held()));
     all.put("partitionsActing", Long.bitCount(standing.acting()));

@@ -27,21 +27,17 @@ public final class Checker {
   /** How long to wait between ticks when there is nothing left to feed. */
   public static final long TICK_MICROS = 50_000;
 
-  /** A new engine reads this much of the past, for the chains and searches that reach into it. */
-  private static final long REPLAY_MICROS = 16_000_000;
-
   /** Having fallen back by this much, replaying is quicker than catching up. */
   private static final long LOST_MICROS = 40_000_000;
 
-  /** The log keeps this much from before what is checked: enough for an old checkpoint. */
-  public static final long RETAIN_MICROS = 90_000_000;
+  /** The log keeps this much from before what is checked: a checkpoint's age and a step log. */
+  public static final long RETAIN_MICROS = 120_000_000;
 
   /** Without a ledger nothing can be judged, so feeding stops soon after its time does. */
   private static final long PAST_ROSTER_MICROS = 10_000_000;
 
   private static final long ROSTER_STALE_MICROS = 200_000;
   private static final long STEADY_MICROS = 1_500_000;
-  private static final long FETCH_MARGIN_MICROS = 5_000_000;
 
   private final Surroundings around;
   private final Peers peers;
@@ -61,7 +57,7 @@ public final class Checker {
   /** One engine's life. */
   private final class Run {
     final Engine engine = engines.get();
-    final Partitions partitions = new Partitions(around, engine, outbox, checkpoints);
+    final Partitions partitions = new Partitions(around, engine, checkpoints);
     final Overload overload = new Overload();
     final Feed feed;
     int rulesVersion = -1;
@@ -70,9 +66,11 @@ public final class Checker {
     /** How far behind the other monitors it began. */
     final long replay;
 
-    Run(long start, long checked) {
-      replay = checked - start + BatchHeader.EPOCH_MICROS;
-      feed = new Feed(around.log(), start);
+    Run(View view) {
+      feed = new Feed(around.log(), replayStart(view, engine.stepLogMicros()));
+      replay = view.overallCheckedThrough() - feed.from();
+      engine.roster(view.roster(), 0);
+      engine.startsAfter(feed.from());
     }
   }
 
@@ -106,7 +104,7 @@ public final class Checker {
     View view = around.ledger().view();
     boolean ready = view.health().ready() && around.clock().known() && peers.inTouchFor(0);
     if (run == null && ready) {
-      run = new Run(replayStart(view), view.overallCheckedThrough());
+      run = new Run(view);
     }
     boolean more = false;
     if (run != null) {
@@ -135,17 +133,24 @@ public final class Checker {
       engine.install(rules.rules());
       current.rulesVersion = rules.version();
     }
-    engine.roster(current.feed.roster(view.roster(), live, now), view.rosterTime());
+    tellRoster(current, view);
     current.partitions.standBy(view);
     if (peers.inTouchFor(0)) {
       Standing own = publish(current, ready);
       Map<String, Standing> standings = new HashMap<>(Map.of(peers.self(), own));
       live.forEach(peer -> standings.put(peer.name(), peer.standing()));
-      current.partitions.arrange(peers.members(), own, standings, current.overload, view, now);
+      long firstJoin = view.roster().isEmpty() ? now : view.roster().get(0).joinedAt();
+      boolean logHasAll = firstJoin >= Math.max(current.feed.from(), now - own.stepLogMicros() / 2);
+      var situation = new Holdings.Situation(current.overload.lightened(), logHasAll);
+      current.partitions.arrange(peers.members(), own, standings, situation, view, now);
+      current.partitions.shedShare(current.overload.shedShare());
     }
     relieve(current, view, live, ready, now);
 
-    boolean more = !outbox.full() && feed(current, live, view, now);
+    // Out of touch, an empty log would pass for a quiet one, and the monitor for one that is
+    // current.
+    boolean more = peers.inTouchFor(0) && !outbox.full() && feed(current, live, view, now);
+    tellRoster(current, view);
     outbox.add(engine.advance());
 
     for (Letter letter = mail.poll(); letter != null; letter = mail.poll()) {
@@ -155,18 +160,23 @@ public final class Checker {
     publish(current, ready);
     long behindOthers = view.overallCheckedThrough() - current.feed.position();
     if (behindOthers > LOST_MICROS + current.replay
-        || (current.feed.takeMissed() && current.partitions.held() != 0 && behindOthers > 0)) {
+        || (current.feed.takeMissed() && behindOthers > 0)) {
       abandon("it fell too far behind the other monitors");
     }
     return more;
   }
 
+  /** The engine's time stays with the feed's, or it would take a backlog for the nodes' silence. */
+  private static void tellRoster(Run current, View view) {
+    current.engine.roster(view.roster(), Math.min(view.rosterTime(), current.feed.position()));
+  }
+
   private boolean feed(Run current, List<Peer> live, View view, long now) {
     long limit = Math.min(now, view.rosterTime() + PAST_ROSTER_MICROS);
-    long horizon = current.feed.horizon(live, limit);
+    long horizon = current.feed.horizon(view.roster(), live, limit);
     long deadline = around.monotonic().getAsLong() + TICK_MICROS;
     do {
-      List<byte[]> batches = current.feed.next(horizon, current.rulesVersion);
+      List<byte[]> batches = current.feed.next(horizon, view.roster().size(), current.rulesVersion);
       if (batches.isEmpty()) {
         return false;
       }
@@ -197,12 +207,17 @@ public final class Checker {
     }
   }
 
-  /** Where a new engine begins: before what is unchecked, and before checkpoints it may need. */
-  private long replayStart(View view) {
+  /**
+   * Where a new engine begins. A snapshot leans on the step log of the engine that made it, so the
+   * new one reads a whole step log's worth before each snapshot that it may take on.
+   */
+  private long replayStart(View view, long stepLogMicrosMax) {
     long checked = view.overallCheckedThrough();
     long heldElsewhere = 0;
+    long stepLogMicros = 0;
     for (Peer peer : peers.live()) {
       heldElsewhere |= peer.standing().held();
+      stepLogMicros = Math.max(stepLogMicros, peer.standing().stepLogMicros());
     }
     long start = checked;
     long[] times = checkpoints.times();
@@ -212,22 +227,24 @@ public final class Checker {
         start = Math.min(start, times[partition]);
       }
     }
-    return Math.max(notBefore, start - REPLAY_MICROS);
+    return Math.max(notBefore, start - (stepLogMicros > 0 ? stepLogMicros : stepLogMicrosMax));
   }
 
   private Standing publish(Run current, boolean ready) {
     Partitions partitions = current.partitions;
-    needsFrom = current.feed.position() - FETCH_MARGIN_MICROS;
+    needsFrom = current.feed.from();
     standing =
         new Standing(
             current.feed.position(),
             current.engine.progress(),
             ready && !outbox.stuck(around.monotonic().getAsLong()),
             partitions.held(),
+            partitions.ready(),
             partitions.acting(),
             partitions.shed(),
             current.skippedTo,
             checkpoints.times(),
+            current.engine.stepLogMicros(),
             earlierMessages + current.engine.messages());
     return standing;
   }

@@ -5,7 +5,6 @@ import io.causeline.monitor.log.NodeLog;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Peers.Peer;
 import io.causeline.report.NodeState;
-import io.causeline.report.NodeState.Status;
 import io.causeline.wire.BatchHeader;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,32 +23,33 @@ final class Feed {
   /** How far the other nodes may run ahead of one whose batches are being fetched. */
   private static final long LEAD_MICROS = 1_000_000;
 
-  /** Word of a node's end may come through the ledger before word of its last batches. */
-  private static final long LAST_BATCHES_MICROS = 500_000;
+  private static final long PASSED_MICROS = 2_000_000;
 
   private final BatchLog log;
   private final Map<Integer, Cursor> cursors = new TreeMap<>();
-  private final List<NodeState> shown = new ArrayList<>();
-  private List<NodeState> shownCopy = List.of();
-  private List<NodeState> roster = List.of();
-  private boolean rosterBehind;
+
   private long from;
   private long position;
   private boolean missedSome;
+  private boolean waitsForRepair;
   private int resumeAt;
 
   private static final class Cursor {
     long number;
     long watermark;
     boolean seeking = true;
-    final Timer drained = new Timer();
   }
 
   /** Starts at the epoch that holds a time. */
-  Feed(BatchLog log, long start) {
+  Feed(BatchLog log, long time) {
     this.log = log;
-    from = start - start % BatchHeader.EPOCH_MICROS;
+    from = time - time % BatchHeader.EPOCH_MICROS;
     position = from;
+  }
+
+  /** Nothing earlier is wanted. */
+  long from() {
+    return from;
   }
 
   /** Every batch that had come, up to this watermark, has been handed over. */
@@ -57,7 +57,7 @@ final class Feed {
     return position;
   }
 
-  /** Whether, since the last call, the log had lost a batch that peers may still have had. */
+  /** Whether, since the last call, the log had trimmed a batch before it was fed. */
   boolean takeMissed() {
     boolean missed = missedSome;
     missedSome = false;
@@ -72,33 +72,34 @@ final class Feed {
   }
 
   /** The time that may be fed without leaving behind a node that peers have more of. */
-  long horizon(List<Peer> live, long limit) {
+  long horizon(List<NodeState> roster, List<Peer> live, long limit) {
     long horizon = limit;
+    waitsForRepair = false;
     for (NodeLog node : log.nodes()) {
       if (node.node() <= roster.size() && Peers.furthest(live, node.node()) > node.next()) {
         long joinedAt = roster.get(node.node() - 1).joinedAt();
         long wait = Math.max(node.watermark(), Math.max(from, joinedAt)) + LEAD_MICROS;
-        // A node that the feed has passed already, such as a silent one, holds nobody up.
-        horizon = wait >= position ? Math.min(horizon, wait) : horizon;
+        // A node that the feed has long passed, such as a silent one, holds nobody up.
+        horizon = wait + PASSED_MICROS >= position ? Math.min(horizon, wait) : horizon;
       }
     }
     return horizon;
   }
 
   /**
-   * The next batches up to a time; empty when there are none. A batch waits until its node is in
-   * the last {@link #roster}, and its rules are no newer than {@code rulesVersion}.
+   * The next batches up to a time; empty when there are none. A batch waits until its node is among
+   * the first {@code nodeCount}, and its rules are no newer than {@code rulesVersion}.
    */
-  List<byte[]> next(long horizon, int rulesVersion) {
+  List<byte[]> next(long horizon, int nodeCount, int rulesVersion) {
     List<NodeLog> nodes = List.copyOf(log.nodes());
     List<byte[]> batches = new ArrayList<>();
-    while (true) {
+    while (!waitsForRepair) {
       long end = Math.min(horizon, position + SLICE_MICROS);
       long earliestLeft = Long.MAX_VALUE;
       int bytes = 0;
       for (int turn = 0; turn < nodes.size(); turn++) {
         NodeLog node = nodes.get((resumeAt + turn) % nodes.size());
-        if (node.node() > shown.size()) {
+        if (node.node() > nodeCount) {
           continue;
         }
         Cursor cursor = cursors.computeIfAbsent(node.node(), unused -> new Cursor());
@@ -110,13 +111,14 @@ final class Feed {
           }
           byte[] batch = log.read(entry);
           if (batch == null) {
-            missedSome = true;
-          } else if (BatchHeader.read(batch).planVersion() > rulesVersion) {
-            return batches;
-          } else {
-            batches.add(batch);
-            bytes += batch.length;
+            log.forget(node, entry);
+            waitsForRepair = true;
           }
+          if (batch == null || BatchHeader.read(batch).planVersion() > rulesVersion) {
+            return batches;
+          }
+          batches.add(batch);
+          bytes += batch.length;
           cursor.number = entry.number() + 1;
           cursor.watermark = entry.watermark();
           cursor.seeking &= !(entry.startsEpoch() && entry.watermark() >= from);
@@ -125,74 +127,27 @@ final class Feed {
       }
       position = Math.max(position, Math.max(end, Math.min(horizon, earliestLeft - 1)));
       if (!batches.isEmpty() || end >= horizon) {
-        return batches;
+        break;
       }
     }
+    return batches;
   }
 
-  /**
-   * The roster as it stands for what has been fed. The ledger may know that a node has fallen
-   * silent or ended while its last batches still wait here; told so, the engine would give them up.
-   */
-  List<NodeState> roster(List<NodeState> latest, List<Peer> live, long now) {
-    if (latest.equals(roster) && !rosterBehind) {
-      return shownCopy;
-    }
-    roster = latest;
-    rosterBehind = false;
-    for (NodeState node : latest) {
-      if (node.id() > shown.size()) {
-        shown.add(withStatus(node, Status.LIVE));
-      }
-      NodeState before = shown.get(node.id() - 1);
-      boolean settled = before.status() == Status.GONE || before.equals(node);
-      NodeState state = settled ? before : asFed(node, live, now);
-      rosterBehind |= state == null;
-      shown.set(node.id() - 1, state == null ? before : state);
-    }
-    shownCopy = shown.equals(shownCopy) ? shownCopy : List.copyOf(shown);
-    return shownCopy;
-  }
-
-  /** Null if the engine should not hear of the change yet. */
-  private @Nullable NodeState asFed(NodeState node, List<Peer> live, long now) {
-    Cursor cursor = cursors.computeIfAbsent(node.id(), unused -> new Cursor());
-    boolean neverFed = cursor.watermark == 0;
-    if (node.status() == Status.LIVE
-        || cursor.watermark >= node.since()
-        || (neverFed && node.since() < from && node.status() != Status.SILENT)) {
-      cursor.drained.heldFor(false, now);
-      return node;
-    }
-    NodeLog batches = log.find(node.id());
-    boolean more =
-        Peers.furthest(live, node.id()) > (batches == null ? 0 : batches.next())
-            || (batches != null && batches.from(cursor.number) != null);
-    if (cursor.drained.heldFor(!more, now) < LAST_BATCHES_MICROS) {
-      return null;
-    }
-    cursor.drained.heldFor(false, now);
-    return node.status() == Status.EXITED ? withStatus(node, Status.GONE) : node;
-  }
-
-  /** A node's next settled batch. While seeking, its latest is kept, to show what was skipped. */
+  /** A node's next settled batch. After a skip its latest is fed too, to show what is lost. */
   private NodeLog.@Nullable Entry peek(NodeLog node, Cursor cursor) {
     for (long settled = node.next(); cursor.number < settled; ) {
       NodeLog.Entry entry = node.from(cursor.number);
       if (entry == null || entry.number() >= settled) {
         return null;
       }
+      missedSome |=
+          !cursor.seeking && entry.number() > cursor.number && node.expired(cursor.number);
       boolean wanted = !cursor.seeking || (entry.startsEpoch() && entry.watermark() >= from);
-      if (wanted || entry.number() == settled - 1) {
+      if (wanted || (entry.number() == settled - 1 && cursor.watermark > 0)) {
         return entry;
       }
       cursor.number = entry.number() + 1;
     }
     return null;
-  }
-
-  private static NodeState withStatus(NodeState node, Status status) {
-    long since = status == Status.LIVE && node.status() != status ? node.joinedAt() : node.since();
-    return new NodeState(node.id(), node.name(), node.joinedAt(), status, since);
   }
 }

@@ -14,6 +14,8 @@ final class Holdings {
   /** How long a holder that is not heard is waited for, before making do with less than it has. */
   private static final long WAIT_MICROS = 2_000_000;
 
+  private static final long STUCK_MICROS = 2_000_000;
+
   private final String self;
   private final Timer[] unheld = Timer.array(Keys.PARTITIONS);
 
@@ -23,6 +25,14 @@ final class Holdings {
       return new Move(kind, "");
     }
   }
+
+  /**
+   * How this monitor's engine stands.
+   *
+   * @param lightened it is too busy to stand by
+   * @param logHasAll it has every record since the cluster began, and so needs no snapshot
+   */
+  record Situation(boolean lightened, boolean logHasAll) {}
 
   /** The choices. Those that adopt are in order of preference. */
   enum Kind {
@@ -41,14 +51,13 @@ final class Holdings {
    * Decides for one partition.
    *
    * @param live the standing of each live monitor, this one included
-   * @param lightened whether this monitor is too busy to stand by
    */
   Move decide(
       int partition,
       Placement placement,
       Standing own,
       Map<String, Standing> live,
-      boolean lightened,
+      Situation situation,
       long checkedThrough,
       long now) {
     List<String> holders = placement.holders(partition);
@@ -60,26 +69,33 @@ final class Holdings {
       Standing other = live.get(name);
       if (other != null && other.holds(partition) && !name.equals(self)) {
         others.add(name);
-        if (!covered) {
+        // One that acts has the fresher snapshot, unless it is stuck and only says that it acts.
+        boolean works = other.acts(partition) && other.position() > own.position() - STUCK_MICROS;
+        if (!covered && (works || other.position() > sourcePosition)) {
           source = name;
           sourcePosition = other.position();
-          covered = other.acts(partition);
+          covered = works;
         }
       }
     }
     long unheldFor = unheld[partition].heldFor(others.isEmpty() && !own.holds(partition), now);
     boolean placed = holders.contains(self);
     if (own.holds(partition)) {
-      boolean replaced =
-          !placed
-              && holders.stream()
-                  .allMatch(name -> !live.containsKey(name) || others.contains(name));
-      boolean spare = covered && !own.acts(partition) && (lightened || replaced);
+      boolean replaced = !placed && others.containsAll(holders);
+      boolean spare = covered && !own.acts(partition) && (situation.lightened() || replaced);
       return Move.of(spare ? Kind.RELEASE : Kind.NONE);
+    }
+    if (placed
+        && situation.logHasAll()
+        && !situation.lightened()
+        && own.position() >= checkedThrough - NEAR_MICROS) {
+      return Move.of(Kind.START_FROM_LOG);
     }
     if (!others.isEmpty()) {
       boolean near = own.position() >= sourcePosition - NEAR_MICROS;
-      return placed && near && !lightened ? new Move(Kind.FETCH, source) : Move.of(Kind.NONE);
+      return placed && near && !situation.lightened()
+          ? new Move(Kind.FETCH, source)
+          : Move.of(Kind.NONE);
     }
     boolean waited = unheldFor >= WAIT_MICROS || live.keySet().containsAll(holders);
     if (!waited || !self.equals(rescuer(partition, placement, live))) {

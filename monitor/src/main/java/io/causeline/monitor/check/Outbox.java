@@ -5,6 +5,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,16 +14,18 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Takes findings to the ledger, one write at a time, and merges those that come meanwhile. Nothing
- * is dropped: when too much is waiting, the checker stops feeding the engine.
+ * Takes findings to the ledger, a few writes at a time, and merges those that come meanwhile.
+ * Nothing is dropped: when too much is waiting, the checker stops feeding the engine.
  */
 final class Outbox {
   /** Each write costs every monitor a sync, so writes are spaced out. */
-  private static final long INTERVAL_MICROS = 250_000;
+  private static final long ROUTINE_MICROS = 250_000;
+
+  private static final long AWAITED_MICROS = 80_000;
+  private static final int WRITES_MAX = 4;
 
   private static final long STUCK_MICROS = 2_000_000;
   private static final int WAITING_MAX = 2_000;
-  private static final int TASKS_MAX = 16;
 
   private final Ledger ledger;
   private final Map<String, Report> reports = new LinkedHashMap<>();
@@ -30,11 +33,15 @@ final class Outbox {
   private final List<String> cleared = new ArrayList<>();
   private final Map<Integer, Long> checkedThrough = new HashMap<>();
   private final Map<String, RuleCounts> counts = new HashMap<>();
-  private List<Runnable> afterNextWrite = new ArrayList<>();
-  private List<Runnable> afterThisWrite = List.of();
-  private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
-  private Findings writing = new Findings(List.of(), List.of(), List.of(), Map.of(), Map.of());
+
+  private final ArrayDeque<Write> writes = new ArrayDeque<>();
   private long writtenAt = Long.MIN_VALUE / 2;
+
+  private record Write(CompletableFuture<Void> done, long startedAt) {
+    boolean isStored() {
+      return done.isDone() && !done.isCompletedExceptionally();
+    }
+  }
 
   Outbox(Ledger ledger) {
     this.ledger = ledger;
@@ -48,22 +55,12 @@ final class Outbox {
     findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
   }
 
-  /** Runs a task, from {@link #send}, once everything added so far is in the ledger. */
-  void whenStored(Runnable task) {
-    afterNextWrite.add(task);
-  }
-
-  /** Whether so many tasks are waiting that no more should be added. */
-  boolean crowded() {
-    return afterNextWrite.size() >= TASKS_MAX;
-  }
-
   boolean full() {
     return reports.size() + gaps.size() > WAITING_MAX;
   }
 
   boolean stuck(long now) {
-    return !write.isDone() && now - writtenAt > STUCK_MICROS;
+    return !writes.isEmpty() && now - writes.element().startedAt() > STUCK_MICROS;
   }
 
   /**
@@ -73,31 +70,20 @@ final class Outbox {
    * @param evenIfEmpty any write moves the roster's time on, which the engines wait for
    */
   void send(long now, boolean evenIfEmpty) {
-    if (!write.isDone()) {
-      return;
+    // The ledger keeps the writes' order and retries them, so one fails only when it is closed.
+    while (!writes.isEmpty() && writes.element().isStored()) {
+      writes.remove();
     }
-    if (write.isCompletedExceptionally()) {
-      if (now - writtenAt >= INTERVAL_MICROS) {
-        start(writing, now);
-      }
-      return;
-    }
-    List<Runnable> due = afterThisWrite;
-    afterThisWrite = List.of();
-    due.forEach(Runnable::run);
-    boolean any = !checkedThrough.isEmpty() || !reports.isEmpty() || !gaps.isEmpty();
-    boolean awaited = !afterNextWrite.isEmpty() || full();
-    if (awaited || (now - writtenAt >= INTERVAL_MICROS && (any || evenIfEmpty))) {
-      afterThisWrite = afterNextWrite;
-      afterNextWrite = new ArrayList<>();
-      start(drain(), now);
-    }
-  }
+    boolean awaited = !reports.isEmpty() || !gaps.isEmpty();
+    boolean routine = !checkedThrough.isEmpty() || evenIfEmpty;
+    boolean due =
+        (awaited && now - writtenAt >= AWAITED_MICROS)
+            || (routine && now - writtenAt >= ROUTINE_MICROS);
+    if (due && writes.size() < WRITES_MAX) {
+      writes.add(new Write(ledger.submit(drain()), now));
 
-  private void start(Findings findings, long now) {
-    writing = findings;
-    writtenAt = now;
-    write = ledger.submit(findings);
+      writtenAt = now;
+    }
   }
 
   private Findings drain() {

@@ -9,7 +9,6 @@ import io.causeline.monitor.peer.Standing;
 import io.causeline.wire.Keys;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out, on one engine, what {@link Holdings}, {@link Takeover} and {@link Overload} say. */
@@ -17,7 +16,7 @@ final class Partitions {
   static final long CHECKPOINT_MICROS = 30_000_000;
 
   private final Engine engine;
-  private final Outbox outbox;
+
   private final Checkpoints checkpoints;
   private final Holdings holdings;
   private final Takeover takeover;
@@ -28,9 +27,9 @@ final class Partitions {
   private long shed;
   private long checkpointTurn;
 
-  Partitions(Surroundings around, Engine engine, Outbox outbox, Checkpoints checkpoints) {
+  Partitions(Surroundings around, Engine engine, Checkpoints checkpoints) {
     this.engine = engine;
-    this.outbox = outbox;
+
     this.checkpoints = checkpoints;
     holdings = new Holdings(around.peers().self());
     takeover = new Takeover(around.peers().self());
@@ -40,6 +39,14 @@ final class Partitions {
 
   long held() {
     return held;
+  }
+
+  long ready() {
+    long ready = acting;
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      ready |= engine.ready(partition) ? 1L << partition : 0;
+    }
+    return ready;
   }
 
   long acting() {
@@ -59,7 +66,7 @@ final class Partitions {
       List<String> members,
       Standing own,
       Map<String, Standing> live,
-      Overload overload,
+      Holdings.Situation situation,
       View view,
       long now) {
     if (!members.equals(placement.members())) {
@@ -69,7 +76,7 @@ final class Partitions {
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       long checked = view.checkedThrough().get(partition);
       Holdings.Move move =
-          holdings.decide(partition, placement, own, live, overload.lightened(), checked, now);
+          holdings.decide(partition, placement, own, live, situation, checked, now);
       switch (move.kind()) {
         case FETCH -> transfers.fetch(move.peer(), partition, now);
         case RESTORE_CHECKPOINT -> restore(partition, view);
@@ -86,7 +93,6 @@ final class Partitions {
         }
       }
     }
-    shedShare(overload.shedShare());
   }
 
   /** Tells the partitions that stand by how far others have checked them. */
@@ -114,7 +120,7 @@ final class Partitions {
     long turn = now / (CHECKPOINT_MICROS / Keys.PARTITIONS);
     int partition = (int) (turn % Keys.PARTITIONS);
     if (turn != checkpointTurn && Standing.has(acting, partition)) {
-      export(partition, snapshot -> checkpoints.save(cluster, partition, position, snapshot));
+      checkpoints.save(cluster, partition, position, engine.export(partition));
     }
     checkpointTurn = turn;
   }
@@ -128,18 +134,7 @@ final class Partitions {
     } else if (message instanceof SnapshotWanted wanted && wanted.offset() > 0) {
       transfers.sendPart(peer, wanted, now);
     } else if (message instanceof SnapshotWanted wanted && Standing.has(held, wanted.partition())) {
-      export(wanted.partition(), snapshot -> transfers.offer(peer, wanted, snapshot, now));
-    }
-  }
-
-  /**
-   * A snapshot lacks the matches that were judged before it was made. If it got out before their
-   * reports were stored and this monitor then died, nobody would find them again.
-   */
-  private void export(int partition, Consumer<byte[]> to) {
-    if (!outbox.crowded()) {
-      byte[] snapshot = engine.export(partition);
-      outbox.whenStored(() -> to.accept(snapshot));
+      transfers.offer(peer, wanted, engine.export(wanted.partition()), now);
     }
   }
 
@@ -166,7 +161,8 @@ final class Partitions {
     }
   }
 
-  private void shedShare(double share) {
+  /** Sheds this share of the partitions that it acts for. */
+  void shedShare(double share) {
     long left = Math.round(share * Long.bitCount(acting));
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       boolean sheds = Standing.has(acting, partition) && left-- > 0;

@@ -78,23 +78,34 @@ final class Takeover {
   }
 
   private record Holder(String name, Standing standing) {
+    /** Reaching the ledger counts most, and then being able to act with no gap. */
+    int grade(int partition) {
+      return (standing.able() ? 2 : 0) + (Standing.has(standing.ready(), partition) ? 1 : 0);
+    }
+
+    long allowance(int partition) {
+      return standing.acts(partition) ? KEEPS_WITHIN_MICROS : TAKES_WITHIN_MICROS;
+    }
+
     long reach() {
       return Math.min(standing.position(), standing.progress());
     }
   }
 
+  /** The first in order, of those with the best grade, that is near enough to the furthest. */
   private static Holder choose(int partition, List<Holder> holders) {
-    List<Holder> able = holders.stream().filter(holder -> holder.standing().able()).toList();
-    List<Holder> candidates = able.isEmpty() ? holders : able;
-    long bestReach = candidates.stream().mapToLong(Holder::reach).max().orElseThrow();
-    return candidates.stream()
-        .filter(
-            holder ->
-                bestReach - holder.reach()
-                    <= (holder.standing().acts(partition)
-                        ? KEEPS_WITHIN_MICROS
-                        : TAKES_WITHIN_MICROS))
-        .findFirst()
-        .orElseThrow();
+    Holder furthest = holders.get(0);
+    for (Holder holder : holders) {
+      int better = Integer.compare(holder.grade(partition), furthest.grade(partition));
+      furthest =
+          better > 0 || (better == 0 && holder.reach() > furthest.reach()) ? holder : furthest;
+    }
+    for (Holder holder : holders) {
+      if (holder.grade(partition) == furthest.grade(partition)
+          && furthest.reach() - holder.reach() <= holder.allowance(partition)) {
+        return holder;
+      }
+    }
+    return furthest;
   }
 }

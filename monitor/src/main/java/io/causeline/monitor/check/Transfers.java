@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Transfers {
   private static final int PART_BYTES = 1 << 20;
-  private static final int INCOMING_MAX = 4;
+  private static final int INCOMING_MAX = 8;
   private static final long PATIENCE_MICROS = 3_000_000;
 
   private final PeerLinks links;

@@ -86,10 +86,12 @@ public final class Exchange {
 
   public void tick() {
     View view = around.ledger().view();
-    peers.tick(
-        view.members().isEmpty()
-            ? peers.members()
-            : view.members().stream().map(Member::name).toList());
+    if (!view.members().isEmpty()) {
+      List<String> members = view.members().stream().map(Member::name).toList();
+      List<String> voters = view.health().voters();
+      peers.setMembers(members, voters.isEmpty() ? members.size() : voters.size());
+    }
+    peers.tick();
     boolean leads = peers.self().equals(view.health().leader());
     keepTime(view, leads);
     around.rulebook().follow(view.rules());

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves the agents that are connected to this monitor. One thread runs it. */
 public final class Intake implements Repair.Spools {
   private static final int COPIES = 3;
+  private static final long ACK_MICROS = 350_000;
   private static final int NAME_LENGTH_MAX = 256;
 
   /** A watermark this far in the future would make the monitors vouch for time yet to come. */
@@ -45,6 +46,7 @@ public final class Intake implements Repair.Spools {
     long oldest;
     long resendFrom = -1;
     long acked = -1;
+    long ackAt = Long.MIN_VALUE;
     int planVersion = -1;
     boolean off;
     Frame.@Nullable Goodbye goodbye;
@@ -73,6 +75,7 @@ public final class Intake implements Repair.Spools {
       take(session, batch.bytes());
     } else if (frame instanceof Frame.Goodbye goodbye && session != null && session.node != 0) {
       session.goodbye = goodbye;
+      acknowledge(session, around.peers().live());
     } else {
       reject(link, "did not expect " + frame.getClass().getSimpleName());
     }
@@ -105,15 +108,9 @@ public final class Intake implements Repair.Spools {
         continue;
       }
       sendPlan(session, view);
-      long stored = stored(session.node, live);
-      if (stored > session.acked) {
-        session.acked = stored;
-        session.link.send(new Frame.Ack(stored));
-      }
+      acknowledge(session, live);
       NodeState state = find(view, session.node);
-      if (session.goodbye != null && stored >= session.expected - 1) {
-        end(session, session.goodbye);
-      } else if (state != null && state.status() == Status.GONE) {
+      if (session.goodbye == null && state != null && state.status() == Status.GONE) {
         refuse(session.link, Reason.UNKNOWN_NODE, "this node was declared gone");
       }
     }
@@ -244,6 +241,21 @@ public final class Intake implements Repair.Spools {
       session.planVersion = rules.version();
       session.off = off;
       session.link.send(new Frame.Plan(rules.plan(), off));
+    }
+  }
+
+  private void acknowledge(Session session, List<Peer> live) {
+    long stored = stored(session.node, live);
+    long now = around.monotonic().getAsLong();
+    // An agent that is exiting waits for its last acknowledgement. Others only need signs of life.
+    boolean due = now >= session.ackAt || around.log().node(session.node).finished();
+    if (stored > session.acked && due) {
+      session.ackAt = now + ACK_MICROS;
+      session.acked = stored;
+      session.link.send(new Frame.Ack(stored));
+    }
+    if (session.goodbye != null && stored >= session.expected - 1) {
+      end(session, session.goodbye);
     }
   }
 

@@ -60,6 +60,15 @@ public final class BatchLog {
     return segments.read(entry.place(), entry.length());
   }
 
+  /** Says that a batch could not be read. It, and those like it that follow, are missing again. */
+  public void forget(NodeLog node, NodeLog.Entry unreadable) {
+    NodeLog.Entry entry = unreadable;
+    do {
+      node.forget(entry);
+      entry = node.from(entry.number() + 1);
+    } while (entry != null && !segments.has(entry.place()));
+  }
+
   /** A node's part of the log, which this creates if need be. */
   public NodeLog node(int id) {
     NodeLog known = nodes.get(id);

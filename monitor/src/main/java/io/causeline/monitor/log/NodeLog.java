@@ -78,6 +78,20 @@ public final class NodeLog {
     next = at;
   }
 
+  /** Whether a batch that was held has since been trimmed from the log. */
+  public synchronized boolean expired(long number) {
+    return number < first;
+  }
+
+  /** Makes a batch missing again, so that it is fetched again. */
+  synchronized void forget(Entry entry) {
+    if (holds(entry.number()) && ring[slot(entry.number())] == entry.place()) {
+      ring[slot(entry.number())] = 0;
+      next = Math.min(next, entry.number());
+      watermark = Math.min(watermark, entry.watermark());
+    }
+  }
+
   synchronized boolean wants(long number) {
     return number >= next && !holds(number);
   }

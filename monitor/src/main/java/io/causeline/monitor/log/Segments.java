@@ -125,6 +125,12 @@ final class Segments {
     return stored.hasRemaining() ? null : intact(stored.flip());
   }
 
+  /** False if the batch left memory before the disk took it. */
+  synchronized boolean has(long place) {
+    Segment segment = all.get(place >>> 32);
+    return segment != null && (segment.memory != null || (int) place < segment.written);
+  }
+
   /** Writes what is only in memory. One thread calls it. */
   void flush() throws IOException {
     List<Segment> candidates;

@@ -105,12 +105,17 @@ public final class PeerCodec {
     heartbeat.nextBatches().forEach((node, next) -> out.varint(node).varint(next));
     Standing standing = heartbeat.standing();
     out.int64(standing.position()).int64(standing.progress()).int8(standing.able() ? 1 : 0);
-    out.int64(standing.held()).int64(standing.acting()).int64(standing.shed());
+    out.int64(standing.held())
+        .int64(standing.ready())
+        .int64(standing.acting())
+        .int64(standing.shed());
     out.int64(standing.skippedTo());
     for (long checkpoint : standing.checkpoints()) {
       out.varint(checkpoint);
     }
-    out.varint(standing.messages()).varint(heartbeat.agents().size());
+    out.varint(standing.stepLogMicros())
+        .varint(standing.messages())
+        .varint(heartbeat.agents().size());
     heartbeat.agents().forEach(out::varint);
     out.varint(heartbeat.counters().size());
     heartbeat.counters().forEach((name, count) -> out.text(name).signed(count));
@@ -131,7 +136,9 @@ public final class PeerCodec {
             in.int64(),
             in.int64(),
             in.int64(),
+            in.int64(),
             readCheckpoints(in),
+            in.varint(),
             in.varint());
     return new Heartbeat(
         timing, nextBatches, standing, in.list(ByteReader::count), readCounters(in));

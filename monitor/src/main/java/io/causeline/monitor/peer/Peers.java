@@ -23,6 +23,7 @@ public final class Peers {
   private final LongSupplier monotonic;
   private final Map<String, Peer> heard = new ConcurrentHashMap<>();
   private volatile List<String> members;
+  private volatile int voters;
   private volatile long inTouchSince = NEVER;
   private volatile long lastTick = NEVER;
 
@@ -44,6 +45,7 @@ public final class Peers {
   public Peers(String self, List<String> members, LongSupplier monotonic) {
     this.self = self;
     this.members = members;
+    voters = members.size();
     this.monotonic = monotonic;
   }
 
@@ -57,13 +59,18 @@ public final class Peers {
   }
 
   public int majority() {
-    return members.size() / 2 + 1;
+    return voters / 2 + 1;
   }
 
-  /** Call it often, with the current members. */
-  public void tick(List<String> currentMembers) {
+  /** A member that has been admitted, and may not even have started, does not vote yet. */
+  public void setMembers(List<String> names, int voterCount) {
+    members = names;
+    voters = voterCount;
+  }
+
+  /** Call it often. */
+  public void tick() {
     long now = monotonic.getAsLong();
-    members = currentMembers;
     boolean inTouch = members.contains(self) && live().size() + 1 >= majority();
     if (!inTouch) {
       inTouchSince = NEVER;

@@ -7,8 +7,10 @@ package io.causeline.monitor.peer;
  * @param position the time up to which the engine has been fed; 0 before it starts
  * @param progress the time through which the engine could vouch
  * @param able whether its findings are reaching the ledger
+ * @param ready the held partitions that it could act for with no gap
  * @param skippedTo where it last skipped to under overload
  * @param checkpoints for each partition, the time of the checkpoint on its disk, or 0
+ * @param stepLogMicros how far back its engine can search
  * @param messages how many it has checked since the process began
  */
 public record Standing(
@@ -16,15 +18,17 @@ public record Standing(
     long progress,
     boolean able,
     long held,
+    long ready,
     long acting,
     long shed,
     long skippedTo,
     long[] checkpoints,
+    long stepLogMicros,
     long messages) {
 
   /** Before the engine starts. */
   public static Standing starting(long[] checkpoints, long messages) {
-    return new Standing(0, 0, false, 0, 0, 0, 0, checkpoints, messages);
+    return new Standing(0, 0, false, 0, 0, 0, 0, 0, checkpoints, 0, messages);
   }
 
   public boolean holds(int partition) {
