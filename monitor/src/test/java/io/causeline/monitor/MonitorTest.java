@@ -1,0 +1,208 @@
+package io.causeline.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+
+import io.causeline.api.ApiClient;
+import io.causeline.api.Status;
+import io.causeline.recorder.ActorState;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
+import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.Sender;
+import io.causeline.report.Report;
+import io.causeline.wire.protocol.Credentials;
+import io.causeline.wire.protocol.Credentials.Access;
+import io.causeline.wire.protocol.Frame;
+import io.causeline.wire.protocol.Frames;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whole monitors on real sockets and disks, with mutual TLS, and the real recorder as client. */
+class MonitorTest {
+  private static final String RULES =
+      """
+      rule paid {
+        when any sends Release(id: s)
+        must be preceded by any receives Ack(id: s) within 1h
+      }
+      """;
+
+  record Ack(long id) {}
+
+  record Release(long id) {}
+
+  @TempDir Path folder;
+
+  private final List<Monitor> monitors = new ArrayList<>();
+  private final List<MonitorAddress> addresses = new ArrayList<>();
+
+  @BeforeEach
+  void issueCredentials() throws Exception {
+    X509Bundle authority =
+        new CertificateBuilder()
+            .subject("CN=test")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    for (Access role : Access.values()) {
+      X509Bundle own =
+          new CertificateBuilder().subject("OU=" + role.unit()).buildIssuedBy(authority);
+      Path into = Files.createDirectories(credentials(role));
+      Files.writeString(into.resolve(Credentials.AUTHORITY_FILE), authority.getCertificatePEM());
+      Files.writeString(into.resolve(Credentials.CERTIFICATE_FILE), own.getCertificatePEM());
+      Files.writeString(into.resolve(Credentials.KEY_FILE), own.getPrivateKeyPEM());
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    monitors.forEach(Monitor::close);
+  }
+
+  @Test
+  void reportsAcrossTheLossOfTheLeaderWithNoGap() throws IOException {
+    ApiClient client = start(3);
+    client.applyRules("test.rules", RULES);
+    var config =
+        RecorderConfig.of("app", addresses.stream().map(MonitorAddress::toString).toList())
+            .withCredentials(credentials(Access.AGENT));
+    try (Sender sender = Sender.start()) {
+      Recorder recorder = sender.open(config);
+      assertThat(recorder.awaitPlan(Duration.ofSeconds(30))).isTrue();
+      Context context = new Context();
+      ActorState dock = new ActorState("Dock", "1", Object.class, () -> "");
+      recorder.start(context, dock, 0, 0);
+      for (int id = 1; id <= 100; id++) {
+        recorder.root(context, "main", new Ack(id));
+        recorder.step(context, dock, new Ack(id), context.stampId(), context.stampBits());
+      }
+      recorder.send(context, new Release(1001));
+      eventually().until(() -> client.reports().size() == 1);
+
+      List<Status.Monitor> members = client.status().monitors();
+      IntStream.range(0, 3)
+          .filter(at -> members.stream().anyMatch(it -> it.leader() && isAt(it, at)))
+          .forEach(at -> monitors.get(at).close());
+      IntStream.rangeClosed(1, 100).forEach(id -> recorder.send(context, new Release(id)));
+      recorder.send(context, new Release(1002));
+      eventually().until(() -> client.reports().size() >= 2);
+      recorder.close();
+    }
+
+    eventually().until(() -> client.status().nodes().get(0).state().equals("exited"));
+    assertThat(client.reports())
+        .extracting(Report::bindings)
+        .extracting(bindings -> bindings.get("s"))
+        .containsExactlyInAnyOrder(1001L, 1002L);
+    assertThat(client.gaps()).isEmpty();
+  }
+
+  @Test
+  void garbageAndWrongRolesAreCountedAndTurnedAway() throws IOException {
+    ApiClient client = start(1);
+    MonitorAddress address = addresses.get(0);
+    byte[] garbage = "GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8);
+    byte[] hello = Frames.encode(new Frame.Hello("app", 1, 0, 0, 0));
+
+    assertThatIOException().isThrownBy(() -> ask(address.agentPort(), Access.READER, hello));
+    assertThatIOException().isThrownBy(() -> ask(address.peerPort(), Access.AGENT, hello));
+    assertThatIOException().isThrownBy(() -> ask(address.agentPort(), Access.AGENT, garbage));
+    assertThatIOException().isThrownBy(() -> ask(address.peerPort(), Access.MONITOR, hello));
+    try (Socket plain = new Socket(address.host(), address.agentPort())) {
+      assertThatIOException().isThrownBy(() -> ask(plain, hello));
+    }
+    assertThat(ask(address.agentPort(), Access.AGENT, Frames.encode(new Frame.Ack(1))))
+        .isEqualTo(new Frame.Refused(Frame.Reason.REJECTED, "did not expect Ack"));
+
+    assertThat(ask(address.agentPort(), Access.AGENT, hello)).isInstanceOf(Frame.Welcome.class);
+    Status status = client.status();
+    assertThat(status.nodes()).hasSize(1);
+    assertThat(status.monitors().get(0).figures()).containsEntry("badConnectionsTotal", 6L);
+    assertThatIOException()
+        .isThrownBy(() -> Monitor.start(config(0)))
+        .withMessageContaining("another monitor is using");
+  }
+
+  private ApiClient start(int count) throws IOException {
+    int firstPort = freePorts(count * MonitorAddress.PORTS);
+    IntStream.range(0, count).forEach(at -> addresses.add(MonitorAddress.local(firstPort, at)));
+    for (int at = 0; at < count; at++) {
+      monitors.add(Monitor.start(config(at)));
+    }
+    ApiClient client =
+        new ApiClient(
+            addresses.stream().map(it -> it.member().httpAddress()).toList(),
+            Credentials.load(credentials(Access.ADMIN)));
+    eventually().until(client::allReady);
+    return client;
+  }
+
+  private MonitorConfig config(int index) {
+    return MonitorConfig.of(
+        folder.resolve("monitor-" + index),
+        addresses.get(index),
+        addresses,
+        credentials(Access.MONITOR));
+  }
+
+  private boolean isAt(Status.Monitor monitor, int index) {
+    return monitor.name().equals(addresses.get(index).toString());
+  }
+
+  private Path credentials(Access role) {
+    return folder.resolve(role.unit());
+  }
+
+  private Frame ask(int port, Access role, byte[] bytes) throws IOException {
+    var sockets = Credentials.load(credentials(role)).context().getSocketFactory();
+    try (Socket socket = sockets.createSocket(InetAddress.getLoopbackAddress(), port)) {
+      return ask(socket, bytes);
+    }
+  }
+
+  private static Frame ask(Socket socket, byte[] bytes) throws IOException {
+    socket.getOutputStream().write(bytes);
+    return Frames.read(new DataInputStream(socket.getInputStream()));
+  }
+
+  private static ConditionFactory eventually() {
+    return await().atMost(Duration.ofSeconds(60)).ignoreExceptions();
+  }
+
+  /** Below the ports that the system hands out by itself. */
+  private static int freePorts(int count) {
+    while (true) {
+      int first = ThreadLocalRandom.current().nextInt(10_000, 20_000);
+      if (IntStream.range(first, first + count).allMatch(MonitorTest::isFree)) {
+        return first;
+      }
+    }
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.causeline.monitor.sim;
+
+import static io.causeline.monitor.sim.Timeline.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Draws faults. Each begins now and is mended after the given time. */
+final class Faults {
+  final List<String> story = new ArrayList<>();
+
+  private final World world;
+  private final Timeline timeline;
+  private final Dice dice;
+
+  Faults(World world) {
+    this.world = world;
+    timeline = world.timeline;
+    dice = world.faultDice;
+  }
+
+  /** Strikes some monitors at once, each in its own way, the leader often among them. */
+  void strikeMonitors(int count, long lasting) {
+    List<SimMonitor> left = new ArrayList<>(world.monitors);
+    SimMonitor leader = world.ledger.leader();
+    for (int struck = 0; struck < count; struck++) {
+      boolean leaderFirst = dice.chance(0.5) && struck == 0 && leader != null;
+      int drawn = dice.below(left.size());
+      SimMonitor victim = left.remove(leaderFirst ? left.indexOf(leader) : drawn);
+      strike(victim, dice.between(lasting / 10, lasting));
+    }
+  }
+
+  void losePower(long lasting) {
+    tell("all monitors lose power", lasting);
+    for (SimMonitor monitor : world.monitors) {
+      monitor.kill();
+      monitor.disk.losePower(world.dice);
+      timeline.after(dice.between(lasting / 2, lasting), monitor::start);
+    }
+  }
+
+  /** Makes every monitor too slow for the load. */
+  void overload(long lasting) {
+    long cost = dice.between(10_000, 120_000);
+    tell("every message takes about " + cost + " µs to check", lasting);
+    world.monitors.forEach(it -> it.microsPerMessage = dice.between(cost, cost * 5 / 4));
+    timeline.after(lasting, () -> world.monitors.forEach(it -> it.microsPerMessage = 0));
+  }
+
+  void strikeNode(long lasting) {
+    SimAgent node = world.agents.get(dice.below(world.agents.size()));
+    if (dice.chance(0.3)) {
+      tell(node.name + " is killed", 0);
+      node.kill();
+      world.addAgent();
+    } else {
+      node.spoolBatches = dice.chance(0.5) ? 30 : 600;
+      tell(node.name + " is cut off with a spool of " + node.spoolBatches, lasting);
+      node.cutOff = true;
+      timeline.after(lasting, () -> node.cutOff = false);
+    }
+  }
+
+  /** Things that happen in a healthy system, and must cost nothing. */
+  void everydayChange() {
+    switch (dice.below(3)) {
+      case 0 -> tell(world.addAgent().name + " joins", 0);
+      case 1 -> {
+        SimAgent node = world.agents.get(dice.below(world.agents.size()));
+        tell(node.name + " exits", 0);
+        node.exit();
+      }
+      default -> {
+        world.wallClockStep = dice.chance(0.5) ? 3_600 * SECOND : -3_600 * SECOND;
+        tell("wall clocks step by " + world.wallClockStep / SECOND + " s", 0);
+      }
+    }
+  }
+
+  private void strike(SimMonitor victim, long lasting) {
+    switch (dice.below(8)) {
+      case 0 -> during(victim, "is killed", lasting, SimMonitor::kill, SimMonitor::start);
+      case 1 -> during(victim, "is killed and wiped", lasting, Faults::wipe, SimMonitor::start);
+      case 2 -> during(victim, "is paused", lasting, it -> it.pause(true), it -> it.pause(false));
+      case 3 -> cutOff(victim, "is cut off", lasting, true, true);
+      case 4 -> cutOff(victim, "cannot send", lasting, true, false);
+      case 5 -> cutOff(victim, "cannot hear", lasting, false, true);
+      case 6 ->
+          during(
+              victim,
+              "has a full disk",
+              lasting,
+              it -> it.disk.setFull(true),
+              it -> it.disk.setFull(false));
+      default ->
+          during(
+              victim,
+              "is very slow",
+              lasting,
+              it -> it.microsPerMessage = 100_000,
+              it -> it.microsPerMessage = 0);
+    }
+  }
+
+  private void cutOff(SimMonitor victim, String what, long lasting, boolean out, boolean in) {
+    boolean fromAll = dice.chance(0.7);
+    tell(victim.name + " " + what + (fromAll ? "" : ", for some peers"), lasting);
+    for (SimMonitor other : world.monitors) {
+      boolean affected = fromAll || dice.chance(0.5);
+      if (affected && out) {
+        world.cut(victim, other);
+      }
+      if (affected && in) {
+        world.cut(other, victim);
+      }
+    }
+    timeline.after(lasting, world::heal);
+  }
+
+  private void during(
+      SimMonitor victim,
+      String what,
+      long lasting,
+      Consumer<SimMonitor> begin,
+      Consumer<SimMonitor> end) {
+    tell(victim.name + " " + what, lasting);
+    begin.accept(victim);
+    timeline.after(lasting, () -> end.accept(victim));
+  }
+
+  private static void wipe(SimMonitor monitor) {
+    monitor.kill();
+    monitor.disk = new SimDisk();
+  }
+
+  private void tell(String what, long lasting) {
+    String until = lasting == 0 ? "" : " until " + Timeline.show(timeline.now() + lasting);
+    story.add(Timeline.show(timeline.now()) + ": " + what + until);
+  }
+}

@@ -1,0 +1,136 @@
+package io.causeline.monitor.sim;
+
+import static io.causeline.monitor.sim.Timeline.MILLI;
+import static io.causeline.monitor.sim.Timeline.SECOND;
+
+import io.causeline.monitor.sim.Workload.Shipment;
+import io.causeline.report.Findings;
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import io.causeline.wire.Keys;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Holds what the ledger says against what really happened, after every write. */
+final class Oracle {
+  private static final long WINDOW = 2 * SECOND;
+
+  /** More than the nodes' clocks differ by. */
+  private static final long SLACK = 50 * MILLI;
+
+  private final World world;
+  private final Map<Violation, String> reportIds = new HashMap<>();
+  private final Set<Violation> known = new HashSet<>();
+  private final List<Violation> open = new ArrayList<>();
+  private final List<Shipment> undecided = new ArrayList<>();
+  private int shipmentsSeen;
+  int violations;
+
+  /** The longest that a violation has waited for its report or gap. */
+  long longestWait;
+
+  private record Violation(String rule, Shipment shipment) {
+    long settlesAfter() {
+      return rule.equals("confirmed") ? WINDOW : 0;
+    }
+
+    @Override
+    public String toString() {
+      return "%s for shipment %d, released at %s on %s"
+          .formatted(rule, shipment.id, Timeline.show(shipment.releasedAt), shipment.releasedOn);
+    }
+  }
+
+  Oracle(World world) {
+    this.world = world;
+  }
+
+  void stored(Findings findings) {
+    findings.reports().forEach(this::checkIsTrue);
+    noteNewViolations();
+    long checkedThrough = world.ledger.checkedThrough();
+    long now = world.timeline.now();
+    for (Violation violation : List.copyOf(open)) {
+      if (reportIds.containsKey(violation) || isUnderGap(violation)) {
+        open.remove(violation);
+        long settledAt = violation.shipment().trueReleasedAt + violation.settlesAfter();
+        longestWait = Math.max(longestWait, now - settledAt);
+      } else if (violation.shipment().releasedAt + violation.settlesAfter() + SLACK
+          < checkedThrough) {
+        throw new AssertionError("silent miss: " + violation);
+      }
+    }
+  }
+
+  private void checkIsTrue(Report report) {
+    long id = (Long) report.bindings().getOrDefault("s", 0L);
+    var violation = new Violation(report.rule(), world.workload.shipments.get((int) id - 1));
+    if (!broke(violation)) {
+      throw new AssertionError("false report: " + violation + ": " + report.summary());
+    }
+    if (!reportIds.computeIfAbsent(violation, unused -> report.id()).equals(report.id())) {
+      throw new AssertionError("two ids for " + violation);
+    }
+  }
+
+  private void noteNewViolations() {
+    List<Shipment> all = world.workload.shipments;
+    undecided.addAll(all.subList(shipmentsSeen, all.size()));
+    shipmentsSeen = all.size();
+    for (Shipment shipment : undecided) {
+      for (String rule : shipment.releasedAt == 0 ? List.<String>of() : Workload.RULE_NAMES) {
+        var violation = new Violation(rule, shipment);
+        if (broke(violation) && known.add(violation)) {
+          open.add(violation);
+          violations++;
+        }
+      }
+    }
+    undecided.removeIf(this::isPastWindow);
+  }
+
+  private boolean broke(Violation violation) {
+    Shipment shipment = violation.shipment();
+    return shipment.releasedAt != 0
+        && switch (violation.rule()) {
+          case "paid" -> shipment.racesAck;
+          case "kept" -> shipment.cancelled;
+          default ->
+              shipment.confirmedAt == 0
+                  ? isPastWindow(shipment)
+                  : shipment.confirmedAt - shipment.releasedAt > WINDOW;
+        };
+  }
+
+  private boolean isPastWindow(Shipment shipment) {
+    return shipment.releasedAt != 0
+        && world.timeline.now() > shipment.trueReleasedAt + WINDOW - SLACK;
+  }
+
+  private boolean isUnderGap(Violation violation) {
+    return world.ledger.gaps.values().stream().anyMatch(gap -> covers(gap, violation));
+  }
+
+  private static boolean covers(Gap gap, Violation violation) {
+    Shipment shipment = violation.shipment();
+    int partition = Keys.partition(violation.rule(), List.of(shipment.id));
+    return gap.rules().contains(violation.rule())
+        && Times.micros(gap.from()) <= shipment.releasedAt
+        && (gap.to() == null || Times.micros(gap.to()) >= shipment.releasedAt)
+        && fits(gap.nodes(), shipment.releasedOn::equals)
+        && fits(
+            gap.keys(), key -> key.values().stream().allMatch(Long.valueOf(shipment.id)::equals))
+        && fits(gap.keyRanges(), range -> range == partition);
+  }
+
+  private static <T> boolean fits(@Nullable List<T> any, Predicate<T> test) {
+    return any == null || any.stream().anyMatch(test);
+  }
+}

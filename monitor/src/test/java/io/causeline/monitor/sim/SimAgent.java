@@ -1,0 +1,211 @@
+package io.causeline.monitor.sim;
+
+import static io.causeline.monitor.sim.Timeline.MILLI;
+
+import io.causeline.monitor.intake.AgentLink;
+import io.causeline.recorder.MemoryNode;
+import io.causeline.recorder.Recorder;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.protocol.Frame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An application node: the real recorder, behind a model of the agent's spool and failover. */
+final class SimAgent {
+  private static final long BATCH_MICROS = 100 * MILLI;
+  private static final long PATIENCE = 1_500 * MILLI;
+
+  final String name;
+
+  /** How many batches the spool keeps before it drops an epoch. */
+  int spoolBatches = 600;
+
+  boolean cutOff;
+
+  private final World world;
+  private final Timeline timeline;
+  private final long token;
+  private final List<byte[]> spool = new ArrayList<>();
+  private int oldest;
+  private int node;
+  private long joinedAt;
+  private long skew;
+  private @Nullable MemoryNode memory;
+  private @Nullable Connection connection;
+  private int monitorIndex;
+  private long acked = -1;
+  private boolean exiting;
+  private boolean dead;
+
+  SimAgent(World world, String name) {
+    this.world = world;
+    this.timeline = world.timeline;
+    this.name = name;
+    token = world.dice.between(1, Long.MAX_VALUE);
+    monitorIndex = world.dice.below(world.monitors.size());
+    timeline.every(BATCH_MICROS, this::work);
+  }
+
+  /** Whether its application is at work. */
+  boolean running() {
+    return memory != null && !exiting && !dead;
+  }
+
+  Recorder recorder() {
+    return Objects.requireNonNull(memory).recorder();
+  }
+
+  /** The node's idea of cluster time. */
+  long clock() {
+    return Math.max(joinedAt + 1, timeline.now() + skew);
+  }
+
+  void kill() {
+    dead = true;
+  }
+
+  void exit() {
+    if (running()) {
+      recorder().close();
+      exiting = true;
+    }
+  }
+
+  private boolean work() {
+    if (memory != null && running()) {
+      memory.flush();
+    }
+    if (spool.size() - oldest > spoolBatches) {
+      do {
+        oldest++;
+      } while (oldest < spool.size() && !BatchHeader.read(spool.get(oldest)).startsEpoch());
+    }
+    if (dead) {
+      return false;
+    }
+    if (connection == null || connection.broken || timeline.now() - connection.heardAt > PATIENCE) {
+      moveOn();
+    } else {
+      connection.transmit();
+    }
+    return true;
+  }
+
+  private void moveOn() {
+    if (connection != null) {
+      connection.hangUp();
+    }
+    monitorIndex = (monitorIndex + 1) % world.monitors.size();
+    SimMonitor.Jvm process = world.monitors.get(monitorIndex).process;
+    connection = process == null ? null : new Connection(process);
+    if (connection != null) {
+      connection.toMonitor(new Frame.Hello(name, token, node == 0 ? 0 : 1, node, oldest));
+    }
+  }
+
+  /** Like TCP: in order, and once something is lost nothing more arrives. */
+  private final class Connection implements AgentLink {
+    final SimMonitor.Jvm process;
+    long heardAt = timeline.now();
+    boolean broken;
+    private boolean stalled;
+    private long cursor = -1;
+    private long lastUp;
+    private long lastDown;
+    private byte @Nullable [] plan;
+
+    Connection(SimMonitor.Jvm process) {
+      this.process = process;
+    }
+
+    @Override
+    public void send(Frame frame) {
+      down(() -> received(frame));
+    }
+
+    @Override
+    public void close() {
+      down(() -> broken = true);
+    }
+
+    void transmit() {
+      broken |= !process.isAlive();
+      for (cursor = cursor < 0 ? -1 : Math.max(cursor, oldest);
+          cursor >= 0 && cursor < spool.size();
+          cursor++) {
+        toMonitor(new Frame.Batch(spool.get((int) cursor)));
+      }
+      if (exiting && cursor >= 0 && acked == spool.size() - 1) {
+        long watermark = BatchHeader.read(spool.get((int) acked)).watermark();
+        toMonitor(new Frame.Goodbye(acked, true, watermark));
+        dead = true;
+      }
+    }
+
+    void toMonitor(Frame frame) {
+      up(() -> process.exchange.intake().received(this, frame));
+    }
+
+    void hangUp() {
+      up(() -> process.exchange.intake().closed(this));
+      broken = true;
+    }
+
+    private void received(Frame frame) {
+      if (frame instanceof Frame.Welcome welcome) {
+        node = welcome.node();
+        joinedAt = welcome.joinedAt();
+        cursor = Math.min(welcome.nextBatch(), spool.size());
+        heardAt = timeline.now();
+      } else if (frame instanceof Frame.Plan planned && memory == null) {
+        plan = planned.plan();
+        toMonitor(new Frame.Ping(0));
+      } else if (frame instanceof Frame.Pong pong && memory == null && plan != null) {
+        skew = pong.time() - timeline.now() + world.dice.between(-2 * MILLI, 2 * MILLI);
+        memory = new MemoryNode(node, CapturePlan.decode(plan), 1 << 12, this::nanos, spool::add);
+      } else if (frame instanceof Frame.Ack ack) {
+        acked = Math.max(acked, ack.batch());
+        heardAt = timeline.now();
+      } else if (frame instanceof Frame.Resend resend) {
+        cursor = Math.min(cursor, resend.fromBatch());
+      } else if (frame instanceof Frame.Refused refused) {
+        if (refused.reason() == Frame.Reason.REJECTED) {
+          throw new AssertionError(name + " was rejected: " + refused.detail());
+        }
+        dead |= refused.reason() == Frame.Reason.UNKNOWN_NODE;
+      }
+    }
+
+    private long nanos() {
+      return clock() * 1_000;
+    }
+
+    private void up(Runnable arrival) {
+      if (passes()) {
+        lastUp = Math.max(lastUp, timeline.now() + world.latency());
+        timeline.at(lastUp, () -> process.run(arrival));
+      }
+    }
+
+    private void down(Runnable arrival) {
+      if (passes()) {
+        lastDown = Math.max(lastDown, timeline.now() + world.latency());
+        timeline.at(
+            lastDown,
+            () -> {
+              if (!broken && !dead) {
+                arrival.run();
+              }
+            });
+      }
+    }
+
+    private boolean passes() {
+      stalled |= cutOff || world.dice.chance(world.lossRate / 20);
+      return !stalled;
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package io.causeline.monitor.sim;
+
+import static io.causeline.monitor.sim.Timeline.MILLI;
+import static io.causeline.monitor.sim.Timeline.SECOND;
+import static io.causeline.monitor.sim.Timeline.START;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.monitor.peer.Standing;
+import io.causeline.report.NodeState;
+import io.causeline.report.Times;
+import io.causeline.wire.Keys;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * One seeded run: a cluster starts, suffers faults, is mended, and must settle. The oracle checks
+ * for false reports and silent misses throughout. What else is promised depends on the scenario.
+ */
+final class Simulation {
+  private static final long PROMISE = 10 * SECOND;
+  private static final long FAULT_MAX = 14 * SECOND;
+
+  /** The kinds of run. The seed picks one. */
+  enum Scenario {
+    /** Two monitors fail, and later maybe two more: no gap, and no report late. */
+    TWO_MONITORS,
+    /** Nodes die or are cut off, and monitors fail too: a report or a gap in time. */
+    NODES,
+    /** All monitors are too slow: a report or a gap in time. */
+    OVERLOAD,
+    /** The majority is lost, or all lose power: late, but never wrong. */
+    DISASTER
+  }
+
+  /** What came of a run. The same seed gives an equal one. */
+  record Outcome(int violations, List<String> reports, List<String> gaps, long longestWait) {}
+
+  private final long seed;
+  private final Scenario scenario;
+  private final World world;
+  private final Timeline timeline;
+  private final Faults faults;
+  private boolean booking = true;
+
+  private Simulation(long seed) {
+    this.seed = seed;
+    scenario = scenario(seed);
+    world = new World(seed);
+    timeline = world.timeline;
+    faults = new Faults(world);
+  }
+
+  static Scenario scenario(long seed) {
+    return switch ((int) (seed % 8)) {
+      case 0, 1, 2, 3 -> Scenario.TWO_MONITORS;
+      case 4, 5 -> Scenario.NODES;
+      case 6 -> Scenario.OVERLOAD;
+      default -> Scenario.DISASTER;
+    };
+  }
+
+  static Outcome run(long seed) {
+    Simulation simulation = new Simulation(seed);
+    try {
+      return simulation.play();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError(simulation.describe(e), e);
+    }
+  }
+
+  private Outcome play() {
+    world.lossRate = world.faultDice.chance(0.5) ? 0 : 0.02;
+    world.monitors.forEach(it -> timeline.after(world.faultDice.between(0, SECOND), it::start));
+    for (int i = 0; i < 3; i++) {
+      world.addAgent();
+    }
+    timeline.every(60 * MILLI, this::book);
+    if (Boolean.getBoolean("trace")) {
+      trace();
+    }
+    timeline.runUntil(START + world.faultDice.between(7 * SECOND, 24 * SECOND));
+    strike();
+    if (world.faultDice.chance(0.25)) {
+      // Any two monitors may fail at once, but not a third while one of them is still recovering.
+      for (int seconds = 0; seconds < 15 && !allHoldTheirShare(); seconds++) {
+        pass(SECOND);
+      }
+      pass(SECOND);
+      strike();
+    }
+    long mendedAt = timeline.now();
+    world.lossRate = 0;
+    pass(PROMISE + 2 * SECOND);
+    booking = false;
+    checkSettled(mendedAt);
+    return new Outcome(
+        world.oracle.violations,
+        List.copyOf(world.ledger.reports.keySet()),
+        List.copyOf(world.ledger.gaps.keySet()),
+        world.oracle.longestWait);
+  }
+
+  private boolean book() {
+    world.workload.book();
+    return booking;
+  }
+
+  private void strike() {
+    long lasting = world.faultDice.between(SECOND, FAULT_MAX);
+    if (scenario != Scenario.DISASTER) {
+      timeline.after(world.faultDice.between(0, lasting), faults::everydayChange);
+    }
+    switch (scenario) {
+      case TWO_MONITORS -> faults.strikeMonitors(2, lasting);
+      case NODES -> {
+        faults.strikeNode(lasting);
+        faults.strikeMonitors(world.faultDice.below(3), lasting);
+      }
+      case OVERLOAD -> faults.overload(lasting);
+      case DISASTER -> {
+        if (world.faultDice.chance(0.5)) {
+          faults.losePower(lasting);
+        } else {
+          faults.strikeMonitors(3 + world.faultDice.below(3), lasting);
+        }
+      }
+    }
+    pass(lasting);
+  }
+
+  private void checkSettled(long mendedAt) {
+    assertThat(world.oracle.violations).isPositive();
+    assertThat(world.ledger.checkedThrough())
+        .as("checkedThrough")
+        .isGreaterThan(timeline.now() - PROMISE / 2);
+    for (SimMonitor monitor : world.monitors) {
+      assertThat(monitor.counters.snapshot()).containsEntry("internalErrorsTotal", 0L);
+    }
+    assertThat(allHoldTheirShare()).as("three current copies of each partition").isTrue();
+    if (scenario == Scenario.TWO_MONITORS) {
+      assertThat(world.ledger.gaps.keySet()).as("gaps").isEmpty();
+    }
+    if (scenario != Scenario.DISASTER) {
+      assertThat(world.oracle.longestWait).as("longest wait").isLessThan(PROMISE);
+    }
+    if (world.ledger.roster().stream().noneMatch(it -> it.status() == NodeState.Status.SILENT)) {
+      assertThat(world.ledger.gaps.values())
+          .as("gaps that begin long after the faults")
+          .noneMatch(gap -> gap.keys() == null && Times.micros(gap.from()) > mendedAt + PROMISE);
+    }
+  }
+
+  private boolean allHoldTheirShare() {
+    return world.monitors.stream()
+        .map(monitor -> Objects.requireNonNull(monitor.process).checker.standing())
+        .allMatch(
+            standing ->
+                Long.bitCount(standing.ready()) == 3 * Keys.PARTITIONS / world.monitors.size()
+                    && standing.position() > timeline.now() - 2 * SECOND);
+  }
+
+  private void pass(long micros) {
+    timeline.runUntil(timeline.now() + micros);
+  }
+
+  /** Prints how each monitor stands, twice a second. It draws no chance, so the run is the same. */
+  private void trace() {
+    StringBuilder line = new StringBuilder(Timeline.show(timeline.now()));
+    line.append(" checked ").append(Timeline.show(Math.max(START, world.ledger.checkedThrough())));
+    for (SimMonitor monitor : world.monitors) {
+      Standing it = monitor.process == null ? null : monitor.process.checker.standing();
+      line.append(
+          it == null || it.position() == 0
+              ? " | down"
+              : " | fed %.1f judged %.1f holds %d acts %d%s"
+                  .formatted(
+                      (it.position() - START) / 1e6,
+                      (Math.max(START, it.progress()) - START) / 1e6,
+                      Long.bitCount(it.held()),
+                      Long.bitCount(it.acting()),
+                      it.able() ? "" : " unable"));
+    }
+    System.out.println(line);
+    timeline.after(500 * MILLI, this::trace);
+  }
+
+  private String describe(Throwable failure) {
+    StringBuilder text = new StringBuilder();
+    text.append(
+        "seed %d (%s) failed at %s: %s%n"
+            .formatted(seed, scenario, Timeline.show(timeline.now()), failure));
+    faults.story.forEach(line -> text.append("  ").append(line).append('\n'));
+    world.ledger.gaps.values().stream()
+        .limit(5)
+        .forEach(
+            gap ->
+                text.append(
+                    "  gap %s from %s to %s: %s%n"
+                        .formatted(
+                            gap.rules(),
+                            Timeline.show(Times.micros(gap.from())),
+                            gap.to() == null ? "now" : Timeline.show(Times.micros(gap.to())),
+                            gap.reason())));
+    return text.toString();
+  }
+}

@@ -1,0 +1,50 @@
+package io.causeline.monitor.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** {@code -Dseeds=N} runs more seeds, and {@code -DfirstSeed=S -Dseeds=1} repeats a failure. */
+class SimulationTest {
+  private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
+  private static final long SEEDS = Long.getLong("seeds", 200);
+
+  @Test
+  void keepsThePromisesUnderRandomFaults() {
+    List<String> failures =
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+            .parallel()
+            .boxed()
+            .flatMap(SimulationTest::failure)
+            .toList();
+
+    assertThat(failures.size())
+        .withFailMessage(
+            () ->
+                "%d of %d seeds failed:%n%s"
+                    .formatted(
+                        failures.size(),
+                        SEEDS,
+                        String.join("\n", failures.subList(0, Math.min(12, failures.size())))))
+        .isZero();
+  }
+
+  @Test
+  void aSeedRepeatsExactly() {
+    for (long seed : List.of(4L, 7L)) {
+      assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed));
+    }
+  }
+
+  private static Stream<String> failure(long seed) {
+    try {
+      Simulation.run(seed);
+      return Stream.empty();
+    } catch (AssertionError e) {
+      return Stream.of(String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.causeline.monitor.sim;
+
+import io.causeline.ledger.Archive;
+import io.causeline.ledger.Ledger;
+import io.causeline.ledger.Member;
+import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.View;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The parts of a ledger that only the HTTP API uses. */
+abstract class UnusedLedgerParts implements Ledger {
+  @Override
+  public Runnable onChange(Consumer<View> listener) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Archive archive() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<RuleSet> applyRules(String text, List<RuleSet.Definition> rules) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<RuleSet> switchRule(String rule, boolean on) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> switchNode(String name, boolean on) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> switchFleet(boolean on) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Long> deleteReports(List<String> ids) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> advanceCursor(String consumer, long sequence) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> addMonitor(Member monitor) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> removeMonitor(String name) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> replaceMonitor(String name, Member replacement) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> recoverWithout(List<String> lostMonitors) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void close() {
+    throw new UnsupportedOperationException();
+  }
+}

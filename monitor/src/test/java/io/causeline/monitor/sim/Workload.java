@@ -1,0 +1,191 @@
+package io.causeline.monitor.sim;
+
+import static io.causeline.monitor.sim.Timeline.MILLI;
+import static io.causeline.monitor.sim.Timeline.SECOND;
+
+import io.causeline.ledger.RuleSet;
+import io.causeline.recorder.ActorState;
+import io.causeline.recorder.Context;
+import io.causeline.wire.Stamp;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Shipments that pass through actors on random nodes. Each shipment has actors of its own, so
+ * nothing is ordered by accident, and the oracle can tell from a few facts which rules it broke.
+ */
+final class Workload {
+  static final String RULES =
+      """
+      show id
+
+      actor Shipment = name "Shipment-*"
+      actor Payment = name "Payment-*"
+      actor Dock = name "Dock-*"
+      actor Truck = name "Truck-*"
+
+      rule paid {
+        history from any receives Book(id: s) until any sends Done(id: s)
+        when Dock sends Release(id: s)
+        must be preceded by Payment sends Ack(id: s)
+      }
+
+      rule confirmed {
+        when Dock sends Release(id: s)
+        must be followed by Truck sends Confirm(id: s) within 2s
+      }
+
+      rule kept {
+        when Dock sends Release(id: s)
+        must not be preceded by Shipment sends Cancel(id: s) within 1m
+      }
+      """;
+
+  /** Short, so that runs outlast it. */
+  static final long STEP_LOG_MICROS = 18 * SECOND;
+
+  static final List<String> RULE_NAMES = List.of("paid", "confirmed", "kept");
+
+  record Book(long id) {}
+
+  record Pay(long id) {}
+
+  record Ack(long id) {}
+
+  record Cancel(long id) {}
+
+  record Go(long id) {}
+
+  record Release(long id) {}
+
+  record Confirm(long id) {}
+
+  record Done(long id) {}
+
+  private final World world;
+  private final Timeline timeline;
+  private final Context context = new Context();
+  final List<Shipment> shipments = new ArrayList<>();
+
+  /** What really happened to one shipment. Times are on the clock of the node concerned. */
+  final class Shipment {
+    final long id = shipments.size() + 1L;
+    final boolean racesAck = world.dice.chance(0.08);
+    final boolean cancelled = world.dice.chance(0.05);
+    long releasedAt;
+    long trueReleasedAt;
+    String releasedOn = "";
+    long confirmedAt;
+    private final Map<String, Actor> actors = new HashMap<>();
+    private final Set<String> started = new HashSet<>();
+
+    private record Actor(SimAgent node, ActorState state) {}
+
+    private void begin() {
+      for (String kind : List.of("Shipment", "Payment", "Dock", "Truck")) {
+        List<SimAgent> nodes = world.agents.stream().filter(SimAgent::running).toList();
+        if (nodes.isEmpty()) {
+          return;
+        }
+        var state = new ActorState(null, kind + "-" + id, Object.class, () -> "");
+        actors.put(kind, new Actor(nodes.get(world.dice.below(nodes.size())), state));
+      }
+      actor("Shipment").node().recorder().root(context, "main", new Book(id));
+      deliver("Shipment", new Book(id), 0, this::booked);
+    }
+
+    private void booked() {
+      if (cancelled) {
+        actor("Shipment").node().recorder().send(context, new Cancel(id));
+      }
+      send("Shipment", "Payment", new Pay(id), 0, this::paying);
+      if (racesAck) {
+        go();
+      }
+    }
+
+    private void paying() {
+      send("Payment", "Shipment", new Ack(id), 0, racesAck ? () -> {} : this::go);
+    }
+
+    /** Some releases come so long after their ack that only a snapshot remembers it. */
+    private void go() {
+      // That an ack is missing can be shown only while it would be in the step log.
+      long longest = racesAck ? STEP_LOG_MICROS / 2 : STEP_LOG_MICROS * 3 / 2;
+      long wait = world.dice.chance(0.3) ? world.dice.between(SECOND, longest) : 0;
+      send("Shipment", "Dock", new Go(id), wait, this::releasing);
+    }
+
+    private void releasing() {
+      trueReleasedAt = timeline.now();
+      releasedOn = actor("Dock").node().name;
+      long wait = world.dice.chance(0.1) ? 2_500 * MILLI : world.dice.between(0, 1_500 * MILLI);
+      send("Dock", "Truck", new Release(id), wait, this::confirming);
+      releasedAt = Stamp.clock(context.stampBits());
+    }
+
+    private void confirming() {
+      confirmedAt = actor("Truck").node().clock();
+      send(
+          "Truck",
+          "Shipment",
+          new Confirm(id),
+          50 * MILLI,
+          () -> actor("Shipment").node().recorder().send(context, new Done(id)));
+    }
+
+    private void send(String from, String to, Object message, long wait, Runnable handler) {
+      actor(from).node().recorder().send(context, message);
+      deliver(to, message, wait, handler);
+    }
+
+    private void deliver(String to, Object message, long wait, Runnable handler) {
+      long stampId = context.stampId();
+      long stampBits = context.stampBits();
+      Actor receiver = actor(to);
+      timeline.after(
+          wait + world.latency(),
+          () -> {
+            if (receiver.node().running()) {
+              context.push();
+              if (started.add(to)) {
+                receiver.node().recorder().start(context, receiver.state(), 0, 0);
+              }
+              receiver
+                  .node()
+                  .recorder()
+                  .step(context, receiver.state(), message, stampId, stampBits);
+              handler.run();
+              context.pop();
+            }
+          });
+    }
+
+    private Actor actor(String kind) {
+      return Objects.requireNonNull(actors.get(kind));
+    }
+  }
+
+  Workload(World world) {
+    this.world = world;
+    timeline = world.timeline;
+  }
+
+  static RuleSet installedAt(long time) {
+    List<RuleSet.Installed> rules = new ArrayList<>();
+    RULE_NAMES.forEach(
+        name -> rules.add(new RuleSet.Installed(name, "", rules.size() + 1, 1, time, true)));
+    return new RuleSet(1, time, RULES, rules);
+  }
+
+  void book() {
+    Shipment shipment = new Shipment();
+    shipments.add(shipment);
+    shipment.begin();
+  }
+}

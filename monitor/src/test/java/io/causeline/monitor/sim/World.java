@@ -1,0 +1,79 @@
+package io.causeline.monitor.sim;
+
+import static io.causeline.monitor.sim.Timeline.MILLI;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Five monitors, their ledger, some application nodes, and the network between them. */
+// The parts refer to each other, and use the world only once the timeline runs.
+@SuppressWarnings("NullAway")
+final class World {
+  private static final List<String> NAMES =
+      IntStream.range(0, 5).mapToObj(index -> "monitor-" + index).toList();
+
+  final Dice dice;
+
+  /** Apart from the rest, so that a seed keeps its faults when the monitors' code changes. */
+  final Dice faultDice;
+
+  final Timeline timeline;
+  final List<SimMonitor> monitors = new ArrayList<>();
+  final List<SimAgent> agents = new ArrayList<>();
+  final SimLedger ledger;
+  final Workload workload;
+  final Oracle oracle = new Oracle(this);
+  final long checkerTickMicros = 100 * MILLI;
+
+  /** The share of messages between monitors that are lost. */
+  double lossRate;
+
+  /** How far every wall clock has been stepped. */
+  long wallClockStep;
+
+  private final Set<List<String>> cut = new HashSet<>();
+
+  World(long seed) {
+    dice = new Dice(seed);
+    faultDice = new Dice(~seed);
+    timeline = new Timeline(dice);
+    NAMES.forEach(name -> monitors.add(new SimMonitor(this, name)));
+    ledger = new SimLedger(this);
+    workload = new Workload(this);
+  }
+
+  List<String> names() {
+    return NAMES;
+  }
+
+  SimMonitor monitor(String name) {
+    return monitors.get(NAMES.indexOf(name));
+  }
+
+  SimAgent addAgent() {
+    agents.add(new SimAgent(this, "node-" + agents.size()));
+    return agents.get(agents.size() - 1);
+  }
+
+  boolean reaches(String from, String to) {
+    return cut.isEmpty() || !cut.contains(List.of(from, to));
+  }
+
+  /** Loses what one monitor sends to another. */
+  void cut(SimMonitor from, SimMonitor to) {
+    if (!from.equals(to)) {
+      cut.add(List.of(from.name, to.name));
+    }
+  }
+
+  void heal() {
+    cut.clear();
+  }
+
+  long latency() {
+    return dice.between(100, dice.chance(0.02) ? 30 * MILLI : 2 * MILLI);
+  }
+}
