@@ -120,13 +120,11 @@ test("a chain of 1,000 hops is folded, and unfolds", async () => {
     fields: {},
     time: new Date(at).toISOString(),
   }));
-  const links = events
-    .slice(1)
-    .map((event, at) => ({
-      from: `e${at}`,
-      to: event.id,
-      kind: at % 2 ? "same-actor" : "message",
-    }));
+  const links = events.slice(1).map((event, at) => ({
+    from: `e${at}`,
+    to: event.id,
+    kind: at % 2 ? "same-actor" : "message",
+  }));
   await showMadeUp(
     "long",
     JSON.stringify({ ...(await latestReport()), events, links, trigger: "e1999", matches: [] }),

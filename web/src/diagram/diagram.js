@@ -7,7 +7,7 @@ import { Layout, laneOf } from "./layout.js";
 /** @typedef {{x: number, y: number}} Point */
 
 const GUTTER = 76;
-const LINE_HEIGHT = 46;
+const LINE_HEIGHT = 42;
 const LANE_LEAST = 104;
 const LANE_MOST = 240;
 const CHAR_WIDTH = 6.7;
@@ -48,18 +48,21 @@ export function diagram(report, onSelect) {
     if (scroller.offsetWidth !== drawnWidth) {
       drawnWidth = scroller.offsetWidth;
       redraw();
-      showTrigger(scroller);
+      showTrigger(scroller, report);
     }
   }).observe(scroller);
   onSelect(selected?.events ?? []);
   return html("section", { class: "chain" }, scroller, legend(layout));
 }
 
-/** @param {HTMLElement} scroller */
-function showTrigger(scroller) {
+/** Scrolls to the trigger, with room for what it awaited. @param {HTMLElement} scroller @param {Violation} report */
+function showTrigger(scroller, report) {
   const dot = /** @type {SVGCircleElement | null} */ (scroller.querySelector("circle.trigger"));
   scroller.scrollLeft = (dot?.cx.baseVal.value ?? 0) + LANE_LEAST * 1.5 - scroller.clientWidth;
-  scroller.scrollTop = (dot?.cy.baseVal.value ?? 0) + LINE_HEIGHT * 4 - scroller.clientHeight;
+  scroller.scrollTop =
+    (dot?.cy.baseVal.value ?? 0) +
+    LINE_HEIGHT * (report.missing && !isBackward(report) ? 9 : 4) -
+    scroller.clientHeight;
 }
 
 /** @param {Layout} layout */
@@ -88,6 +91,8 @@ class Drawing {
     this.selected = selected;
     this.act = act;
     this.lines = linesOf(layout);
+    /** The value last written for each field. @type {Map<string, string>} */
+    this.written = new Map();
     const shown = layout.rows.filter((row) => !row.hidden).flatMap((row) => row.events);
     /** The first event of each lane. @type {Map<string, ChainEvent>} */
     this.lanes = new Map();
@@ -123,7 +128,7 @@ class Drawing {
 
   header() {
     const lanes = [...this.lanes.values()].map((event) => {
-      const className = event.actorClass?.replace(/.*\./, "");
+      const className = event.actorClass?.replace(/.*[.$](?=.)/, "");
       const title = [who(event), event.actorClass, event.node].filter(Boolean).join("\n");
       const lane = html(
         "div",
@@ -217,8 +222,9 @@ class Drawing {
     const offset = events.includes(trigger) ? 0 : millis(first.time) - millis(trigger.time);
     const time = offset === 0 ? "0" : `${offset < 0 ? "−" : "+"}${duration(offset)}`;
     const { x } = this.point(first.id);
-    const name = receive ? (first.message ?? "") : what(first);
-    const fields = values({ ...receive?.fields, ...first.fields });
+    const step = first.kind === "receive" && first.step ? `step ${first.step}: ` : "";
+    const name = receive ? (first.message ?? "") : step + what(first);
+    const fields = values(this.news(events));
     const other = receive ? this.point(receive.id).x : x;
     const room = Math.max(Math.abs(other - x), this.laneWidth * 2) / CHAR_WIDTH;
     const detail =
@@ -235,6 +241,19 @@ class Drawing {
       ),
       ...events.flatMap((event) => this.dot(event)),
     ];
+  }
+
+  /** A field that runs down the whole chain is written once, and again where it is judged.
+   * @param {ChainEvent[]} events */
+  news(events) {
+    const judged = events.some((event) => this.layout.part(event));
+    const fields = events
+      .flatMap((event) => Object.entries(event.fields))
+      .filter(([name, field]) => judged || this.written.get(name) !== String(field));
+    for (const [name, field] of fields) {
+      this.written.set(name, String(field));
+    }
+    return Object.fromEntries(fields);
   }
 
   /** @param {ChainEvent} event */
@@ -277,6 +296,11 @@ class Drawing {
   }
 }
 
+/** @param {Violation} report */
+function isBackward(report) {
+  return /^must\s+be\s+(preceded|caused)/.test(report.clauseText);
+}
+
 /** @param {number} line */
 function lineY(line) {
   return line * LINE_HEIGHT + 34;
@@ -295,11 +319,10 @@ function linesOf({ rows, report }) {
     }
   }
   if (report.missing) {
-    const backward = /^must\s+be\s+(preceded|caused)/.test(report.clauseText);
     const trigger = lines.findIndex(
       (line) => "row" in line && line.row.events.some((event) => event.id === report.trigger),
     );
-    lines.splice(backward ? trigger : lines.length, 0, { missing: report.missing });
+    lines.splice(isBackward(report) ? trigger : lines.length, 0, { missing: report.missing });
   }
   return lines;
 }

@@ -58,11 +58,20 @@ export function coverageView() {
       const sorted = [...gaps.values()].sort(
         (a, b) => Number(!b.to) - Number(!a.to) || millis(b.from) - millis(a.from),
       );
-      drawChart = () => show(chart, [timeline(status, sorted, span, chart.clientWidth)]);
+      drawChart = () =>
+        show(chart, [
+          timeline(status, sorted, Math.min(span, age(status, sorted)), chart.clientWidth),
+        ]);
       drawChart();
       list.update(sorted);
     },
   };
+}
+
+/** How far back there is anything to show. @param {Status} status @param {Gap[]} gaps */
+function age(status, gaps) {
+  const starts = [...status.rules.map((rule) => rule.since), ...gaps.map((gap) => gap.from)];
+  return starts.reduce((most, start) => Math.max(most, millis(status.now) - millis(start)), 10_000);
 }
 
 function legend() {

@@ -97,7 +97,7 @@ function drawGroups(all, only) {
         count(group.count),
       ),
       html("span", { class: "nowrap" }, html("b", {}, group.rule), ` clause ${group.clause}`),
-      html("span", { class: "shape" }, ...group.shape.map((hop) => html("span", {}, hop))),
+      html("span", { class: "shape" }, ...hops(group).map((hop) => html("span", {}, hop))),
       html("time", { title: `First seen ${utc(group.first)}` }, utc(group.last)),
       html("a", { href: `#/reports/${group.example}`, class: "nowrap" }, "Latest chain"),
     ]);
@@ -109,6 +109,11 @@ function drawGroups(all, only) {
         groups.length > rows.length && note(`The ${rows.length} largest groups are shown.`),
       ),
   ];
+}
+
+/** A receive only repeats the send before it, unless it is the trigger. @param {Group} group */
+function hops({ shape }) {
+  return shape.filter((hop, at) => at === shape.length - 1 || !hop.includes(" receives "));
 }
 
 /** @param {ReportPage} page @param {Record<string, string>} search @param {boolean} searching */
