@@ -133,8 +133,14 @@ class Drawing {
       const lane = html(
         "div",
         { title },
-        html("b", {}, who(event)),
-        html("span", {}, className),
+        html(
+          "b",
+          {},
+          ...who(event)
+            .split(/(?<=\/)/)
+            .flatMap((part) => [part, html("wbr")]),
+        ),
+        !who(event).startsWith(`${className}/`) && html("span", {}, className),
         html("span", {}, event.node),
       );
       lane.style.width = `${this.laneWidth}px`;
@@ -270,8 +276,8 @@ class Drawing {
 
   /** @param {ChainEvent} event */
   remark(event) {
-    if (this.layout.unordered.includes(event.id)) {
-      return "not ordered with the trigger";
+    if (this.layout.unlinked.includes(event.id)) {
+      return "not linked to the trigger";
     }
     return this.layout.part(event) ?? (event.id === this.layout.fork && "the chains fork here");
   }

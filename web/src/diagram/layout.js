@@ -26,8 +26,8 @@ export class Layout {
     }
     this.triggerPast = this.pastOf(report.trigger);
     this.rows = this.arrange();
-    /** Matches that are neither before nor after the trigger. */
-    this.unordered = report.matches.filter(
+    /** Matches with no path to or from the trigger in this chain, which may omit some order. */
+    this.unlinked = report.matches.filter(
       (id) => !this.triggerPast.has(id) && !this.pastOf(id).has(report.trigger),
     );
     this.fork = this.findFork();
@@ -93,12 +93,19 @@ export class Layout {
     return this.report.matches.includes(event.id) ? "match" : undefined;
   }
 
-  /** The last event that the trigger and an unordered match both come from. */
+  /** The last event that the trigger and an unlinked match both come from. */
   findFork() {
-    const otherPast = this.pastOf(this.unordered[0] ?? "");
-    return this.rows
-      .flatMap((row) => row.events)
-      .findLast((event) => this.triggerPast.has(event.id) && otherPast.has(event.id))?.id;
+    const otherPast = this.pastOf(this.unlinked[0] ?? "");
+    const events = this.rows.flatMap((row) => row.events);
+    // A match that comes by way of the trigger's own actor, later on, follows it and is no fork.
+    const [trigger, ...later] = events.slice(
+      events.findIndex((it) => it.id === this.report.trigger),
+    );
+    if (later.some((event) => otherPast.has(event.id) && event.actor === trigger?.actor)) {
+      return undefined;
+    }
+    return events.findLast((event) => this.triggerPast.has(event.id) && otherPast.has(event.id))
+      ?.id;
   }
 
   /** In a long chain, hides the stretches that are far from its ends and from its verdict. */
