@@ -17,8 +17,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -82,7 +84,9 @@ final class VerifyCommand implements Callable<Integer> {
     }
     // Gaps first: a gap can narrow in favour of a report, but a report never gives way to a gap.
     List<Gap> gaps = client.gaps();
-    return new Claims(client.reports(), gaps, sightings, false);
+    Map<String, Instant> installedAt = new HashMap<>();
+    client.status().rules().forEach(rule -> installedAt.put(rule.name(), rule.since()));
+    return new Claims(client.reports(), gaps, sightings, false, installedAt);
   }
 
   private static String describe(Outcome outcome) {

@@ -3,22 +3,29 @@ package io.causeline.conformance;
 import io.causeline.conformance.Recording.Entry;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.Notice;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Sends a recording as imperfect agents would: skewed, with drops, in uneven batches, late. */
 final class Agents {
-  static final int PLAN_VERSION = 1;
+  static final int PLAN_VERSION = 2;
   static final long JOINED_AT = RandomRun.START_MICROS - 1_000_000;
 
   final int clockError;
 
   /** By now every node has exited or died. */
   final long end;
+
+  final long rulesInstalledAt;
 
   /** What reaches the engine, in order of arrival. */
   final List<Arrival> arrivals = new ArrayList<>();
@@ -27,6 +34,12 @@ final class Agents {
   private final Set<Twist> twists;
   private final Dice dice;
   private final long tickMicros;
+
+  /** By node, from 1: until when it reads events under an older plan, which names none of them. */
+  private final long[] oldPlanUntil;
+
+  private final Map<Role, Role> oldRoles = new HashMap<>();
+  private final Map<String, Shape> oldShapes = new HashMap<>();
 
   /** A batch, and when it reaches the engine. */
   record Arrival(long at, int node, byte[] batch) {}
@@ -39,6 +52,12 @@ final class Agents {
     clockError = twists.contains(Twist.SKEWED_CLOCKS) ? (int) tickMicros * dice.pick(1, 3) : 0;
     List<Entry> all = recording.nodes.stream().flatMap(List::stream).toList();
     end = all.stream().mapToLong(entry -> entry.clock).max().orElseThrow() + clockError + 1;
+    boolean late = twists.contains(Twist.LATE_RULES);
+    rulesInstalledAt = late ? dice.between(RandomRun.START_MICROS, end) : JOINED_AT - 1;
+    oldPlanUntil = new long[recording.nodes.size() + 1];
+    if (late) {
+      Arrays.setAll(oldPlanUntil, node -> rulesInstalledAt + tickMicros * dice.pick(0, 5, 50));
+    }
     if (clockError > 0) {
       skewClocks();
     }
@@ -109,13 +128,15 @@ final class Agents {
     List<Arrival> batches = new ArrayList<>();
     int next = 0;
     for (long watermark = JOINED_AT; watermark < end; ) {
+      int version =
+          watermark < oldPlanUntil[node] + 2L * clockError ? PLAN_VERSION - 1 : PLAN_VERSION;
       boolean idle = earliestFrom[next] > watermark + 500_000;
       long stride = idle ? 1_000_000 : Math.min(1_000_000, tickMicros * 40);
       watermark = Math.min(end, watermark + dice.between(stride / 20, stride));
       for (; earliestFrom[next] <= watermark; next++) {
-        write(writer, entries.get(next));
+        write(writer, entries.get(next), entries.get(next).clock <= oldPlanUntil[node]);
       }
-      byte[] batch = writer.finish(watermark, clockError, PLAN_VERSION, watermark == end);
+      byte[] batch = writer.finish(watermark, clockError, version, watermark == end);
       batches.add(new Arrival(watermark + clockError, node, batch));
       if (dice.percent(25)) {
         writer.startEpoch();
@@ -124,7 +145,7 @@ final class Agents {
     return batches;
   }
 
-  private void write(BatchWriter writer, Entry entry) {
+  private void write(BatchWriter writer, Entry entry, boolean oldPlan) {
     if (entry.sentAs == Stamp.UNKNOWN) {
       Notice.Scope scope = plain(entry) ? Notice.Scope.STEPS : Notice.Scope.ALL;
       writer.notice(new Notice.Loss(entry.clock, entry.clock, scope, "ring full"));
@@ -135,13 +156,27 @@ final class Agents {
         entry.kind,
         entry.clock,
         who.actor(),
-        who.role(),
+        oldPlan ? oldRoles.computeIfAbsent(who.role(), Agents::underOldPlan) : who.role(),
         who.id(),
         entry.step,
         entry.onStrand,
         sentAs(entry.previous));
-    writer.cause(sentAs(entry.cause), entry.causeIndex).message(entry.shape);
-    entry.values.forEach(writer::value);
+    writer.cause(sentAs(entry.cause), entry.causeIndex);
+    if (oldPlan && entry.shape != null) {
+      writer.message(
+          oldShapes.computeIfAbsent(
+              entry.shape.name(), name -> new Shape(name, List.of(), List.of(), PLAN_VERSION - 1)));
+    } else {
+      writer.message(entry.shape);
+      entry.values.forEach(writer::value);
+    }
+  }
+
+  private static Role underOldPlan(Role role) {
+    return role.nature() == Role.Nature.THREAD
+        ? role
+        : new Role(
+            role.kind(), List.of(role.kind()), role.className(), role.nature(), PLAN_VERSION - 1);
   }
 
   private long sentAs(long record) {

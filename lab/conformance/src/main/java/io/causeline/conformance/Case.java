@@ -30,7 +30,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
 
   static Case of(long seed) {
     var dice = new Dice(seed, "case");
-    Set<Twist> twists = Twist.draw(dice);
+    Set<Twist> twists = Twist.draw(dice, new Dice(seed, "installation"));
     long tickMicros = dice.pick(1_000, 1_000, 10_000, 40_000);
     List<String> rules = RandomRules.draw(seed, twists, tickMicros);
     return new Case(seed, twists, tickMicros, dice.pick(40, 100, 200, 300), rules);
@@ -51,9 +51,10 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     var dice = new Dice(seed, "faults");
     var recording = new Recording(truth, ruleSet.capturePlan(Agents.PLAN_VERSION));
     var agents = new Agents(recording, twists, dice, tickMicros);
+    var monitors = new Monitors(ruleSet, agents, truth.nodes().size(), twists, dice, tickMicros);
     Claims claims;
     try {
-      claims = new Monitors(ruleSet, agents, truth.nodes().size(), twists, dice, tickMicros).run();
+      claims = monitors.run();
     } catch (RuntimeException | AssertionError crash) {
       List<StackTraceElement> top = Stream.of(crash.getStackTrace()).limit(4).toList();
       return Result.broken("crash: " + crash + " at " + top);
@@ -61,6 +62,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Duration tolerance = Duration.of(2L * agents.clockError, ChronoUnit.MICROS);
     Outcome outcome = new Verifier(truth, tolerance).check(ruleSet, claims);
     List<String> faults = new ArrayList<>(outcome.details());
+    faults.addAll(monitors.faults);
     if (twists.isEmpty() && !claims.gaps().isEmpty()) {
       Gap gap = claims.gaps().get(0);
       faults.add("needless gap: " + gap.withSuspects(List.of()));

@@ -9,13 +9,16 @@ import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.Report;
+import io.causeline.report.Times;
 import io.causeline.rules.RuleSet;
 import io.causeline.verifier.Claims;
 import io.causeline.verifier.Sighting;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Keys;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,16 +32,22 @@ final class Monitors {
   /** Longer than any window of a random rule, plus the time for which a report grows. */
   private static final long RUN_OUT_MICROS = 40_000_000;
 
+  /** Broken promises that the verifier cannot see. */
+  final List<String> faults = new ArrayList<>();
+
   private final Agents agents;
   private final Set<Twist> twists;
   private final Dice dice;
 
-  /** The first acts. A second reads every batch, and holds no partition until the hand-over. */
+  /** The first acts. A second reads every batch, and waits for the hand-over. */
   private final List<Engine> engines = new ArrayList<>();
 
   private final Map<String, Report> reports = new LinkedHashMap<>();
   private final Map<String, Gap> gaps = new LinkedHashMap<>();
   private final List<Sighting> sightings = new ArrayList<>();
+  private final List<InstalledRule> installed = new ArrayList<>();
+  private final Map<String, Instant> installedAt = new HashMap<>();
+  private final boolean standsBy;
   private final long[] checkedThrough = new long[Keys.PARTITIONS];
   private final long[] watermarks;
   private final long[] heardAt;
@@ -59,17 +68,21 @@ final class Monitors {
     if (twists.contains(Twist.SHORT_STEP_LOG)) {
       config = config.withStepLogMicros(tickMicros * dice.pick(10, 50));
     }
-    List<InstalledRule> installed = new ArrayList<>();
     for (var rule : rules.rules()) {
+      installedAt.put(rule.name(), Times.instant(agents.rulesInstalledAt));
       installed.add(
-          new InstalledRule(rule, installed.size() + 1, Agents.PLAN_VERSION, Agents.JOINED_AT - 1));
+          new InstalledRule(
+              rule, installed.size() + 1, Agents.PLAN_VERSION, agents.rulesInstalledAt));
     }
     engines.add(new Engine(config));
     engines.get(0).actForAll();
     if (twists.contains(Twist.HAND_OVER)) {
       engines.add(new Engine(config));
     }
-    engines.forEach(each -> each.install(installed));
+    standsBy = engines.size() > 1 && dice.percent(50);
+    if (standsBy) {
+      engines.get(1).actForAll();
+    }
     for (int node = 1; node <= nodes; node++) {
       roster.add(new NodeState(node, "n" + node, Agents.JOINED_AT, Status.LIVE, 0));
     }
@@ -112,8 +125,12 @@ final class Monitors {
       }
       turn(waiting);
     }
+    if (allCheckedThrough() < agents.end) {
+      faults.add("checkedThrough stalled: at " + Times.instant(allCheckedThrough()));
+    }
     boolean cut = twists.stream().anyMatch(twist -> twist.cutsChains);
-    return new Claims(List.copyOf(reports.values()), List.copyOf(gaps.values()), sightings, cut);
+    return new Claims(
+        List.copyOf(reports.values()), List.copyOf(gaps.values()), sightings, cut, installedAt);
   }
 
   private void setStatus(int id, Status status, long since) {
@@ -129,6 +146,15 @@ final class Monitors {
       if (node.status() == Status.LIVE && now - heardAt[node.id() - 1] >= SILENT_AFTER_MICROS) {
         setStatus(node.id(), Status.SILENT, watermarks[node.id() - 1]);
       }
+    }
+    if (now >= agents.rulesInstalledAt - agents.clockError && !installed.isEmpty()) {
+      engines.forEach(each -> each.install(List.copyOf(installed)));
+      installed.clear();
+    }
+    for (int partition = 0;
+        standsBy && engines.size() > 1 && partition < Keys.PARTITIONS;
+        partition++) {
+      engines.get(1).standBy(partition, checkedThrough[partition]);
     }
     for (Engine each : engines) {
       each.roster(roster, now);
@@ -152,7 +178,9 @@ final class Monitors {
   private void handOver() {
     Engine first = engines.remove(0);
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      engines.get(0).adopt(partition, first.export(partition), checkedThrough[partition]);
+      if (!standsBy) {
+        engines.get(0).adopt(partition, first.export(partition), checkedThrough[partition]);
+      }
       engines.get(0).act(partition);
     }
   }
@@ -163,8 +191,17 @@ final class Monitors {
     }
   }
 
+  private long allCheckedThrough() {
+    return Arrays.stream(checkedThrough).min().orElseThrow();
+  }
+
   private void store(Findings findings) {
     for (Report report : findings.reports()) {
+      if (gaps.isEmpty()
+          && !reports.containsKey(report.id())
+          && Times.micros(report.settledAt()) <= allCheckedThrough()) {
+        faults.add("checkedThrough ran ahead: of report " + report.id());
+      }
       sightings.add(Sighting.of(now, reports.merge(report.id(), report, Report::grownBy)));
     }
     for (Gap gap : findings.gaps()) {

@@ -19,7 +19,7 @@ enum Twist {
   LONG_PAUSES(false),
   /** A node's batches are held up until it is declared silent, and then all arrive. */
   SILENT_NODE(false),
-  /** A second engine takes over every partition from a snapshot. */
+  /** A second engine takes over every partition, from a snapshot or from standing by. */
   HAND_OVER(false),
   SMALL_BUDGET(true),
   SHORT_STEP_LOG(true),
@@ -30,7 +30,9 @@ enum Twist {
   /** A node dies with its last batches unsent. */
   KILLED_NODE(true),
   /** Some partitions are shed for a while. */
-  SHEDDING(true);
+  SHEDDING(true),
+  /** The rules are installed in mid-run, and each node takes them up in its own time. */
+  LATE_RULES(true);
 
   /** Whether a chain may rightly lack events because of it. */
   final boolean cutsChains;
@@ -39,10 +41,13 @@ enum Twist {
     this.cutsChains = cutsChains;
   }
 
-  static Set<Twist> draw(Dice dice) {
+  static Set<Twist> draw(Dice dice, Dice installation) {
     Set<Twist> twists = EnumSet.noneOf(Twist.class);
     for (int left = dice.pick(0, 0, 0, 1, 1, 1, 2, 4); left > 0; left--) {
-      twists.add(values()[dice.below(values().length)]);
+      twists.add(values()[dice.below(LATE_RULES.ordinal())]);
+    }
+    if (installation.percent(8)) {
+      twists.add(LATE_RULES);
     }
     // Skewing follows the events in causal order, which only distinct times give.
     if (twists.contains(SKEWED_CLOCKS)) {

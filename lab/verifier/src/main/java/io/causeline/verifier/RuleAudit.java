@@ -88,10 +88,12 @@ final class RuleAudit {
   private Sweep sweep(ClausePlan plan, int from, int to) {
     Desk own = desk.forAnotherThread();
     List<Found> found = new ArrayList<>();
+    long installedAt = timeline.installedAt(rule.name());
+    long concernedFrom = installedAt < desk.run().startMicros ? 0 : installedAt + desk.tolerance();
     long count = 0;
     long unchecked = 0;
     for (int event = from; event < to; event++) {
-      if (!triggers.last.mayMatch(event)) {
+      if (!triggers.last.mayMatch(event) || desk.run().time(event) <= concernedFrom) {
         continue;
       }
       for (Trigger trigger : triggers.at(event, own)) {

@@ -24,7 +24,7 @@ public final class SightingLog implements AutoCloseable {
   private final OutputStream out;
 
   public SightingLog(Path folder) throws IOException {
-    clock = TruthClock.of(folder);
+    clock = TruthClock.of(Files.createDirectories(folder));
     out =
         Files.newOutputStream(
             folder.resolve(Sighting.PREFIX + UUID.randomUUID() + Sighting.SUFFIX));

@@ -3,6 +3,7 @@ package io.causeline.verifier;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.verifier.Coverage.Span;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,13 +30,13 @@ final class Timeline {
   final List<Span> gapVersions = new ArrayList<>();
 
   private final Run run;
-  private final boolean recordsLost;
+  private final Claims claims;
   private final long watchedUntil;
   private final Map<String, Long> firstSeen = new HashMap<>();
 
   Timeline(Run run, Claims claims) {
     this.run = run;
-    recordsLost = claims.recordsLost();
+    this.claims = claims;
     List<Sighting> sightings = claims.sightings();
     clusterAhead = Sighting.medianClusterAhead(sightings);
     watched = !sightings.isEmpty();
@@ -65,8 +66,12 @@ final class Timeline {
     return firstSeen.getOrDefault(report.id(), unseen);
   }
 
+  long installedAt(String rule) {
+    return Times.micros(claims.installedAt().getOrDefault(rule, Instant.EPOCH)) - clusterAhead;
+  }
+
   boolean mayBeLost(long micros) {
-    return recordsLost
+    return claims.recordsLost()
         || gaps.stream()
             .anyMatch(
                 gap ->
