@@ -10,7 +10,7 @@ const GUTTER = 76;
 const LINE_HEIGHT = 42;
 const LANE_LEAST = 104;
 const LANE_MOST = 240;
-const CHAR_WIDTH = 6.7;
+const CHAR_WIDTH = 7.2;
 const UNFOLD_STEP = 25;
 
 /**

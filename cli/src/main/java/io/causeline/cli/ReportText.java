@@ -100,7 +100,7 @@ final class ReportText {
   private static String notes(Chain chain, Event event) {
     String actorClass = event.kind() == Event.Kind.SEND ? event.actorClass() : null;
     return (event.continuation() ? " in a callback" : "")
-        + (actorClass == null ? "" : "  [" + actorClass.replaceFirst(".*\\.", "") + "]")
+        + (actorClass == null ? "" : "  [" + actorClass.replaceFirst(".*[.$](?=.)", "") + "]")
         + chain.part(event).map(part -> "  <== " + part).orElse("");
   }
 }
