@@ -61,6 +61,13 @@ final class SimCommand implements Callable<Integer> {
       description = "How long flows are started. Open ones then finish, in about 11 s.")
   double seconds = 60;
 
+  @Option(
+      names = "--ramp",
+      paramLabel = "SECONDS",
+      description =
+          "First climb from a twentieth of the rate. Other times count from the ramp's end.")
+  double rampSeconds;
+
   @Option(names = "--seed", paramLabel = "N", description = "Fixes every flow.")
   long seed = 1;
 
@@ -210,7 +217,8 @@ final class SimCommand implements Callable<Integer> {
             burstStart == null ? seconds / 4 : burstStart,
             burstSeconds == null ? Math.min(30, seconds / 2) : burstSeconds);
     try {
-      Load load = new Load(rate, seconds, bugRate, bugs == null ? List.of() : bugs, surge);
+      Load load =
+          new Load(rate, seconds, bugRate, bugs == null ? List.of() : bugs, surge, rampSeconds);
       return new Settings(
           seed,
           nodes,

@@ -70,6 +70,11 @@ public final class Figures {
     }
   }
 
+  /** The ramp is over, and its messages do not count towards the rate. */
+  void open() {
+    add(Count.SENT_BY_CLOSE, -messages());
+  }
+
   /** The run is now as old as the longest wait, so flows of every length are ending. */
   void reachSteadyState() {
     steady = true;

@@ -87,13 +87,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     try (sender;
         mesh) {
       mesh.connect(Simulation.START_LIMIT);
-      settings.faults().forEach(this::plan);
-      if (settings.load().seconds() > World.LONGEST_WAIT_SECONDS) {
-        after(millis(World.LONGEST_WAIT_SECONDS), figures::reachSteadyState);
-      }
-      after(
-          millis(settings.load().seconds()),
-          () -> figures.close(nodes.stream().mapToLong(Node::liveActors).sum()));
+      after(millis(settings.load().rampSeconds()), this::planRun);
       run();
       for (Node node : nodes) {
         node.closeTruth();
@@ -102,6 +96,18 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     }
     figures.add(mesh.peerFigures());
     return figures;
+  }
+
+  /** Sets what happens at fixed times from now, the end of the ramp. */
+  private void planRun() {
+    figures.open();
+    settings.faults().forEach(this::plan);
+    if (settings.load().seconds() > World.LONGEST_WAIT_SECONDS) {
+      after(millis(World.LONGEST_WAIT_SECONDS), figures::reachSteadyState);
+    }
+    after(
+        millis(settings.load().seconds()),
+        () -> figures.close(nodes.stream().mapToLong(Node::liveActors).sum()));
   }
 
   private void run() throws IOException {
@@ -114,7 +120,8 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
       while (!timers.isEmpty() && timers.element().dueNanos() - now <= 0) {
         timers.remove().task().run();
       }
-      generator.advanceTo((now - start) / 1e9, EVENTS_PER_ROUND, this::inject);
+      generator.advanceTo(
+          (now - start) / 1e9 - settings.load().rampSeconds(), EVENTS_PER_ROUND, this::inject);
       int round = inbox.size();
       for (int i = 0; i < round; i++) {
         Envelope envelope = inbox.remove();

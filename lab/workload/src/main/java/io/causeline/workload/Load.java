@@ -9,8 +9,10 @@ import java.util.List;
  * @param seconds how long new flows are started; open ones finish afterwards
  * @param bugRate the share of flows with a planted bug; with 0, no rule is ever broken
  * @param bugs the bugs to plant, or none for the usual mix
+ * @param rampSeconds how long the rate climbs before second 0
  */
-public record Load(long rate, double seconds, double bugRate, List<Script> bugs, Burst burst) {
+public record Load(
+    long rate, double seconds, double bugRate, List<Script> bugs, Burst burst, double rampSeconds) {
   /** The reference load's share of flows with a bug. */
   public static final double REFERENCE_BUG_RATE = 0.001;
 
@@ -19,7 +21,18 @@ public record Load(long rate, double seconds, double bugRate, List<Script> bugs,
     public static final Burst NONE = new Burst(1, 0, 0);
   }
 
+  /** The share of the rate at which a ramp begins. */
+  private static final double RAMP_START = 0.05;
+
+  /** A load with no ramp. */
+  public Load(long rate, double seconds, double bugRate, List<Script> bugs, Burst burst) {
+    this(rate, seconds, bugRate, bugs, burst, 0);
+  }
+
   public Load {
+    if (!(rampSeconds >= 0)) {
+      throw new IllegalArgumentException("a ramp cannot be negative");
+    }
     if (rate < 1 || !(seconds > 0)) {
       throw new IllegalArgumentException("the rate and the seconds must be above 0");
     }
@@ -32,9 +45,12 @@ public record Load(long rate, double seconds, double bugRate, List<Script> bugs,
     }
   }
 
-  /** How many messages are due in the first so many seconds. */
+  /** How many messages are due by that second, which is negative during the ramp. */
   public double messagesBy(double elapsed) {
     double inBurst = Math.max(0, Math.min(burst.lengthSeconds(), elapsed - burst.startSeconds()));
-    return rate * (elapsed + inBurst * (burst.factor() - 1));
+    double inRamp = Math.max(0, rampSeconds + Math.min(0, elapsed));
+    double ramp =
+        inRamp == 0 ? 0 : inRamp * (RAMP_START + (1 - RAMP_START) * inRamp / rampSeconds / 2);
+    return rate * (ramp + Math.max(0, elapsed) + inBurst * (burst.factor() - 1));
   }
 }

@@ -102,7 +102,7 @@ public sealed interface Message {
 
   // Delivery
 
-  record Arrived(long shipment) implements Message {}
+  record Arrived(long shipment, int looks) implements Message {}
 
   record FileClaim(long shipment) implements Message {}
 

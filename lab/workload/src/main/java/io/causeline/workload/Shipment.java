@@ -47,6 +47,9 @@ final class Shipment extends Actor {
   /** Twice the window in which a second confirmation would break a rule. */
   private static final long RECONFIRM_MS = 2_000;
 
+  /** A confirmation that was lost with a node must not keep the run going for ever. */
+  private static final int LOOKS_MAX = 15;
+
   Shipment(World world, long id) {
     super(world, id);
   }
@@ -100,8 +103,8 @@ final class Shipment extends Actor {
       confirmed(script, context);
     } else if (message instanceof Reconfirm) {
       context.send(Kind.DOCK, world.dock(world.truck(id)), new Reconfirm(id));
-    } else if (message instanceof Arrived) {
-      arrived(script, context);
+    } else if (message instanceof Arrived arrived) {
+      arrived(script, arrived.looks(), context);
     } else if (message instanceof ClaimClosed) {
       settle(context);
     } else if (message instanceof Invoice || message instanceof Refund) {
@@ -152,12 +155,14 @@ final class Shipment extends Actor {
   }
 
   private void startTransit(Context context) {
-    context.schedule(world.transitMs(id), new Arrived(id));
+    context.schedule(world.transitMs(id), new Arrived(id, 1));
   }
 
-  private void arrived(Script script, Context context) {
+  private void arrived(Script script, int looks, Context context) {
     if (script == Script.REFUND_AFTER_CONFIRM && !has(CONFIRMED)) {
-      startTransit(context);
+      if (looks < LOOKS_MAX) {
+        context.schedule(world.transitMs(id), new Arrived(id, looks + 1));
+      }
     } else if (world.hasClaim(id)) {
       context.send(Kind.CLAIM, id, new FileClaim(id));
     } else {

@@ -74,6 +74,15 @@ class WorkloadTest {
   }
 
   @Test
+  void aRampClimbsFromATwentiethOfTheRate() {
+    Load load = new Load(1_000, 10, 0, List.of(), Load.Burst.NONE, 20);
+
+    assertThat(load.messagesBy(-20)).isZero();
+    assertThat(load.messagesBy(-19.99)).isCloseTo(0.5, withinPercentage(1));
+    assertThat(load.messagesBy(1)).isCloseTo(10_500 + 1_000, withinPercentage(0.01));
+  }
+
+  @Test
   void nestedAndEnumFieldsSurviveEncoding() {
     for (Message message :
         List.of(
