@@ -3,6 +3,9 @@ package io.causeline.bench;
 import io.causeline.bench.agent.CostCommand;
 import io.causeline.bench.agent.LatencyCommand;
 import io.causeline.bench.agent.TrafficCommand;
+import io.causeline.bench.engine.MatcherCommand;
+import io.causeline.bench.engine.OpenMatchesCommand;
+import io.causeline.bench.engine.SteadyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -13,7 +16,14 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
-    subcommands = {CostCommand.class, TrafficCommand.class, LatencyCommand.class})
+    subcommands = {
+      CostCommand.class,
+      TrafficCommand.class,
+      LatencyCommand.class,
+      MatcherCommand.class,
+      OpenMatchesCommand.class,
+      SteadyCommand.class
+    })
 public final class Benchmarks {
   private Benchmarks() {}
 

@@ -1,0 +1,118 @@
+package io.causeline.bench.engine;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.causeline.engine.Engine;
+import io.causeline.engine.EngineConfig;
+import io.causeline.engine.InstalledRule;
+import io.causeline.report.Findings;
+import io.causeline.report.NodeState;
+import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
+import io.causeline.rules.Rule;
+import io.causeline.rules.RuleCompiler;
+import io.causeline.rules.RuleException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** One engine on one thread, with its answers checked and its costs counted. */
+final class Rig {
+  final Engine engine;
+
+  /** State memory that the engine has asked for. A monitor maps it from a sparse file. */
+  long reservedBytes;
+
+  /** The most heap that the step log has had. It keeps the pages that it has emptied. */
+  long stepLogPeak;
+
+  /** This thread's CPU time inside the engine. */
+  long engineNanos;
+
+  private final List<NodeState> roster =
+      IntStream.rangeClosed(1, Nodes.COUNT)
+          .mapToObj(id -> new NodeState(id, "node-" + id, Nodes.START, NodeState.Status.LIVE, 0))
+          .toList();
+  private final Set<Violation> planted = new HashSet<>();
+  private final Set<Violation> reported = new HashSet<>();
+  private RuleCounts counts = RuleCounts.NONE;
+  private int incompleteChains;
+  private int gaps;
+
+  private record Violation(long shipment, int clause) {}
+
+  Rig(String rules) throws RuleException {
+    engine = new Engine(EngineConfig.inMemory(6L << 30).withStateMemory(this::reserve));
+    List<InstalledRule> installed = new ArrayList<>();
+    for (Rule rule : RuleCompiler.compile("bench.rules", rules).rules()) {
+      installed.add(
+          new InstalledRule(rule, installed.size() + 1, Nodes.PLAN_VERSION, Nodes.START - 1));
+    }
+    engine.actForAll();
+    engine.install(installed);
+    engine.roster(roster, Nodes.START);
+  }
+
+  private LongBuffer reserve(int longs) {
+    reservedBytes += (long) longs * Long.BYTES;
+    return ByteBuffer.allocateDirect(longs * Long.BYTES)
+        .order(ByteOrder.nativeOrder())
+        .asLongBuffer();
+  }
+
+  void expect(long shipment, int clause) {
+    planted.add(new Violation(shipment, clause));
+  }
+
+  /** Gives the engine one round of batches, and lets it judge. */
+  void feed(List<byte[]> batches, long now) {
+    long before = threadNanos();
+    engine.roster(roster, now);
+    engine.ingest(batches);
+    stepLogPeak = Math.max(stepLogPeak, engine.stepLogBytes());
+    Findings findings = engine.advance();
+    engineNanos += threadNanos() - before;
+    for (Report report : findings.reports()) {
+      reported.add(new Violation((Long) report.bindings().getOrDefault("s", -1L), report.clause()));
+      incompleteChains += report.complete() ? 0 : 1;
+    }
+    gaps += findings.gaps().size();
+    findings.counts().values().forEach(more -> counts = counts.plus(more));
+  }
+
+  long openMatches() {
+    return counts.triggers() - counts.held() - counts.violated() - counts.unchecked();
+  }
+
+  /** Prints how the reports compare with the planted violations, and returns whether they agree. */
+  boolean checkAnswers() {
+    boolean exact =
+        reported.equals(planted) && gaps == 0 && incompleteChains == 0 && openMatches() == 0;
+    System.out.printf(
+        "reported=%d planted=%d gaps=%d incomplete_chains=%d left_open=%d exact=%b%n",
+        reported.size(), planted.size(), gaps, incompleteChains, openMatches(), exact);
+    return exact;
+  }
+
+  static long threadNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  static long processNanos() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+  }
+
+  static long liveHeap() {
+    System.gc();
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP)
+        .mapToLong(pool -> pool.getCollectionUsage().getUsed())
+        .sum();
+  }
+}
