@@ -16,8 +16,10 @@ final class ClusterClock {
   private final LongSupplier localNanos;
   private volatile long offsetNanos;
 
-  /** A recent time. When the offset falls, time stands at this value until it has caught up. */
+  /** When the offset falls, time stands at this value until it has caught up. */
   private volatile long floor;
+
+  private volatile long recent;
 
   private long lowestOffset;
   private long highestOffset;
@@ -41,7 +43,7 @@ final class ClusterClock {
 
   /** A recent time, which costs no reading of the clock. */
   long notEarlierThan() {
-    return floor;
+    return recent;
   }
 
   long localNanos() {
@@ -91,7 +93,7 @@ final class ClusterClock {
 
   /** A bound in microseconds on the error of every time read since the last call. */
   int takeError() {
-    floor = now();
+    recent = now();
     long current = errorNanos(localNanos());
     long worst = Math.max(worstErrorNanos, current);
     worstErrorNanos = current;

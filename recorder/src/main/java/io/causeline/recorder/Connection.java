@@ -26,6 +26,7 @@ final class Connection implements AutoCloseable {
   private final @Nullable TlsLayer tls;
   private final Deque<ByteBuffer> outgoing = new ArrayDeque<>();
   private ByteBuffer incoming;
+  private boolean socketFull;
   private boolean ended;
 
   Connection(
@@ -55,9 +56,11 @@ final class Connection implements AutoCloseable {
     outgoing.addLast(ByteBuffer.wrap(Frames.encode(frame)));
   }
 
-  /** Stops waking the sender until the next {@link #flush}. */
-  void mute() {
-    key.interestOps(0);
+  /** Says whether arriving bytes, and room in a full socket, are to wake the sender. */
+  void wakeOn(boolean arrival, boolean room) {
+    int whenConnected =
+        (arrival ? SelectionKey.OP_READ : 0) | (room && socketFull ? SelectionKey.OP_WRITE : 0);
+    key.interestOps(room && socket.isConnectionPending() ? SelectionKey.OP_CONNECT : whenConnected);
   }
 
   /** Writes what the socket will take, and returns whether that was everything. */
@@ -78,8 +81,7 @@ final class Connection implements AutoCloseable {
         outgoing.removeFirst();
       }
     }
-    boolean socketFull = tls == null ? !ready : tls.hasUnwritten();
-    key.interestOps(SelectionKey.OP_READ | (socketFull ? SelectionKey.OP_WRITE : 0));
+    socketFull = tls == null ? !ready : tls.hasUnwritten();
     return ready;
   }
 

@@ -88,6 +88,9 @@ final class Encoder {
     }
     int count = 0;
     for (int slot; head != tail && (slot = ring.published(head)) >= 0; ) {
+      if (count % Ring.FETCH_AHEAD == 0) {
+        ring.fetchActors(head, tail);
+      }
       Reading reading = ring.reading(slot);
       encode(ring, slot, reading);
       head = Ring.after(head, reading.fields().length);

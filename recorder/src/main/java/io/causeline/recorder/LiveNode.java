@@ -20,9 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   static final Duration CLOSE_LIMIT = Duration.ofMillis(450);
 
-  private static final long BATCH_EVERY = MILLISECONDS.toNanos(50);
+  private static final long BATCH_EVERY = MILLISECONDS.toNanos(100);
   private static final long DRAIN_EVERY_MIN = MILLISECONDS.toNanos(1);
-  private static final long DRAIN_EVERY_MAX = BATCH_EVERY / 2;
+  private static final long IDLE_EVERY = MILLISECONDS.toNanos(25);
+
+  /** An idle node sleeps for no longer than this rate would take to fill its ring. */
+  private static final long SUDDEN_RECORDS_PER_SECOND = 1_000_000;
 
   /** The end of the time for closing, which is kept for writing the spool file. */
   private static final long LAST_MOMENT = MILLISECONDS.toNanos(50);
@@ -52,13 +55,16 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   private boolean off;
   private @Nullable Encoder encoder;
   private Frame.@Nullable Goodbye goodbye;
-  private long drainEvery = DRAIN_EVERY_MAX;
+  private long drainEvery = DRAIN_EVERY_MIN;
+  private final long drainEveryMax;
   private long drainAt = openedAt;
   private long batchAt = openedAt;
 
   LiveNode(RecorderConfig config, Dialer dialer) throws IOException {
     this.config = config;
     this.dialer = dialer;
+    long fillNanos = config.ringRecords() * 1_000_000_000L / SUDDEN_RECORDS_PER_SECOND;
+    drainEveryMax = Math.max(IDLE_EVERY, Math.min(BATCH_EVERY, fillNanos));
     hash = KeyedHash.load(config.hashKey());
     spool = new Spool(config.spoolBytes());
     identity = unregistered(config.name());
@@ -81,7 +87,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
       if (deadline != null) {
         end();
       }
-      return now + DRAIN_EVERY_MAX;
+      return now + IDLE_EVERY;
     }
     if (encoder != null && goodbye == null) {
       if (deadline != null) {
@@ -106,7 +112,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
       folder.recover(now, registration);
     }
     if (encoder == null) {
-      return now + DRAIN_EVERY_MAX;
+      return now + IDLE_EVERY;
     }
     return uplink.hasBacklog() ? Math.min(drainAt - now, DRAIN_EVERY_MIN) + now : drainAt;
   }
@@ -118,15 +124,15 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
 
   private void drain(Encoder from, long now) {
     int records = from.drain();
-    // Aims to find the ring an eighth full, which leaves room for a burst.
-    long suited = drainEvery * (config.ringRecords() / 8) / Math.max(1, records);
+    // Aims to find the ring so empty that a tenfold burst fits.
+    long suited = drainEvery * (config.ringRecords() / 32) / Math.max(1, records);
     drainEvery =
-        Math.max(DRAIN_EVERY_MIN, Math.min(suited, Math.min(2 * drainEvery, DRAIN_EVERY_MAX)));
-    drainAt = now + drainEvery;
+        Math.max(DRAIN_EVERY_MIN, Math.min(suited, Math.min(2 * drainEvery, drainEveryMax)));
     if (now - batchAt >= 0) {
       batchAt = now + BATCH_EVERY;
       from.finishBatch(false);
     }
+    drainAt = now + Math.min(drainEvery, batchAt - now);
   }
 
   private void store(byte[] batch) {

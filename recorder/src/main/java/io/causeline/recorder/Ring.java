@@ -19,6 +19,7 @@ final class Ring {
   /** What {@link #claim} returns when there is no room. */
   static final long FULL = -1;
 
+  static final int FETCH_AHEAD = 64;
   static final int RECORDS_MIN = 1 << 6;
   static final int RECORDS_MAX = 1 << 22;
 
@@ -47,15 +48,18 @@ final class Ring {
   private final int capacity;
   private final long[] ends = new long[48];
   private final long[] slots;
-  private final @Nullable ActorState[] actors;
-  private final @Nullable Reading[] readings;
+
+  /** Each slot's actor and then its reading, which share a cache line. */
+  private final @Nullable Object[] references;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the loads that make it.
+  private int fetched;
 
   /** The capacity is a power of two. */
   Ring(int capacity) {
     this.capacity = capacity;
     slots = new long[capacity * WIDTH];
-    actors = new ActorState[capacity];
-    readings = new Reading[capacity];
+    references = new Object[2 * capacity];
     values = new ValueSlots(capacity * VALUES_PER_RECORD);
   }
 
@@ -98,22 +102,24 @@ final class Ring {
     int slot = (int) seq & (capacity - 1);
     int at = slot * WIDTH;
     try {
-      activity.clock = Math.max(activity.clock, clock.now());
-      slots[at + TICK] = Stamp.tick(activity.clock, causeIndex);
+      // Under G1 a store of a reference waits for all earlier stores, so the references come last
+      // and the cache misses of everything else overlap.
       slots[at + STEP] = actor.step;
       slots[at + PREVIOUS] = activity.latest;
       slots[at + CAUSE] = cause;
-      actors[slot] = actor;
-      readings[slot] = reading;
       for (int field = 0; field < valueCount; field++) {
         fields.moveTo(field, values, valueSlot(position, field));
       }
+      activity.clock = Math.max(activity.clock, clock.now());
+      slots[at + TICK] = Stamp.tick(activity.clock, causeIndex);
+      references[2 * slot] = actor;
+      references[2 * slot + 1] = reading;
       long header = (seq + 1) << 8 | (activity.onStrand ? ON_STRAND : 0) | kind.ordinal();
       LONGS.setRelease(slots, at + HEADER, header);
       return seq;
     } catch (StackOverflowError e) {
       // A slot that is never published would stop the ring for good. No call can be made here.
-      readings[slot] = reading;
+      references[2 * slot + 1] = reading;
       slots[at + HEADER] = (seq + 1) << 8 | ABANDONED;
       throw e;
     }
@@ -138,6 +144,17 @@ final class Ring {
 
   long tail() {
     return (long) LONGS.getVolatile(ends, TAIL);
+  }
+
+  /** Brings the next few records' actors into the cache together, instead of one miss at a time. */
+  void fetchActors(long head, long tail) {
+    int sum = 0;
+    for (long seq = seq(head); seq < Math.min(seq(tail), seq(head) + FETCH_AHEAD); seq++) {
+      if (references[2 * ((int) seq & (capacity - 1))] instanceof ActorState actor) {
+        sum += actor.id.length();
+      }
+    }
+    fetched = sum;
   }
 
   /** Frees everything before this position. */
@@ -182,13 +199,13 @@ final class Ring {
   }
 
   Reading reading(int slot) {
-    return Objects.requireNonNull(readings[slot]);
+    return (Reading) Objects.requireNonNull(references[2 * slot + 1]);
   }
 
   /** Empties the slot's reference, so that the ring keeps no stopped actor alive. */
   ActorState takeActor(int slot) {
-    ActorState actor = Objects.requireNonNull(actors[slot]);
-    actors[slot] = null;
+    ActorState actor = (ActorState) Objects.requireNonNull(references[2 * slot]);
+    references[2 * slot] = null;
     return actor;
   }
 }

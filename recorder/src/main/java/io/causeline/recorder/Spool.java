@@ -10,7 +10,7 @@ import java.util.Deque;
  * epoch. A monitor that then finds batches missing knows from the next header what time they held.
  */
 final class Spool {
-  /** Idle nodes make tiny batches, so their number needs a limit too: about 13 minutes of them. */
+  /** Idle nodes make tiny batches, so their number needs a limit too: about 27 minutes of them. */
   private static final int BATCHES_MAX = 1 << 14;
 
   private final ByteBuffer bytes;

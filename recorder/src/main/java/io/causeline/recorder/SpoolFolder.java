@@ -15,7 +15,7 @@ final class SpoolFolder {
   private static final long SEARCH_EVERY = MILLISECONDS.toNanos(2000);
 
   /** A few batches are always on their way, and are not worth writing. */
-  private static final int IN_FLIGHT = 4;
+  private static final int IN_FLIGHT = 3;
 
   private final Path folder;
   private final Dialer dialer;

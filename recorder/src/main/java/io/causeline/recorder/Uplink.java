@@ -21,6 +21,7 @@ final class Uplink {
   private static final long SILENCE_MAX = MILLISECONDS.toNanos(1200);
   private static final long UNACKED_MAX = MILLISECONDS.toNanos(1500);
   private static final long PING_EVERY = MILLISECONDS.toNanos(250);
+  private static final long READ_EVERY = MILLISECONDS.toNanos(50);
   private static final long ROUND_PAUSE = MILLISECONDS.toNanos(100);
   private static final long FIRST_HOMECOMING = MILLISECONDS.toNanos(20_000);
   private static final long LAST_HOMECOMING = MILLISECONDS.toNanos(320_000);
@@ -67,7 +68,9 @@ final class Uplink {
   private long retryAt = System.nanoTime();
   private long heardAt;
   private long progressAt;
+  private long readAt = retryAt;
   private long pingAt;
+  private boolean awaitingPong;
   private long homecomingAt = retryAt;
   private long homecomingDelay = FIRST_HOMECOMING;
 
@@ -100,8 +103,7 @@ final class Uplink {
   /** Ignores the socket until the next {@link #work}. */
   void mute() {
     if (connection != null) {
-      connection.mute();
-      readable = true;
+      connection.wakeOn(false, false);
     }
   }
 
@@ -115,14 +117,18 @@ final class Uplink {
       if (connection == null && !finished) {
         connect(now);
       }
-      if (readable && connection != null) {
+      if (connection != null && (readable || now - readAt >= 0)) {
         readable = false;
+        readAt = now + READ_EVERY;
         for (Frame frame : connection.receive()) {
           handle(frame, now);
         }
       }
       if (connection != null) {
         transmit(connection, now);
+        // An acknowledgement can wait for the next batch. Each waking takes a core for a while.
+        connection.wakeOn(
+            !welcomed || awaitingPong || ackedHere < 0 || source.goodbye() != null, true);
       }
       checkHealth(now);
     } catch (IOException | IllegalArgumentException | WireException e) {
@@ -157,6 +163,7 @@ final class Uplink {
     } else if (frame instanceof Frame.Ack ack) {
       acknowledge(Math.min(ack.batch(), spool.next() - 1), now);
     } else if (frame instanceof Frame.Pong pong) {
+      awaitingPong = false;
       clock.sample(pong.nonce(), clock.localNanos(), pong.time(), pong.error());
       pingAt = clock.samples() < QUICK_PINGS ? now : pingAt;
     } else if (frame instanceof Frame.Plan plan) {
@@ -219,6 +226,7 @@ final class Uplink {
     }
     if (now - pingAt >= 0) {
       pingAt = now + PING_EVERY;
+      awaitingPong = true;
       to.send(new Frame.Ping(clock.localNanos()));
     }
     cursor = Math.max(cursor, spool.oldest());

@@ -39,7 +39,7 @@ public final class CostCommand implements Callable<Integer> {
       jobs.addAll(Collections.nCopies(runs, cores -> run(arm, cores)));
     }
     Collections.shuffle(jobs);
-    List<Run> results = lanes.run(jobs);
+    List<Run> results = lanes.run(Lanes.LOCAL_CORES, jobs);
     double baseline = Statistics.median(of(results, Arm.NO_AGENT, Run::nanos));
     System.out.println("arm             ns/message (range)    added  bytes allocated  sender ns");
     for (Arm arm : Arm.values()) {

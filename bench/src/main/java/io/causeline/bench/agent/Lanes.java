@@ -11,26 +11,28 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import picocli.CommandLine.Option;
 
-/** Runs jobs side by side, each on four cores of its own. */
+/** Runs jobs side by side, each on cores of its own. */
 final class Lanes {
-  private static final int WIDTH = 4;
+  static final int LOCAL_CORES = 4;
+  static final int REMOTE_CORES = 6;
 
-  @Option(names = "--lanes", description = "How many runs at once. Each takes four cores.")
-  int count = Math.max(1, (Runtime.getRuntime().availableProcessors() - 2) / WIDTH);
+  @Option(names = "--cores", description = "How many of the machine's cores to run on.")
+  int budget = Runtime.getRuntime().availableProcessors() - 2;
 
   interface Job<T> {
     T run(Jvm.Cores cores) throws Exception;
   }
 
   /** Uses the last cores, which leaves the first to this process and the kernel. */
-  <T> List<T> run(List<Job<T>> jobs) throws InterruptedException, ExecutionException {
+  <T> List<T> run(int width, List<Job<T>> jobs) throws InterruptedException, ExecutionException {
     int cores = Runtime.getRuntime().availableProcessors();
-    if (count < 1 || count * WIDTH > cores) {
-      throw new IllegalArgumentException(count + " lanes do not fit on " + cores + " cores");
+    int count = Math.min(budget, cores) / width;
+    if (count < 1) {
+      throw new IllegalArgumentException("a run needs " + width + " cores; see --cores");
     }
     BlockingQueue<Jvm.Cores> free = new LinkedBlockingQueue<>();
     for (int lane = 1; lane <= count; lane++) {
-      free.add(new Jvm.Cores(cores - lane * WIDTH, WIDTH));
+      free.add(new Jvm.Cores(cores - lane * width, width));
     }
     ExecutorService threads = Executors.newFixedThreadPool(count);
     try {

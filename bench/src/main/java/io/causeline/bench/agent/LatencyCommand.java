@@ -57,16 +57,23 @@ public final class LatencyCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     Path file = results != null ? results : Files.createTempFile("agent-p99", ".txt");
     List<Case> cases = cases().stream().filter(it -> it.name().matches(only)).toList();
-    List<Lanes.Job<Boolean>> jobs = new ArrayList<>();
-    for (int round = 0; round < rounds; round++) {
-      cases.forEach(it -> jobs.add(cores -> attempt(it, cores, file)));
-    }
-    long failed = lanes.run(jobs).stream().filter(succeeded -> !succeeded).count();
+    long failed = runAll(false, cases, file) + runAll(true, cases, file);
     List<String> lines = Files.readAllLines(file);
     System.out.println("case, runs, untreated p50/p99 in us, change in p50, change in p99");
     cases.forEach(it -> report(it.name(), lines));
     System.out.println(failed + " runs failed; the rest are in " + file);
     return failed == 0 ? 0 : 1;
+  }
+
+  /** Returns how many runs failed. */
+  private long runAll(boolean remote, List<Case> cases, Path file) throws Exception {
+    List<Lanes.Job<Boolean>> jobs = new ArrayList<>();
+    for (int round = 0; round < rounds; round++) {
+      cases.stream()
+          .filter(it -> it.trial().remote() == remote)
+          .forEach(it -> jobs.add(cores -> attempt(it, cores, file)));
+    }
+    return lanes.run(Trial.cores(remote), jobs).stream().filter(succeeded -> !succeeded).count();
   }
 
   private List<Case> cases() {
@@ -75,10 +82,14 @@ public final class LatencyCommand implements Callable<Integer> {
       for (boolean paired : List.of(false, true)) {
         String group = (remote ? "remote-" : "local-") + (paired ? "paired-" : "separate-");
         int seconds = paired ? pairedSeconds : separateSeconds;
-        Trial steady = new Trial(remote, 3_750, Treatment.AGENT, paired, seconds);
+        // Few enough for Artery's cache of paths, as when messages go through shard regions.
+        int actors = remote ? 200 : 50_000;
+        Trial steady = new Trial(remote, actors, 3_750, Treatment.AGENT, paired, seconds);
         cases.add(new Case(group + "steady", steady));
         cases.add(
-            new Case(group + "burst", new Trial(remote, 37_500, Treatment.AGENT, paired, seconds)));
+            new Case(
+                group + "burst",
+                new Trial(remote, actors, 37_500, Treatment.AGENT, paired, seconds)));
         cases.add(new Case(group + "stalled", steady.with(Treatment.AGENT_WITH_MONITORS_STALLED)));
         cases.add(new Case(group + "control", steady.with(Treatment.NONE)));
         if (paired) {

@@ -60,7 +60,8 @@ final class OpenLoop {
     }
   }
 
-  private OpenLoop(int armCount, int port, int peerPort) throws ReflectiveOperationException {
+  private OpenLoop(int armCount, int port, int peerPort, int actors)
+      throws ReflectiveOperationException {
     remote = port != 0;
     arms = new Arm[armCount];
     // Whichever is made first gets the older part of the heap, so that is left to chance.
@@ -70,7 +71,7 @@ final class OpenLoop {
       Class<?> type = armCount == 1 ? Freight.class : copyOfFreight(index);
       Arm arm = new Arm();
       Object[] settings = {
-        remote ? 5_000 : 50_000,
+        actors,
         remote ? 2 : 3,
         Hop.PER_FLOW,
         remote ? 0 : 20_000,
@@ -83,14 +84,17 @@ final class OpenLoop {
     }
   }
 
-  /** Arguments: arms, port, peer's port, rate (0 for the peer), seconds, whether to add a delay. */
+  /**
+   * Arguments: arms, port, peer's port, rate (0 for the peer), seconds, actors, whether to add a
+   * delay.
+   */
   public static void main(String[] args) throws ReflectiveOperationException, IOException {
-    int[] numbers = Arrays.stream(args).limit(5).mapToInt(Integer::parseInt).toArray();
-    OpenLoop loop = new OpenLoop(numbers[0], numbers[1], numbers[2]);
+    int[] numbers = Arrays.stream(args).limit(6).mapToInt(Integer::parseInt).toArray();
+    OpenLoop loop = new OpenLoop(numbers[0], numbers[1], numbers[2], numbers[5]);
     System.out.println("ready");
     if (numbers[3] > 0) {
       System.in.read();
-      loop.measure(numbers[3], numbers[4] * SECOND, Boolean.parseBoolean(args[5]));
+      loop.measure(numbers[3], numbers[4] * SECOND, Boolean.parseBoolean(args[6]));
     }
     System.in.readAllBytes();
     System.exit(0);
@@ -152,7 +156,7 @@ final class OpenLoop {
     return from;
   }
 
-  /** A remote node has two cores and cannot spare one to spin. */
+  /** A remote node needs its cores for Artery, and cannot spare one to spin. */
   private void awaitTime(long time) {
     for (long left; (left = time - System.nanoTime()) > 0; ) {
       if (remote) {

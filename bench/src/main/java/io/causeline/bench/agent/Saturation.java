@@ -40,7 +40,6 @@ final class Saturation {
     for (long end = System.nanoTime() + WARM_UP_NANOS; System.nanoTime() - end < 0; ) {
       spurt();
     }
-    Thread.sleep(300);
     System.out.println("measuring");
     double[] nanos = new double[SPURTS];
     long allocated = dispatchersAllocation();

@@ -1,6 +1,5 @@
 package io.causeline.bench.agent;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -21,18 +20,19 @@ public final class TrafficCommand implements Callable<Integer> {
   @Option(names = "--seconds", description = "The length of a run.")
   int seconds = 30;
 
+  @Option(names = "--actors", description = "Actors on a node.")
+  int actors = 5_000;
+
   @Mixin Lanes lanes;
 
   @Override
   public Integer call() throws Exception {
-    List<Lanes.Job<Trial.Outcome>> jobs = new ArrayList<>();
     for (boolean remote : List.of(false, true)) {
-      Trial trial = new Trial(remote, 3_750, Trial.Treatment.AGENT, false, seconds);
-      jobs.addAll(Collections.nCopies(runs, cores -> trial.run(cores, List.of())));
+      Trial trial = new Trial(remote, actors, 3_750, Trial.Treatment.AGENT, false, seconds);
+      List<Lanes.Job<Trial.Outcome>> jobs =
+          Collections.nCopies(runs, cores -> trial.run(cores, List.of()));
+      print(remote ? "remote" : "local", lanes.run(Trial.cores(remote), jobs));
     }
-    List<Trial.Outcome> outcomes = lanes.run(jobs);
-    print("local", outcomes.subList(0, runs));
-    print("remote", outcomes.subList(runs, 2 * runs));
     return 0;
   }
 

@@ -9,7 +9,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * @param rate messages a second a node
  */
-record Trial(boolean remote, int rate, Treatment treatment, boolean paired, int seconds) {
+record Trial(
+    boolean remote, int actors, int rate, Treatment treatment, boolean paired, int seconds) {
   /** Below the ports that the kernel hands out, and apart from those of other runs. */
   private static final int FIRST_PORT = 21_000;
 
@@ -36,8 +37,12 @@ record Trial(boolean remote, int rate, Treatment treatment, boolean paired, int 
    */
   record Outcome(double[] latencies, double bytesPerMessage, double senderShare) {}
 
+  static int cores(boolean remote) {
+    return remote ? Lanes.REMOTE_CORES : Lanes.LOCAL_CORES;
+  }
+
   Trial with(Treatment other) {
-    return new Trial(remote, rate, other, paired, seconds);
+    return new Trial(remote, actors, rate, other, paired, seconds);
   }
 
   Outcome run(Jvm.Cores cores, List<String> jvmFlags) throws Exception {
@@ -64,7 +69,16 @@ record Trial(boolean remote, int rate, Treatment treatment, boolean paired, int 
       throws Exception {
     boolean delay = treatment == Treatment.DELAY;
     return new Jvm(
-        cores, flags, OpenLoop.class, paired ? 2 : 1, port, peerPort, ownRate, seconds, delay);
+        cores,
+        flags,
+        OpenLoop.class,
+        paired ? 2 : 1,
+        port,
+        peerPort,
+        ownRate,
+        seconds,
+        actors,
+        delay);
   }
 
   private Outcome observe(Jvm source, Sink sink) throws Exception {
