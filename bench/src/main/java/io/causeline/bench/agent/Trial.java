@@ -1,8 +1,12 @@
 package io.causeline.bench.agent;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /**
  * One run of {@link OpenLoop}, in one JVM or two.
@@ -54,7 +58,7 @@ record Trial(
       if (paired) {
         flags.add(Jvm.unweaver());
       }
-      int port = remote ? FIRST_PORT + 4 * TRIALS.getAndIncrement() % PORTS : 0;
+      int port = remote ? fourFreePorts() : 0;
       try (Jvm source = start(remote ? cores.half(0) : cores, flags, port, port + 2, rate);
           Jvm peer = remote ? start(cores.half(1), flags, port + 2, port, 0) : null) {
         if (peer != null) {
@@ -62,6 +66,22 @@ record Trial(
         }
         return observe(source, sink);
       }
+    }
+  }
+
+  private static int fourFreePorts() {
+    return IntStream.generate(() -> FIRST_PORT + 4 * TRIALS.getAndIncrement() % PORTS)
+        .limit(PORTS)
+        .filter(first -> IntStream.range(first, first + 4).allMatch(Trial::isFree))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket unused = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException taken) {
+      return false;
     }
   }
 
