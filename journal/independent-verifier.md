@@ -1,0 +1,63 @@
+# Checking the monitors from outside
+
+## The problem
+
+The promises are about what really happened, and the engine sees only what its agents record. A check that reads the
+agents' records, or reuses the engine's search, would repeat their mistakes. So the application logs its own sends and
+receives, and a second implementation of the rule language judges that log. It was written without reading the engine,
+from the written semantics and the wire format. The two share the parsed rules, the evaluator of `where`, and the hash
+that gaps use to name key ranges.
+
+It also had to judge 450 million messages in 10 minutes on 8 cores and 32 GiB.
+
+## The log
+
+One file for each node, under one lock, rather than one for each thread. An actor moves between threads, so files by
+thread would need a merge to recover its order, and that merge would be ordering code that could be wrong. With one
+file, the actor's order is the file's order and a send's id is its position. A receive names only its send. The budget
+was 24 bytes a message; the reference workload takes 16.5. The lock's cost on a busy real JVM was not measured.
+
+## The layout
+
+These were weighed on paper, for about a billion events. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Vector clocks or a closure | Millions of actors. The closure survives as the verifier's own test, on runs of 300 events |
+| Events in file order, with lane, previous and next columns | 18.5 bytes an event, which with the indexes leaves too little memory for the mapped files |
+| Events renumbered so that each actor's are consecutive | Chosen: 14 bytes an event. An actor's order is a comparison of two ints, and an event's actor and step are each a rank in a bit set |
+
+Renumbering needs a temporary column of 4 GB. Reading the files once more was cheaper than holding it, so the column of
+file positions serves as that map until the last pass. The first measurement met the target (see docs/performance.md),
+so nothing was tuned. That machine had memory to spare, so a page cache squeezed to 32 GiB is untested.
+
+Searches stop at the two events' times, which is sound only if time never falls along an edge. Across machines it can.
+Widening each search by the clocks' stated error would trust that statement; instead the loader moves such receives,
+and what follows them, up to the send's time.
+
+## Three answers
+
+The application and the agent time one event at different moments, so a verdict that hangs on a few milliseconds cannot
+be called. Each question about a window has the answers yes, no and maybe, and a report of a maybe is neither required
+nor false. Order and step counts get no such slack, and the property test runs with none unless it skews the clocks.
+
+Event ids in reports are opaque, on purpose: decoding them would tie the verifier to the recorder. A chain is laid over
+the log by description instead, and its links narrow the candidates.
+
+## What the property test found
+
+The engine's first version failed 178 of 3,000 cases, with no false link and no crash. The faults were:
+
+- an ask's reply counted as caused by the step that set up its continuation, which gave wrong verdicts for `cause`;
+- chains built before the batch with a cause had arrived;
+- reports that did not grow once they listed any match, and growth that left `complete` true;
+- needless gaps around an entity's hand-over, and in sequences.
+
+After those were fixed, 20 of 8,000 cases failed, and 18 of them were the verifier's own mistakes. The first guess for
+the largest group was that a node had been declared silent during a long pause. In fact the run paused for 70 s inside
+one step. A send that no rule names has no record of its own, so it expires with its step, and the verifier had aged it
+by its own time. It also asked for steps that had been lost, and for a path to "the actor" of a pattern that named two.
+One needless gap was the generator's fault: a declared kind fitted two actors with one id.
+
+The verifier cannot see `checkedThrough`, so the harness later gained a check of its own for it. That failed 1% of all
+cases at once, faultless ones included, which tens of thousands of cases had not shown.
