@@ -139,7 +139,7 @@ public final class Frames {
   private static Frame readBody(DataInputStream in) throws IOException {
     int type = in.readUnsignedByte();
     return switch (type) {
-      case BATCH -> new Frame.Batch(in.readAllBytes());
+      case BATCH -> new Frame.Batch(rest(in));
       case ACK -> new Frame.Ack(in.readLong());
       case RESEND -> new Frame.Resend(in.readLong());
       case PING -> new Frame.Ping(in.readLong());
@@ -151,14 +151,21 @@ public final class Frames {
       case REFUSED -> new Frame.Refused(readReason(in), in.readUTF());
       case PLAN -> {
         boolean off = in.readBoolean();
-        yield new Frame.Plan(in.readAllBytes(), off);
+        yield new Frame.Plan(rest(in), off);
       }
       case GOODBYE -> new Frame.Goodbye(in.readLong(), in.readBoolean(), in.readLong());
       default -> throw new ProtocolException("unknown frame type " + type);
     };
   }
 
-  private static Frame.Hello readHello(DataInputStream in) throws IOException {
+  /** Unlike {@code readAllBytes}, this takes no 8 KiB buffer for each of thousands of frames. */
+private static byte[] rest(DataInputStream in) throws IOException {
+byte[] bytes = new byte[in.available()];
+in.readFully(bytes);
+return bytes;
+}
+
+private static Frame.Hello readHello(DataInputStream in) throws IOException {
     if (in.readInt() != MAGIC) {
       throw new ProtocolException("the peer is not a Causeline agent");
     }
