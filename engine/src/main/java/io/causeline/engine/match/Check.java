@@ -31,6 +31,9 @@ final class Check {
   /** False where sharing a key is all that makes two events match, so no values need be read. */
   final boolean needsValues;
 
+  /** Events in chains. A rule that is broken all the time must not crowd out the others. */
+  final Budget chainBudget = new Budget(5_000, 10);
+
   /** The last time at which some node ran a plan from before this rule. */
   long blindThrough;
 

@@ -182,8 +182,7 @@ final class Counter {
       answer = answer.and(inTime(trial, record, clock));
     }
     if (answer != Answer.NO && check.hasSteps()) {
-      Answer admitted =
-          stepWindow.admits(check, trial.address, trial.record, trial.clock, record, state);
+      Answer admitted = stepWindow.admits(trial, record, state);
       answer =
           answer.and(
               unsure(

@@ -115,8 +115,9 @@ final class Evidence {
         chain.addCauses(match);
       }
     }
-    boolean onAbsence =
-        !clause.negated() && check.rule.history() != null && clause.relation().backward();
+    boolean onHistory =
+        check.closesWithHistory()
+            || (!clause.negated() && check.rule.history() != null && clause.relation().backward());
     return new Report(
         id,
         check.rule.name(),
@@ -129,7 +130,7 @@ final class Evidence {
         matched.stream().map(Event::id).toList(),
         clause.negated() ? null : clause.target().text(),
         chain.isComplete(),
-        onAbsence ? "history" : null,
+        onHistory ? "history" : null,
         Times.instant(settledAt),
         null,
         chain.events(),

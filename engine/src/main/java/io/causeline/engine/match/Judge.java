@@ -107,13 +107,16 @@ final class Judge {
     }
     if (check.hasSteps()) {
       trial.address = StepWindow.address(check, trial.bindings());
+      trial.interrupted =
+          view.cells.is(trial.cell, Cells.FLAGGED | Cells.LATE)
+              || (view.cells.is(trial.cell, Cells.AGED)
+                  && coverage.links(trial.clock, coverage.complete()) == Doubt.LOST);
     }
   }
 
   /** Closes the window if step N+1 has begun, and returns the doubt that it has done so unseen. */
   private Doubt countSteps(Trial trial, long until, Ruling ruling) {
-    Doubt uncounted =
-        stepWindow.count(trial.check, trial.address, trial.record, trial.clock, until, ruling);
+    Doubt uncounted = stepWindow.count(trial, until, ruling);
     ruling.stepsKnown = uncounted == Doubt.NONE;
     ruling.doubt(uncounted == Doubt.PENDING ? uncounted : Doubt.NONE, Cause.LOSS);
     if (ruling.steps > trial.check.clause.withinSteps()

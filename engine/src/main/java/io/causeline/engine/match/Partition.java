@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,7 @@ final class Partition {
   static final long STANDBY_LAG = GROWTH_MICROS + 1_000_000;
 
   /** Events and records that one clause may look at in a second, in one partition. */
-  private static final long WORK_PER_SECOND = 4_000_000;
+  private static final long WORK_PER_SECOND = 1_000_000;
 
   private static final int BLANKETS_MAX = 256;
   private static final int REPORTS_REMEMBERED = 4096;
@@ -69,7 +68,7 @@ final class Partition {
   long sweptAt;
   long waitingOn;
   private long shedFrom;
-  private long[] workSpentUntil = new long[0];
+  private final List<Budget> workBudgets = new ArrayList<>();
   private final Object2IntLinkedOpenHashMap<String> reported = new Object2IntLinkedOpenHashMap<>();
 
   Partition(int number, Arena arena) {
@@ -162,16 +161,11 @@ final class Partition {
   }
 
   /** Each clause has its own budget, so that a costly rule costs only its own verdicts. */
-  boolean isOverBudget(Check check, long now) {
-    return check.index < workSpentUntil.length && workSpentUntil[check.index] > now + 2_000_000;
-  }
-
-  void spend(Check check, long work, long now) {
-    if (check.index >= workSpentUntil.length) {
-      workSpentUntil = Arrays.copyOf(workSpentUntil, check.index + 1);
+  Budget workBudget(Check check) {
+    while (workBudgets.size() <= check.index) {
+      workBudgets.add(new Budget(WORK_PER_SECOND, 4));
     }
-    workSpentUntil[check.index] =
-        Math.max(workSpentUntil[check.index], now) + work * 1_000_000 / WORK_PER_SECOND;
+    return workBudgets.get(check.index);
   }
 
   /** Whether this report went out lately with these matching events. */

@@ -81,11 +81,13 @@ final class Prosecutor {
   long prosecute(Check check, int cell) {
     Cells cells = view.cells;
     Partition partition = view.partition;
-    if (partition.isOverBudget(check, coverage.frontier())) {
+    if (partition.workBudget(check).isSpent(coverage.frontier())) {
       return abandon(check, cell, Cause.BUDGET);
     }
     long workBefore = work.getAsLong();
-    boolean paired = cells.is(cell, Cells.JUDGED) && !cells.is(cell, Cells.UNSURE);
+    // A copy that stood by has let events pass without holding them against this trigger.
+    boolean sawAll = !cells.is(cell, Cells.UNSURE);
+    boolean paired = cells.is(cell, Cells.JUDGED) && sawAll;
     cells.set(cell, Cells.UNSURE, !partition.acting);
     due = KeyedCells.NEVER;
     keptUntil = 0;
@@ -102,7 +104,9 @@ final class Prosecutor {
       boolean keepsState =
           trials.size() == 1 && check.earlier.isEmpty() && !cells.is(cell, Cells.SETTLED);
       trial.unmatchedThrough =
-          keepsState && cells.is(cell, Cells.UNMATCHED) ? Stamp.clock(cells.state(cell)) : 0;
+          keepsState && sawAll && cells.is(cell, Cells.UNMATCHED)
+              ? Stamp.clock(cells.state(cell))
+              : 0;
       judge.judge(trial, keepsState ? cells.state(cell) : 0, ruling);
       if (!keepsState
           && check.hasSteps()
@@ -124,7 +128,7 @@ final class Prosecutor {
     if (triggers.doubts.doubt != Doubt.NONE) {
       doubtTrigger(check, cell);
     }
-    partition.spend(check, work.getAsLong() - workBefore, coverage.frontier());
+    partition.workBudget(check).spend(work.getAsLong() - workBefore, coverage.frontier());
     return conclude(check, cell, !trials.isEmpty());
   }
 
@@ -222,6 +226,10 @@ final class Prosecutor {
       if (view.partition.hasSaid(id, content)) {
         return;
       }
+      if (trial.check.chainBudget.isSpent(coverage.frontier())) {
+        flag(bare.check, bare.cell, Cause.FLOOD, trial, null);
+        return;
+      }
       report = evidence.report(id, trial, ruling, matches, at);
       if (report != null && !report.complete() && latestClock(report) > coverage.complete()) {
         // The rest of the chain may be on its way from a node that lags.
@@ -233,6 +241,7 @@ final class Prosecutor {
     if (report == null) {
       flag(bare.check, bare.cell, Cause.LOSS, trial, null);
     } else {
+      bare.check.chainBudget.spend(report.events().size(), coverage.frontier());
       output.reports.add(report);
     }
   }
@@ -242,10 +251,10 @@ final class Prosecutor {
   }
 
   private void doubt(Trial bare) {
-    if (view.cells.is(bare.cell, Cells.SETTLED)) {
-      keepUntil(view.cells.state(bare.cell));
-    } else if (ruling.doubt == Doubt.PENDING) {
+    if (ruling.doubt == Doubt.PENDING) {
       await(bare.cell);
+    } else if (view.cells.is(bare.cell, Cells.SETTLED)) {
+      keepUntil(view.cells.state(bare.cell));
     } else if (!view.partition.acting) {
       keepUntil(1);
     } else if (!ruling.closed || ruling.settledAt > view.partition.coveredByOthers) {
@@ -269,12 +278,17 @@ final class Prosecutor {
 
   private @Nullable Report suspect(Trial trial) {
     String id = Evidence.reportId(trial, Stamp.NONE);
-    if (output.suspectsLeft <= 0 || view.partition.hasSaid("suspect " + id, LongArrayList.of())) {
+    if (output.suspectsLeft <= 0
+        || trial.check.chainBudget.isSpent(coverage.frontier())
+        || view.partition.hasSaid("suspect " + id, LongArrayList.of())) {
       return null;
     }
     view.partition.said("suspect " + id, LongArrayList.of());
     output.suspectsLeft--;
-    return evidence.report(id, trial, ruling, counter.matching(trial), ruling.settledAt);
+    Report suspect = evidence.report(id, trial, ruling, counter.matching(trial), ruling.settledAt);
+    trial.check.chainBudget.spend(
+        suspect == null ? 0 : suspect.events().size(), coverage.frontier());
+    return suspect;
   }
 
   private void clearSuspect(Trial bare) {

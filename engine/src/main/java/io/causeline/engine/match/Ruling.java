@@ -27,6 +27,7 @@ final class Ruling {
     HISTORY("the trigger lies outside its key's known history"),
     LATE("the trigger arrived after its key's earlier events had been dropped"),
     BUDGET("the rule is over its budget"),
+    FLOOD("the rule is broken too often for every violation to be reported"),
     REMOVED("the rule was changed or removed while the match was open");
 
     final String text;

@@ -62,21 +62,22 @@ final class StepWindow {
   }
 
   /** Whether an event of the actor came before step N+1 began. */
-  Answer admits(
-      Check check, long address, long trigger, long triggerClock, long record, long state) {
+  Answer admits(Trial trial, long record, long state) {
     lastWalk = Doubt.NONE;
-    if (!graph.load(record, event) || latest(address).isShared(address, triggerClock)) {
+    if (!graph.load(record, event) || isUncountable(trial, state)) {
       return Answer.UNKNOWN;
     }
-    int room = check.clause.withinSteps() - Stamp.index(state);
-    long last = event.onStrand ? latest(address).of(address) : record;
+    int room = trial.check.clause.withinSteps() - Stamp.index(state);
+    long last = event.onStrand ? latest(trial.address).of(trial.address) : record;
     lastWalk =
-        walk(last, Math.max(triggerClock, Stamp.clock(state) + 1), event.clock, record, room + 1);
+        walk(last, Math.max(trial.clock, Stamp.clock(state) + 1), event.clock, record, room + 1);
     if (steps.size() <= room) {
-      boolean blind = event.onStrand && coverage.links(triggerClock, event.clock) != Doubt.NONE;
+      boolean blind = event.onStrand && coverage.links(trial.clock, event.clock) != Doubt.NONE;
       return lastWalk == Doubt.NONE && !blind ? Answer.YES : Answer.UNKNOWN;
     }
-    return Stamp.index(state) > 0 ? Answer.NO : search.before(trigger, steps.topLong(), null).not();
+    return Stamp.index(state) > 0
+        ? Answer.NO
+        : search.before(trial.record, steps.topLong(), null).not();
   }
 
   /** Whether {@link #admits} could not tell only because a hand-off is still arriving. */
@@ -85,27 +86,39 @@ final class StepWindow {
   }
 
   /** Counts the steps up to a time into the ruling, or returns what keeps it from that. */
-  Doubt count(
-      Check check, long address, long trigger, long triggerClock, long until, Ruling ruling) {
+  Doubt count(Trial trial, long until, Ruling ruling) {
     int before = Stamp.index(ruling.state);
-    long from = Math.max(triggerClock, Stamp.clock(ruling.state) + 1);
+    long from = Math.max(trial.clock, Stamp.clock(ruling.state) + 1);
     Doubt doubt =
-        latest(address).isShared(address, triggerClock)
+        isUncountable(trial, ruling.state)
             ? Doubt.LOST
-            : walk(latest(address).of(address), from, until, Stamp.NONE, Integer.MAX_VALUE);
+            : walk(
+                latest(trial.address).of(trial.address),
+                from,
+                until,
+                Stamp.NONE,
+                Integer.MAX_VALUE);
     if (doubt != Doubt.NONE) {
       return doubt;
     }
-    int after = before > 0 ? steps.size() : countAfter(trigger);
+    int after = before > 0 ? steps.size() : countAfter(trial.record);
     if (after < 0) {
       return coverage.unknownAt(until);
     }
-    ruling.steps = Math.min(before + after, check.clause.withinSteps() + 1);
+    ruling.steps = Math.min(before + after, trial.check.clause.withinSteps() + 1);
     ruling.lastStep = after == 0 ? Stamp.NONE : steps.getLong(before + after - ruling.steps);
-    if (ruling.steps <= check.clause.withinSteps() && coverage.links(from, until) == Doubt.NONE) {
+    if (ruling.steps <= trial.check.clause.withinSteps()
+        && coverage.links(from, until) == Doubt.NONE) {
       ruling.state = Stamp.tick(Math.max(until, from - 1), ruling.steps);
     }
     return Doubt.NONE;
+  }
+
+  /** A count that was interrupted cannot be taken up again once the steps since have expired. */
+  private boolean isUncountable(Trial trial, long state) {
+    return latest(trial.address).isShared(trial.address, trial.clock)
+        || (trial.interrupted
+            && Math.max(trial.clock, Stamp.clock(state)) <= graph.log().horizon());
   }
 
   /** The steps that a ruling counted, earliest first, as far as they can still be found. */

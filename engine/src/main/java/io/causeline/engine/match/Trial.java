@@ -28,6 +28,9 @@ final class Trial {
   /** The actor whose steps are counted. */
   long address;
 
+  /** Whether a loss may have kept some of those steps from being counted. */
+  boolean interrupted;
+
   /** Whether older events have been paired with this trigger already. */
   boolean onlyFresh;
 

@@ -18,14 +18,18 @@ import org.jspecify.annotations.Nullable;
 /** Finds the values of the {@code when} variables with which an event is a trigger. */
 final class Triggers {
   /** A sequence that takes more events and records than this leaves its trigger unchecked. */
-  private static final int WORK_MAX = 1_000_000;
+  private static final int WORK_MAX = 300_000;
+
+  /** Reading and binding an event costs about this many visits of a search. */
+  private static final int WORK_PER_EVENT = 5;
 
   private final KeyView view;
   private final Routes routes;
   private final Search search;
   private final Coverage coverage;
   private final List<Trial> found = new ArrayList<>();
-  private final Set<List<@Nullable Object>> seen = new HashSet<>();
+  private Set<List<@Nullable Object>> seen = new HashSet<>();
+  private Set<List<Object>> tried = new HashSet<>();
 
   /** Holds the doubt that there are more values than were found. */
   final Ruling doubts = new Ruling();
@@ -59,8 +63,9 @@ final class Triggers {
       doubts.doubt(coverage.unknownAt(clock), Cause.LOSS);
       return found;
     }
-    if (!seen.isEmpty()) {
-      seen.clear();
+    if (!seen.isEmpty() || !tried.isEmpty()) {
+      seen = new HashSet<>();
+      tried = new HashSet<>();
     }
     workLimit = work + search.work() + WORK_MAX;
     for (@Nullable Object[] bindings : own(check, fact)) {
@@ -135,7 +140,8 @@ final class Triggers {
       if (!view.isOf(cell, slot) || view.cells.clock(cell) > bare.clock) {
         continue;
       }
-      boolean overBudget = ++work + search.work() > workLimit;
+      work += WORK_PER_EVENT;
+      boolean overBudget = work + search.work() > workLimit;
       Fact fact = overBudget ? null : view.fact(cell);
       if (fact == null) {
         doubts.doubt(Doubt.LOST, overBudget ? Cause.BUDGET : Cause.LOSS);
@@ -147,7 +153,9 @@ final class Triggers {
           bindings,
           (matches, more) -> {
             Answer answer = sure.and(matches).and(follows(last, fact.vertex().id));
-            if (answer != Answer.NO) {
+            // What can follow depends only on this event and the values so far.
+            if (answer != Answer.NO
+                && tried.add(List.of(slot.id, fact.vertex().id, answer, Arrays.asList(more)))) {
               earlier.add(fact.vertex().id);
               extend(bare, trigger, more, earlier, answer);
               earlier.remove(earlier.size() - 1);

@@ -26,6 +26,7 @@ final class Outbox {
 
   private static final long STUCK_MICROS = 2_000_000;
   private static final int WAITING_MAX = 2_000;
+  private static final int WAITING_EVENTS_MAX = 30_000;
 
   private final Ledger ledger;
   private final Map<String, Report> reports = new LinkedHashMap<>();
@@ -56,7 +57,8 @@ final class Outbox {
   }
 
   boolean full() {
-    return reports.size() + gaps.size() > WAITING_MAX;
+    int events = reports.values().stream().mapToInt(report -> report.events().size()).sum();
+    return reports.size() + gaps.size() > WAITING_MAX || events > WAITING_EVENTS_MAX;
   }
 
   boolean stuck(long now) {

@@ -159,13 +159,13 @@ public final class Frames {
   }
 
   /** Unlike {@code readAllBytes}, this takes no 8 KiB buffer for each of thousands of frames. */
-private static byte[] rest(DataInputStream in) throws IOException {
-byte[] bytes = new byte[in.available()];
-in.readFully(bytes);
-return bytes;
-}
+  private static byte[] rest(DataInputStream in) throws IOException {
+    byte[] bytes = new byte[in.available()];
+    in.readFully(bytes);
+    return bytes;
+  }
 
-private static Frame.Hello readHello(DataInputStream in) throws IOException {
+  private static Frame.Hello readHello(DataInputStream in) throws IOException {
     if (in.readInt() != MAGIC) {
       throw new ProtocolException("the peer is not a Causeline agent");
     }

@@ -1,0 +1,26 @@
+package io.causeline.engine.match;
+
+/**
+ * An allowance for each second of the run, of which a few seconds' worth may be spent at once.
+ * Threads that share one may overspend it a little.
+ */
+final class Budget {
+  private static final long SECOND = 1_000_000;
+
+  private final long perSecond;
+  private final long creditMicros;
+  private long paidOffAt;
+
+  Budget(long perSecond, int secondsAtOnce) {
+    this.perSecond = perSecond;
+    this.creditMicros = secondsAtOnce * SECOND;
+  }
+
+  boolean isSpent(long now) {
+    return paidOffAt > now + creditMicros;
+  }
+
+  void spend(long amount, long now) {
+    paidOffAt = Math.max(paidOffAt, now) + amount * SECOND / perSecond;
+  }
+}
