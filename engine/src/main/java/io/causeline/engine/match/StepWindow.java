@@ -103,7 +103,7 @@ final class StepWindow {
     }
     int after = before > 0 ? steps.size() : countAfter(trial.record);
     if (after < 0) {
-      return coverage.unknownAt(until);
+      return coverage.unknownAt(graph.load(steps.getLong(~after), at) ? at.clock : 0);
     }
     ruling.steps = Math.min(before + after, trial.check.clause.withinSteps() + 1);
     ruling.lastStep = after == 0 ? Stamp.NONE : steps.getLong(before + after - ruling.steps);
@@ -132,15 +132,13 @@ final class StepWindow {
     return ascending;
   }
 
-  /** How many of the walked steps are after the trigger, or -1. Usually all are. */
+  /** How many of the walked steps are after the trigger; usually all are. If a step's order is unknown, the result is its index, complemented. */
   private int countAfter(long trigger) {
     int after = 0;
     int notAfter = steps.size();
     for (int probe = notAfter - 1; after < notAfter; probe = (after + notAfter) / 2) {
       Answer answer = search.before(trigger, steps.getLong(probe), null);
-      if (answer == Answer.UNKNOWN) {
-        return -1;
-      }
+      if (answer == Answer.UNKNOWN) { return ~probe; }
       after = answer == Answer.YES ? probe + 1 : after;
       notAfter = answer == Answer.YES ? notAfter : probe;
     }
