@@ -1,0 +1,1 @@
+"""Holds a running cluster to its documented promises, from the outside."""

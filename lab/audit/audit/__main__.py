@@ -1,0 +1,154 @@
+"""The command line. Exit codes: 0 all promises kept, 1 one was broken, 2 bad input."""
+
+import argparse
+import json
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+from pathlib import Path
+
+from . import abuse, scenarios
+from .checker import check
+from .cluster import Cluster
+from .history import History
+from .recorder import Recorder
+from .timing import RECOVERY_SECONDS, WINDOW_SECONDS, Timing
+from .trial import Trial
+
+SCENARIOS = {
+    scenario.__name__.replace("_", "-"): scenario
+    for scenario in (
+        scenarios.healthy,
+        scenarios.two_killed,
+        scenarios.bad_disks,
+        scenarios.all_killed,
+        scenarios.no_majority,
+        scenarios.membership,
+        scenarios.node_killed,
+        scenarios.node_paused,
+        abuse.burst,
+        abuse.flood,
+        abuse.full_disk,
+        abuse.slow_readers,
+        abuse.garbage,
+    )
+}
+
+
+def record(options: argparse.Namespace) -> bool:
+    stop = threading.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(number, lambda *_: stop.set())
+    recorder = Recorder(
+        options.record,
+        options.cluster.split(","),
+        options.credentials,
+        options.timeout,
+        options.apply_every,
+    )
+    recorder.start()
+    stop.wait(options.seconds)
+    recorder.finish()
+    return True
+
+
+def judge(options: argparse.Namespace) -> bool:
+    history = History.read(options.record)
+    outages = [(lost - history.wall, back - history.wall) for lost, back in options.outage]
+    timing = Timing(history, outages, options.recovery, options.window)
+    outcome = check(timing, json.loads(options.verdict.read_text()))
+    print(f"Times are seconds after Unix time {history.wall:.1f}.\n{outcome.text()}")
+    return outcome.kept()
+
+
+def suite(options: argparse.Namespace) -> bool:
+    if unknown := set(options.names) - set(SCENARIOS):
+        raise ValueError(f"no scenario {', '.join(unknown)}; there are {', '.join(SCENARIOS)}")
+    return all([try_scenario(name, options) for name in options.names or SCENARIOS])
+
+
+def try_scenario(name: str, options: argparse.Namespace) -> bool:
+    folder = Path(tempfile.mkdtemp(prefix=f"causeline-{name}."))
+    cluster = Cluster(options.causeline, folder, options.port)
+    trial = Trial(cluster)
+    try:
+        SCENARIOS[name](trial)
+        passed, text = trial.outcome.kept(), trial.outcome.text(broken_only=True)
+    except AssertionError as failure:
+        passed, text = False, str(failure)
+    finally:
+        trial.recorder.stopping.set()
+        cluster.close()
+    if passed:
+        shutil.rmtree(folder)
+    else:
+        text += f"\nThe load began at {trial.began:.1f}. The logs and the record are in {folder}"
+    print(f"{'PASSED' if passed else 'FAILED'}: {name}\n{text}\n", flush=True)
+    return passed
+
+
+def parser() -> argparse.ArgumentParser:
+    root = argparse.ArgumentParser(prog="lab/audit/run")
+    commands = root.add_subparsers(required=True, metavar="COMMAND")
+
+    command = commands.add_parser("record", help="poll every monitor, until SIGTERM")
+    command.set_defaults(action=record)
+    command.add_argument("record", type=Path, help="a new file")
+    command.add_argument("--cluster", required=True, metavar="HOST:PORT,...")
+    command.add_argument("--credentials", type=Path, metavar="FOLDER")
+    command.add_argument("--seconds", type=float, help="stop after this long")
+    command.add_argument("--timeout", type=float, default=10, help="seconds for a call (10)")
+    command.add_argument(
+        "--apply-every",
+        type=float,
+        default=0,
+        metavar="SECONDS",
+        help="install the rules again with a new comment; needs an admin's credentials",
+    )
+
+    command = commands.add_parser("check", help="hold a record to the promises")
+    command.set_defaults(action=judge)
+    command.add_argument("record", type=Path)
+    command.add_argument("verdict", type=Path, help="the output of causeline verify --json")
+    command.add_argument(
+        "--outage",
+        nargs=2,
+        type=float,
+        action="append",
+        default=[],
+        metavar=("FROM", "TO"),
+        help="Unix times between which you took the majority away",
+    )
+    command.add_argument(
+        "--recovery",
+        type=float,
+        default=RECOVERY_SECONDS,
+        help="seconds allowed after an outage (%(default)s)",
+    )
+    command.add_argument(
+        "--window",
+        type=float,
+        default=WINDOW_SECONDS,
+        help="the rules' longest window, in seconds (%(default)s)",
+    )
+
+    command = commands.add_parser("suite", help="run fault scenarios on this machine")
+    command.set_defaults(action=suite)
+    command.add_argument("names", nargs="*", help=f"default: all of {', '.join(SCENARIOS)}")
+    command.add_argument("--causeline", type=Path, default=Path(__file__).parents[3] / "causeline")
+    command.add_argument("--port", type=int, default=7400, help="the first of 28 (%(default)s)")
+    return root
+
+
+def main() -> int:
+    options = parser().parse_args()
+    try:
+        return 0 if options.action(options) else 1
+    except (OSError, ValueError) as failure:
+        print(f"audit: {failure}", file=sys.stderr)
+        return 2
+
+
+sys.exit(main())

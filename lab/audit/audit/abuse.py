@@ -1,0 +1,107 @@
+"""Too much load, too little room, and clients that misbehave."""
+
+import os
+import random
+import resource
+import socket
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from .client import tls_context
+from .cluster import Cluster
+from .trial import Trial
+
+REFERENCE_RULES = (
+    Path(__file__).parents[2] / "workload/src/main/resources/io/causeline/workload/reference.rules"
+)
+FLOOD_RULE = """
+rule flood {
+  when any receives Book(shipment: s)
+  must be preceded by any sends Delivered(shipment: s) within 1s
+}
+"""
+
+
+def burst(trial: Trial) -> None:
+    """Ten times the load for 30 s, on five monitors that share two cores."""
+    cores = sorted(os.sched_getaffinity(0))
+    trial.cluster.launcher = ["taskset", "-c", f"{cores[0]},{cores[1]}"]
+    trial.load(100, "--burst", "10", "--burst-start", "40", "--burst-seconds", "30")
+    trial.judge()
+    trial.expect_gaps_end_by(80)
+    rate = trial.last_line("sim.log")["messagesPerSecond"]
+    planned = 150_000 * (70 + 10 * 30) / 100
+    trial.expect("traffic-unaffected", rate >= 0.95 * planned, f"{rate} of {planned} a second")
+    before, during = checking_rate(trial, 25, 40), checking_rate(trial, 40, 70)
+    best = max(checking_rate(trial, start, start + 10) for start in range(0, 90, 2))
+    trial.outcome.figures |= {"checkedBefore": before, "checkedInBurst": during, "best": best}
+    trial.expect("checking-goes-on", during >= 0.8 * best, f"{during} a second against {best}")
+
+
+def checking_rate(trial: Trial, start: float, end: float) -> int:
+    """Messages a second by the monitors' own count, in which each counts every message it reads."""
+
+    def checked_by(second: float) -> int:
+        early = (call for call in trial.history.healthy if call["got"] < trial.began + second)
+        return max(int((call["figures"] or {}).get("messagesCheckedTotal", 0)) for call in early)
+
+    return round((checked_by(end) - checked_by(start)) / (end - start))
+
+
+def flood(trial: Trial) -> None:
+    """Beside the reference rules, one that every shipment breaks: about 4,000 times a second."""
+    rules = trial.cluster.folder / "flood.rules"
+    rules.write_text(REFERENCE_RULES.read_text() + FLOOD_RULE)
+    trial.load(40, "--rules", str(rules))
+    trial.judge()
+
+
+def full_disk(trial: Trial) -> None:
+    """For 25 s, the leader and another monitor can make no file longer than 4 KiB."""
+    cluster = trial.cluster
+    trial.load(80)
+    trial.at(20)
+    victims = [cluster.monitors[i].pid for i in cluster.by_rank()[:2]]
+    for pid in victims:
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (4096, resource.RLIM_INFINITY))
+    trial.at(45)
+    for pid in victims:
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+    cluster.await_members()
+    trial.judge()
+
+
+def slow_readers(trial: Trial) -> None:
+    """On each monitor, 50 clients ask for the stream and never read it."""
+    trial.load(60)
+    with ExitStack() as readers:
+        for address in trial.cluster.addresses[:5] * 50:
+            reader = readers.enter_context(connect(trial.cluster, address, 3, "reader"))
+            reader.sendall(b"GET /api/v1/stream?after=0 HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n")
+        trial.judge()
+    trial.expect_no_gap()
+
+
+def garbage(trial: Trial) -> None:
+    """Random bytes on every port of every monitor, outside TLS and inside it."""
+    trial.load(60)
+    draw = random.Random(1)
+    for second in range(10, 50, 4):
+        trial.at(second)
+        for address in trial.cluster.addresses[:5]:
+            for offset, role in enumerate(("agent", "monitor", "monitor", "reader")):
+                for credential in (None, role):
+                    with suppress(OSError), connect(
+                        trial.cluster, address, offset, credential
+                    ) as to:
+                        to.sendall(draw.randbytes(draw.choice((3, 100, 100_000))))
+    trial.judge()
+    trial.expect_no_gap()
+
+
+def connect(cluster: Cluster, address: str, offset: int, role: str | None) -> socket.socket:
+    host, port = address.split(":")
+    plain = socket.create_connection((host, int(port) + offset), timeout=5)
+    if role is None:
+        return plain
+    return tls_context(cluster.admin.with_name(role)).wrap_socket(plain, server_hostname=host)

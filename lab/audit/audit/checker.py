@@ -1,0 +1,71 @@
+"""Runs every check on a record. The names are those in promises.md."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from . import safety
+from .client import Json
+from .timing import Timing
+
+SHOWN = 5
+WRONG = ("missed", "false", "falseLinks", "shortChains", "changed")
+FIGURES = ("messages", "violations", "reported", "underGap", "uncheckedShare", "late", "delayMaxMs")
+
+
+@dataclass
+class Outcome:
+    breaches: dict[str, list[str]]
+    figures: Json
+
+    def kept(self) -> bool:
+        return not any(self.breaches.values())
+
+    def text(self, broken_only: bool = False) -> str:
+        lines = []
+        for name, breaches in self.breaches.items():
+            if broken_only and not breaches:
+                continue
+            lines.append(f"{name}: " + (f"BROKEN {len(breaches)} times" if breaches else "kept"))
+            lines += [f"    {breach}" for breach in breaches[:SHOWN]]
+        return "\n".join([*lines, ", ".join(f"{k} {v}" for k, v in self.figures.items())])
+
+
+def check(timing: Timing, verdict: Json) -> Outcome:
+    """Judges a record together with what `causeline verify --json` said of the same run."""
+    history = timing.history
+    checks: dict[str, Iterable[str]] = {
+        "record-is-whole": safety.record_is_whole(history),
+        "ground-truth": ground_truth(timing, verdict),
+        "reports-stay": safety.reports_stay(history),
+        "gaps-stay": safety.gaps_stay(history),
+        "reports-only-grow": safety.reports_only_grow(history),
+        "one-id": safety.one_id(history),
+        "chains-are-graphs": safety.chains_are_graphs(history),
+        "one-feed": safety.one_feed(history),
+        "feed-is-current": safety.feed_is_current(history),
+        "rules-are-current": safety.rules_are_current(history),
+        "checked-through-rises": safety.checked_through_rises(history),
+        "checked-through-is-true": safety.checked_through_is_true(history),
+        "errors-are-documented": safety.errors_are_documented(history),
+        "reports-are-prompt": timing.reports_are_prompt(),
+        "checking-keeps-up": timing.checking_keeps_up(),
+        "gaps-are-prompt": timing.gaps_are_prompt(),
+        "gaps-close": timing.gaps_close(),
+        "minority-is-silent": timing.minority_is_silent(),
+        "cluster-time-is-steady": timing.cluster_time_is_steady(),
+    }
+    figures = {name: verdict[name] for name in FIGURES} | {
+        "gaps": len(history.gaps),
+        "calls": sum("code" in call for calls in history.calls.values() for call in calls),
+    }
+    return Outcome({name: list(breaches) for name, breaches in checks.items()}, figures)
+
+
+def ground_truth(timing: Timing, verdict: Json) -> Iterator[str]:
+    """`verify` does not know of outages, so with one its `late` gives way to the record's checks."""
+    wrong = [name for name in WRONG + (() if timing.outages else ("late",)) if verdict[name]]
+    if wrong:
+        yield ", ".join(f"{name} {verdict[name]}" for name in wrong)
+        yield from map(str, verdict["details"])
+    if verdict["violations"] < 100:
+        yield f"the run had only {verdict['violations']} violations"

@@ -1,0 +1,46 @@
+"""One connection to one monitor's HTTP API. It never retries and never asks another monitor."""
+
+import http.client
+import json
+import ssl
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+NO_ANSWER = 0
+HTTP_PORT_OFFSET = 3
+
+
+class Client:
+    def __init__(self, monitor: str, credentials: Path | None, timeout: float) -> None:
+        host, port = monitor.rsplit(":", 1)
+        http_port = int(port) + HTTP_PORT_OFFSET
+        self.monitor = monitor
+        if credentials is None:
+            self.connection = http.client.HTTPConnection(host, http_port, timeout=timeout)
+        else:
+            self.connection = http.client.HTTPSConnection(
+                host, http_port, timeout=timeout, context=tls_context(credentials)
+            )
+
+    def call(self, path: str, body: Json | None = None) -> tuple[int, Json]:
+        """GETs, or POSTs the body. With NO_ANSWER, a change may or may not have been made."""
+        try:
+            self.connection.request(
+                "GET" if body is None else "POST",
+                "/api/v1/" + path,
+                None if body is None else json.dumps(body),
+                {"Content-Type": "application/json"},
+            )
+            response = self.connection.getresponse()
+            return response.status, json.loads(response.read() or "{}")
+        except (OSError, http.client.HTTPException) as failure:
+            self.connection.close()
+            return NO_ANSWER, {"error": repr(failure)}
+
+
+def tls_context(credentials: Path) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=credentials / "ca.pem")
+    context.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
+    return context

@@ -1,0 +1,114 @@
+"""Monitors as processes on this machine, with TLS, and the things that can be done to them."""
+
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from .client import Client, Json
+
+VOTERS = 5
+PLACES = 7
+"""The voters, and spare addresses for monitors that join."""
+PORTS_EACH = 4
+
+
+class Cluster:
+    def __init__(self, causeline: Path, folder: Path, port: int) -> None:
+        self.causeline = causeline
+        self.folder = folder
+        self.addresses = [f"127.0.0.1:{port + PORTS_EACH * i}" for i in range(PLACES)]
+        self.members = list(range(VOTERS))
+        self.admin = folder / "credentials" / "admin"
+        self.monitors: dict[int, subprocess.Popen[bytes]] = {}
+        self.processes: list[subprocess.Popen[bytes]] = []
+        self.launcher: list[str] = []
+        """Words to put before a monitor's command, such as `taskset`."""
+        self.run("credentials", str(self.admin.parent), "--host", "127.0.0.1")
+
+    def spawn(self, log: str, command: list[str], jvm: str = "") -> subprocess.Popen[bytes]:
+        environment = os.environ | {
+            "CAUSELINE_CLUSTER": ",".join(self.addresses[i] for i in self.members),
+            "CAUSELINE_CREDENTIALS": str(self.admin),
+            "CAUSELINE_OPTS": jvm,
+        }
+        with (self.folder / log).open("ab") as output:
+            process = subprocess.Popen(command, stdout=output, stderr=output, env=environment)
+        self.processes.append(process)
+        return process
+
+    def run(self, *words: str) -> None:
+        if self.spawn("commands.log", [str(self.causeline), *words]).wait() != 0:
+            raise AssertionError(f"causeline {' '.join(words)} failed: see commands.log")
+
+    def data(self, monitor: int) -> Path:
+        return self.folder / f"monitor-{monitor}"
+
+    def start(self, *monitors: int) -> None:
+        for i in monitors:
+            command = [str(self.causeline), "monitor", "--dir", str(self.data(i))]
+            command += ["--address", self.addresses[i], "--log-size", "2g", "--state-size", "2g"]
+            command += ["--credentials", str(self.admin.with_name("monitor")), "--threads", "2"]
+            self.monitors[i] = self.spawn(f"monitor-{i}.log", self.launcher + command, "-Xmx2g")
+
+    def kill(self, *monitors: int) -> None:
+        for i in monitors:
+            self.monitors[i].kill()
+        for i in monitors:
+            self.monitors.pop(i).wait()
+
+    def signal(self, number: signal.Signals, *monitors: int) -> None:
+        for i in monitors:
+            self.monitors[i].send_signal(number)
+
+    def wipe(self, *monitors: int) -> None:
+        for i in monitors:
+            shutil.rmtree(self.data(i))
+
+    def damage(self, monitor: int) -> None:
+        """Overwrites 64 bytes in the middle of every file that is long enough."""
+        for path in self.data(monitor).rglob("*"):
+            if path.is_file() and path.stat().st_size >= 256:
+                with path.open("r+b") as file:
+                    file.seek(path.stat().st_size // 2)
+                    file.write(b"\xa5" * 64)
+
+    def client(self, monitor: int) -> Client:
+        return Client(self.addresses[monitor], self.admin, timeout=10)
+
+    def status(self) -> Json:
+        """The view of the first monitor that names no problem, or nothing."""
+        answers = (self.client(i).call("status") for i in self.monitors)
+        return next((body for code, body in answers if code == 200 and "problem" not in body), {})
+
+    def by_rank(self) -> list[int]:
+        """The members, with the leader first."""
+        leaders = [each["name"] for each in self.status()["monitors"] if each["leader"]]
+        return sorted(self.members, key=lambda i: self.addresses[i] not in leaders)
+
+    def await_members(self) -> None:
+        def whole() -> bool:
+            voting = {
+                m["name"] for m in self.status().get("monitors", []) if m["voter"] and m["up"]
+            }
+            return voting == {self.addresses[i] for i in self.members} and all(
+                self.client(i).call("ready")[0] == 200 for i in self.members
+            )
+
+        wait_until(whole, "every member votes and is ready")
+
+    def close(self) -> None:
+        for process in self.processes:
+            process.kill()
+            process.wait()
+
+
+def wait_until(condition: Callable[[], bool], what: str, seconds: float = 60) -> None:
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise AssertionError(f"waited {seconds} s in vain until {what}")
+        time.sleep(0.5)

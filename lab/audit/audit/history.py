@@ -1,0 +1,116 @@
+"""A record, read back and indexed. Every time in it is in seconds on the recorder's clock."""
+
+import bisect
+import json
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from datetime import datetime
+from pathlib import Path
+from typing import Self
+
+from .client import Json
+from .recorder import FORMAT
+
+
+@dataclass(frozen=True)
+class Sighting:
+    """One call that returned one version of a report or gap."""
+
+    monitor: str
+    sent: float
+    got: float
+    version: str
+    item: Json
+
+
+class HighWater:
+    """The highest value that had been seen by each time."""
+
+    def __init__(self, points: Iterable[tuple[float, float]]) -> None:
+        self.times = [-math.inf]
+        self.values = [-math.inf]
+        for time, value in sorted(points):
+            if value > self.values[-1]:
+                self.times.append(time)
+                self.values.append(value)
+
+    def before(self, time: float) -> float:
+        return self.values[max(0, bisect.bisect_left(self.times, time) - 1)]
+
+
+class History:
+    def __init__(self, lines: list[Json]) -> None:
+        if not lines or lines[0].get("format") != FORMAT:
+            raise ValueError(f"not a record of format {FORMAT}")
+        self.monitors: list[str] = lines[0]["monitors"]
+        self.wall: float = lines[0]["wall"]
+        self.calls: dict[str, list[Json]] = defaultdict(list)
+        for line in sorted(lines, key=lambda line: float(line.get("got", 0))):
+            self.calls[line["op"]].append(line)
+        self.versions = {line["version"]: line for line in self.calls["version"]}
+        self.reports = self.sightings("report")
+        self.gaps = self.sightings("gap")
+        self.healthy = [call for call in self.answered("status") if not call.get("problem")]
+        self.cluster_ahead: float = statistics.median(
+            [unix(call["now"]) - call["got"] for call in self.healthy] or [self.wall]
+        )
+        self.checked_through = HighWater(
+            (call["got"], self.time(call["checkedThrough"]))
+            for call in self.answered("status")
+            if call.get("checkedThrough")
+        )
+
+    @classmethod
+    def read(cls, path: Path) -> Self:
+        with path.open() as lines:
+            return cls([json.loads(line) for line in lines])
+
+    def answered(self, *ops: str) -> list[Json]:
+        return [call for op in ops for call in self.calls[op] if call["code"] == 200]
+
+    def time(self, cluster_time: str) -> float:
+        return unix(cluster_time) - self.cluster_ahead
+
+    def sightings(self, kind: str) -> dict[str, list[Sighting]]:
+        """By id, earliest first."""
+        found = defaultdict(list)
+        for call in sorted(self.answered("feed", "sweep", "report"), key=lambda c: float(c["got"])):
+            for _, version in call["changes"] if "changes" in call else [(0, call["version"])]:
+                if item := self.versions[version].get(kind):
+                    seen = Sighting(call["monitor"], call["sent"], call["got"], version, item)
+                    found[item["id"]].append(seen)
+        return dict(found)
+
+    def covers(self, gap: Json, report: Json) -> bool:
+        """Whether the gap names the report's trigger."""
+        bindings = {name: str(value) for name, value in report["bindings"].items()}
+        return (
+            report["rule"] in gap["rules"]
+            and unix(gap["from"]) <= unix(report["triggerTime"])
+            and (not gap.get("to") or unix(report["triggerTime"]) <= unix(gap["to"]))
+            and (not gap.get("nodes") or report["triggerNode"] in gap["nodes"])
+            and any(
+                all(bindings.get(name) == str(value) for name, value in key.items())
+                for key in gap.get("keys") or [{}]
+            )
+        )
+
+    def first_covered(self, report: Json) -> float:
+        """When a gap that names the report's trigger was first seen, or infinity."""
+        return min(
+            (
+                seen.got
+                for sightings in self.gaps.values()
+                if report["rule"] in sightings[0].item["rules"]
+                for seen in sightings
+                if self.covers(seen.item, report)
+            ),
+            default=math.inf,
+        )
+
+
+def unix(time: str) -> float:
+    return datetime.fromisoformat(time).timestamp()

@@ -1,0 +1,80 @@
+"""Promises about time, which are suspended only while the tester has taken the majority away."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from .history import History, unix
+from .safety import where
+
+PROMISED_SECONDS = 10
+IN_FLIGHT_SECONDS = 1
+RECOVERY_SECONDS = 30
+WINDOW_SECONDS = 60
+
+
+@dataclass(frozen=True)
+class Timing:
+    history: History
+    outages: list[tuple[float, float]]
+    """From the loss of the majority until its monitors were started or reconnected."""
+    recovery: float
+    """How long after an outage the cluster may take to keep its promises again."""
+    window: float
+    """The longest time from a trigger to its verdict under the installed rules."""
+
+    def excused(self, start: float, end: float) -> bool:
+        return any(
+            lost - PROMISED_SECONDS <= start and lost <= end <= back + self.recovery
+            for lost, back in self.outages
+        )
+
+    def reports_are_prompt(self) -> Iterator[str]:
+        for report_id, sightings in self.history.reports.items():
+            first = sightings[0]
+            settled = self.history.time(first.item["settledAt"])
+            if settled > 0 and first.got - settled > PROMISED_SECONDS:
+                told = min(first.got, self.history.first_covered(first.item))
+                if told - settled > PROMISED_SECONDS and not self.excused(settled, told):
+                    yield f"report {report_id} settled at {settled:.1f}, told at {told:.1f}"
+
+    def checking_keeps_up(self) -> Iterator[str]:
+        marks = self.history.checked_through
+        ends = marks.times[2:] + [call["got"] for call in self.history.calls["status"][-1:]]
+        for through, until in zip(marks.values[1:], ends):
+            if until - through > PROMISED_SECONDS and not self.excused(through, until):
+                yield f"checkedThrough stood at {through:.1f} until {until:.1f}"
+
+    def gaps_are_prompt(self) -> Iterator[str]:
+        """A new gap may not reach behind `checkedThrough` by more than a rule's window."""
+        for gap_id, sightings in self.history.gaps.items():
+            first = sightings[0]
+            through = self.history.checked_through.before(first.sent - PROMISED_SECONDS)
+            start = self.history.time(first.item["from"])
+            if start < through - self.window:
+                yield (
+                    f"gap {gap_id} starts at {start:.1f} but came at {first.got:.1f}, with "
+                    f"checkedThrough past {through:.1f}: {first.item['reason']}"
+                )
+
+    def gaps_close(self) -> Iterator[str]:
+        for gap_id, sightings in self.history.gaps.items():
+            if not sightings[-1].item.get("to"):
+                yield f"gap {gap_id} is open at the end: {sightings[-1].item['reason']}"
+
+    def minority_is_silent(self) -> Iterator[str]:
+        for lost, back in self.outages:
+            for call in self.history.answered("feed", "report", "list", "rules", "apply"):
+                if lost + IN_FLIGHT_SECONDS < call["sent"] and call["got"] < back:
+                    yield f"{where(call)} was answered with no majority"
+            if self.history.checked_through.before(back) > lost + IN_FLIGHT_SECONDS:
+                yield f"checkedThrough went on after the majority was lost at {lost:.1f}"
+            for call in self.history.healthy:
+                if lost + PROMISED_SECONDS < call["sent"] and call["got"] < back:
+                    yield f"{where(call)} names no problem with no majority"
+
+    def cluster_time_is_steady(self) -> Iterator[str]:
+        """Delays are judged in cluster time, so it must not follow a machine's stepped clock."""
+        for call in self.history.healthy:
+            now = unix(call["now"]) - self.history.cluster_ahead
+            if not call["sent"] - IN_FLIGHT_SECONDS < now < call["got"] + IN_FLIGHT_SECONDS:
+                yield f"{where(call)} gives the time as {now:.1f}"

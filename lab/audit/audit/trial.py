@@ -1,0 +1,80 @@
+"""One scenario's run: monitors, a recorder, the simulator's load, and then the verdict."""
+
+import json
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from .checker import Outcome, check
+from .client import Json
+from .cluster import Cluster, wait_until
+from .history import History
+from .recorder import Recorder
+from .timing import RECOVERY_SECONDS, WINDOW_SECONDS, Timing
+
+
+class Trial:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.truth = str(cluster.folder / "truth")
+        self.record = cluster.folder / "record.jsonl"
+        self.recorder = Recorder(self.record, cluster.addresses, cluster.admin, 10, apply_every=0)
+        self.outages: list[tuple[float, float]] = []
+        self.simulator: subprocess.Popen[bytes]
+        self.history: History
+        self.outcome: Outcome
+        self.began = 0.0
+
+    def load(self, seconds: int, *options: str) -> None:
+        """Starts what is not running, and returns when the simulator's 40 nodes are live."""
+        cluster = self.cluster
+        cluster.start(*(i for i in cluster.members if i not in cluster.monitors))
+        cluster.await_members()
+        self.recorder.start()
+        command = ["sim", "--truth", self.truth, "--seconds", str(seconds), "--json", *options]
+        self.simulator = cluster.spawn("sim.log", [str(cluster.causeline), *command], "-Xmx4g")
+        wait_until(lambda: len(cluster.status().get("nodes", [])) == 40, "the nodes are live")
+        self.began = self.recorder.now()
+
+    def at(self, second: float) -> None:
+        time.sleep(max(0, self.began + second - self.recorder.now()))
+
+    @contextmanager
+    def outage(self) -> Iterator[None]:
+        """Marks a time with no majority. Enter it just after the fault, and leave before the cure."""
+        lost = self.recorder.now()
+        yield
+        self.outages.append((lost, self.recorder.now()))
+
+    def judge(self) -> None:
+        cluster = self.cluster
+        if self.simulator.wait(timeout=600) != 0:
+            raise AssertionError("the simulator failed: see sim.log")
+        command = [str(cluster.causeline), "verify", "--truth", self.truth, "--json"]
+        cluster.spawn("verify.log", command, "-Xmx8g").wait()
+        self.recorder.finish()
+        self.history = History.read(self.record)
+        timing = Timing(self.history, self.outages, RECOVERY_SECONDS, WINDOW_SECONDS)
+        self.outcome = check(timing, self.last_line("verify.log"))
+        ended = [i for i, process in cluster.monitors.items() if process.poll() is not None]
+        self.expect("monitors-live", not ended, f"monitors {ended} ended by themselves")
+
+    def expect(self, name: str, holds: bool, otherwise: str) -> None:
+        self.outcome.breaches[name] = [] if holds else [otherwise]
+
+    def expect_no_gap(self) -> None:
+        reasons = {sightings[0].item["reason"] for sightings in self.history.gaps.values()}
+        self.expect("no-gap", not reasons, "; ".join(sorted(reasons)))
+
+    def expect_gaps_end_by(self, second: float) -> None:
+        gaps = [sightings[-1].item for sightings in self.history.gaps.values()]
+        ends = [self.history.time(gap["to"]) - self.began for gap in gaps if gap.get("to")]
+        last = max(ends, default=0)
+        self.expect("gaps-end", last <= second, f"a gap ends at second {last:.1f}, after {second}")
+
+    def last_line(self, log: str) -> Json:
+        line = (self.cluster.folder / log).read_text().splitlines()[-1]
+        if not line.startswith("{"):
+            raise AssertionError(f"{log} ends with: {line}")
+        return dict(json.loads(line))

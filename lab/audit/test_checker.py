@@ -1,0 +1,200 @@
+"""Doctors a faultless record in one way at a time, and expects exactly the right checks to fail."""
+
+import unittest
+from datetime import UTC, datetime
+from typing import Any
+
+from audit.checker import FIGURES, WRONG, check
+from audit.client import Json
+from audit.history import History
+from audit.timing import Timing
+
+WALL = 1_800_000_000
+MONITORS = ["a:1", "b:1", "c:1"]
+END = 100
+
+
+def at(second: float) -> str:
+    return datetime.fromtimestamp(WALL + second, UTC).isoformat()
+
+
+def report(**changes: Any) -> Json:
+    return {
+        "id": "r",
+        "rule": "paid",
+        "clause": 1,
+        "clauseText": "must be preceded by P",
+        "bindings": {"s": 1},
+        "trigger": "e1",
+        "triggerTime": at(19),
+        "triggerNode": "n",
+        "settledAt": at(19.5),
+        "events": ["e0", "e1"],
+        "links": ["l"],
+        "matches": [],
+        "looseLinks": 0,
+    } | changes
+
+
+def gap(**changes: Any) -> Json:
+    return {"id": "g", "rules": ["paid"], "from": at(4), "to": at(6), "reason": "lost"} | changes
+
+
+class CheckerTest(unittest.TestCase):
+    """Three monitors are polled each second. A gap appears at second 10, and a report at 20."""
+
+    def setUp(self) -> None:
+        self.verdict: Json = dict.fromkeys(FIGURES + WRONG, 0) | {"violations": 100, "details": []}
+        self.outages: list[tuple[float, float]] = []
+        self.versions = {"g1": {"gap": gap()}, "r1": {"report": report()}}
+        self.lines: list[Json] = [
+            {"op": "header", "format": 1, "monitors": MONITORS, "wall": WALL},
+            {"op": "end"},
+        ]
+        for monitor in MONITORS:
+            for second in range(END):
+                status = {"now": at(second + 0.1), "checkedThrough": at(second - 1)}
+                self.add("status", second, monitor, **status)
+                self.add("rules", second, monitor, number=1, text="one")
+                after, changes = (second > 10) + (second > 20), {10: [[1, "g1"]], 20: [[2, "r1"]]}
+                page = {"changes": changes.get(second, []), "next": after + (second in changes)}
+                self.add("feed", second, monitor, after=after, more=False, **page)
+            self.add("sweep", END, monitor, changes=[[1, "g1"], [2, "r1"]])
+
+    def add(self, op: str, second: float, monitor: str = "a:1", **answer: Any) -> None:
+        call = {"op": op, "monitor": monitor, "sent": second, "got": second + 0.1, "code": 200}
+        self.lines.append(call | answer)
+
+    def calls(self, op: str, start: float, end: float) -> list[Json]:
+        return [line for line in self.lines if line["op"] == op and start <= line["sent"] <= end]
+
+    def expect(self, *broken: str) -> None:
+        versions = [{"op": "version", "version": k} | v for k, v in self.versions.items()]
+        timing = Timing(History(self.lines + versions), self.outages, recovery=30, window=60)
+        breaches = check(timing, self.verdict).breaches
+        self.assertEqual({name for name in breaches if breaches[name]}, set(broken))
+
+    def lose_majority(self) -> None:
+        self.outages.append((40, 70))
+        for call in self.calls("feed", 40, 70) + self.calls("rules", 40, 70):
+            call |= {"code": 503, "error": "no majority"}
+        for call in self.calls("status", 40, 70):
+            call |= {"checkedThrough": at(38), "problem": "no majority"}
+
+    def test_faultless(self) -> None:
+        self.expect()
+
+    def test_cut_record(self) -> None:
+        self.lines.remove({"op": "end"})
+        self.expect("record-is-whole")
+
+    def test_verifier_failures(self) -> None:
+        for name in (*WRONG, "late"):
+            self.verdict[name] = 1
+            self.expect("ground-truth")
+            self.verdict[name] = 0
+
+    def test_report_denied(self) -> None:
+        self.add("report", 30, id="r", code=404, error="no such report")
+        self.expect("reports-stay")
+
+    def test_listing_must_hold_only_earlier_reports(self) -> None:
+        self.add("list", 20, ids=[])
+        self.expect()
+        self.add("list", 21, ids=[])
+        self.expect("reports-stay")
+
+    def test_items_gone_at_the_end(self) -> None:
+        self.calls("sweep", END, END)[1]["changes"] = []
+        self.expect("reports-stay", "gaps-stay")
+
+    def test_report_may_grow_but_not_shrink_again(self) -> None:
+        self.versions["r2"] = {"report": report(events=["e0", "e1", "e2"])}
+        self.add("report", END + 1, version="r2")
+        self.expect()
+        self.add("report", END + 2, version="r1")
+        self.expect("reports-only-grow")
+
+    def test_report_altered(self) -> None:
+        self.versions["r2"] = {"report": report(bindings={"s": 2})}
+        self.add("report", 30, version="r2")
+        self.expect("reports-only-grow")
+
+    def test_second_id(self) -> None:
+        self.versions["r2"] = {"report": report(id="other", settledAt=at(END))}
+        self.add("feed", END + 1, after=2, changes=[[3, "r2"]], next=3, more=False)
+        self.expect("one-id")
+
+    def test_link_to_nowhere(self) -> None:
+        self.versions["r1"] = {"report": report(looseLinks=1)}
+        self.expect("chains-are-graphs")
+
+    def test_positions_differ(self) -> None:
+        self.calls("sweep", END, END)[0]["changes"] = [[1, "r1"], [2, "g1"]]
+        self.expect("one-feed")
+
+    def test_stale_feed(self) -> None:
+        self.add("feed", 20.5, after=1, changes=[], next=1, more=False)
+        self.expect("feed-is-current")
+
+    def test_rules_go_back(self) -> None:
+        self.add("rules", 50.5, number=2, text="two")
+        self.expect("rules-are-current")
+
+    def test_acknowledged_rules_lost(self) -> None:
+        self.add("apply", 50.5, text="two")
+        self.expect("rules-are-current")
+
+    def test_checked_through_goes_back(self) -> None:
+        self.calls("status", 50, 50)[0]["checkedThrough"] = at(47)
+        self.expect("checked-through-rises")
+
+    def test_report_behind_checked_through_needs_a_gap(self) -> None:
+        self.versions["r1"] = {"report": report(triggerTime=at(5), settledAt=at(15))}
+        self.expect()
+        misses: list[Json] = [{"keys": [{"s": 2}]}, {"nodes": ["m"]}, {"rules": ["x"]}]
+        for miss in [*misses, {"to": at(4.5)}]:
+            self.versions["g1"] = {"gap": gap(**miss)}
+            self.expect("checked-through-is-true")
+
+    def test_late_report(self) -> None:
+        self.versions["r1"] = {"report": report(triggerTime=at(9), settledAt=at(9))}
+        self.expect("reports-are-prompt", "checked-through-is-true")
+
+    def test_server_error(self) -> None:
+        self.add("rules", 30, code=500, error="oops")
+        self.expect("errors-are-documented")
+
+    def test_gap_from_long_ago(self) -> None:
+        self.versions["g2"] = {"gap": gap(id="late")}
+        self.add("feed", END + 1, after=2, changes=[[3, "g2"]], next=3, more=False)
+        self.expect("gaps-are-prompt")
+
+    def test_gap_left_open(self) -> None:
+        self.versions["g1"] = {"gap": gap(to=None)}
+        self.expect("gaps-close")
+
+    def test_stall_needs_an_outage(self) -> None:
+        self.lose_majority()
+        self.expect()
+        self.outages.clear()
+        self.expect("checking-keeps-up")
+
+    def test_answer_with_no_majority(self) -> None:
+        self.lose_majority()
+        self.add("rules", 50, number=1, text="one")
+        self.expect("minority-is-silent")
+
+    def test_checking_with_no_majority(self) -> None:
+        self.lose_majority()
+        self.calls("status", 50, 50)[0]["checkedThrough"] = at(49)
+        self.expect("minority-is-silent")
+
+    def test_no_reason_given(self) -> None:
+        self.lose_majority()
+        del self.calls("status", 60, 60)[0]["problem"]
+        self.expect("minority-is-silent")
+
+    def test_clock_step(self) -> None:
+        self.calls("status", 50, 50)[0]["now"] = at(3650)
+        self.expect("cluster-time-is-steady")
