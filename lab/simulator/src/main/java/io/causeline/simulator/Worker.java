@@ -32,6 +32,9 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   /** Longer than any timer of a healthy flow. */
   private static final long QUIET_NANOS = Duration.ofMillis(1_500).toNanos();
 
+  /** A machine that loses power closes no socket, and never says that it is done. */
+  private static final long GIVE_UP_NANOS = Duration.ofSeconds(60).toNanos();
+
   /** Bounds a round, so that a worker that is behind still serves its sockets. */
   private static final int EVENTS_PER_ROUND = 500;
 
@@ -134,7 +137,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
           figures.finish(generator, cpuNanos() - cpuAtStart);
           mesh.announceDone(figures);
           announced = true;
-        } else if (mesh.isDone()) {
+        } else if (mesh.isDone() || now - lastBusy > GIVE_UP_NANOS) {
           return;
         }
       }
