@@ -86,6 +86,7 @@ public final class Incarnations {
 
   void purge() {
     latest.values().removeIf(record -> log.isExpired(Math.abs(record)));
+    latest.trim(2 * latest.size());
     several.keySet().forEach(this::noteOverlap);
     several.values().forEach(records -> records.removeIf(log::isExpired));
     several.values().removeIf(LongArrayList::isEmpty);

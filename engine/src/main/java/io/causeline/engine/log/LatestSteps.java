@@ -46,6 +46,7 @@ public final class LatestSteps {
 
   void purge() {
     latest.values().removeIf(log::isExpired);
+    latest.trim(2 * latest.size());
     sharedUntil.keySet().removeIf(address -> !latest.containsKey(address));
   }
 }

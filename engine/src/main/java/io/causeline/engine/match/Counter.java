@@ -181,11 +181,12 @@ final class Counter {
     if (answer != Answer.NO) {
       answer = answer.and(inTime(trial, record, clock));
     }
-    if (view.cells.is(trial.cell, Cells.LATE) && (check.unless != null || check.closesWithHistory())) {
-// An event that would discount this one may have been dropped before the trigger came.
-answer = answer.and(unsure(Answer.UNKNOWN, Doubt.LOST, Cause.LATE));
-}
-if (answer != Answer.NO && check.hasSteps()) {
+    if (view.cells.is(trial.cell, Cells.LATE)
+        && (check.unless != null || check.closesWithHistory())) {
+      // An event that would discount this one may have been dropped before the trigger came.
+      answer = answer.and(unsure(Answer.UNKNOWN, Doubt.LOST, Cause.LATE));
+    }
+    if (answer != Answer.NO && check.hasSteps()) {
       Answer admitted = stepWindow.admits(trial, record, state);
       answer =
           answer.and(

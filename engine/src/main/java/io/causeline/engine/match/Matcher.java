@@ -151,7 +151,9 @@ public final class Matcher {
             .forEach(blanket -> gapBook.add(blanket, partition));
         partition.blankets.clear();
         partition.covered =
-            Math.max(partition.covered, Math.min(progress(), partition.sweepOwedFrom - 1));
+            Math.max(
+                partition.covered,
+                Math.min(progress(), Math.min(partition.sweepOwedFrom, partition.waitingFrom) - 1));
         checkedThrough.put(partition.number, partition.covered);
       }
     }

@@ -67,6 +67,10 @@ final class Partition {
 
   long sweptAt;
   long waitingOn;
+
+  /** The earliest time at which a verdict that waits may have been settled. */
+  long waitingFrom = Long.MAX_VALUE;
+
   private long shedFrom;
   private final List<Budget> workBudgets = new ArrayList<>();
   private final Object2IntLinkedOpenHashMap<String> reported = new Object2IntLinkedOpenHashMap<>();
@@ -82,6 +86,9 @@ final class Partition {
     long lostFrom = Long.MAX_VALUE;
     long lostTo = 0;
     for (int at = 0; at < entries.size(); at += Router.ENTRY) {
+      if (at % (KeyedCells.WARMED_AT_ONCE * Router.ENTRY) == 0) {
+        cells.warm(words, at, entries.size(), Router.ENTRY);
+      }
       long record = words[at + 2];
       long clock = words[at + 3];
       if (!takenBefore.isEmpty() && Stamp.seq(record) < takenBefore.get(Stamp.node(record))) {

@@ -67,10 +67,12 @@ final class Plan {
     List<Check> compiled = new ArrayList<>();
     for (Clause clause : rule.clauses()) {
       String prefix = installed.serial() + "/" + clause.number() + "/";
-      // Rules with the same history share its events, and so each key's block.
+      // Clauses with one key share each key's block, and so do rules with one history.
       boolean shared = history != null && !history.key().isEmpty();
       String spaceName =
-          history == null ? prefix : history.signature() + (shared ? "" : rule.name());
+          history == null
+              ? installed.serial() + " by " + clause.indexKey()
+              : history.signature() + (shared ? "" : rule.name());
       Filing filing =
           new Filing(
               clause.indexKey(),

@@ -30,6 +30,7 @@ final class Prosecutor {
   /** How often a busy actor's steps are counted. An idle one wakes its matches instead. */
   static final long STEP_POLL_MICROS = 100_000;
 
+  private static final long CHAIN_AWAITED_MICROS = 7_000_000;
   private static final long SUSPECT_RETRY_MICROS = 1_000_000;
   private static final long SUSPECT_KEPT_MICROS = 60_000_000;
 
@@ -231,9 +232,12 @@ final class Prosecutor {
         return;
       }
       report = evidence.report(id, trial, ruling, matches, at);
-      if (report != null && !report.complete() && latestClock(report) > coverage.complete()) {
+      if (report != null
+          && !report.complete()
+          && latestClock(report) > coverage.complete()
+          && coverage.frontier() < at + CHAIN_AWAITED_MICROS) {
         // The rest of the chain may be on its way from a node that lags.
-        await(bare.cell);
+        await(bare.cell, at);
         return;
       }
       view.partition.said(id, content);
@@ -252,7 +256,9 @@ final class Prosecutor {
 
   private void doubt(Trial bare) {
     if (ruling.doubt == Doubt.PENDING) {
-      await(bare.cell);
+      await(
+          bare.cell,
+          ruling.closed ? ruling.settledAt : ruling.stepsKnown ? coverage.complete() : bare.clock);
     } else if (view.cells.is(bare.cell, Cells.SETTLED)) {
       keepUntil(view.cells.state(bare.cell));
     } else if (!view.partition.acting) {
@@ -304,7 +310,7 @@ final class Prosecutor {
   /** The event may be a trigger with values that were not found. */
   private void doubtTrigger(Check check, int cell) {
     if (triggers.doubts.doubt == Doubt.PENDING) {
-      await(cell);
+      await(cell, view.cells.clock(cell));
     } else if (view.partition.acting) {
       countOnce(check, cell);
       Trial bare =
@@ -317,7 +323,13 @@ final class Prosecutor {
     }
   }
 
-  private void await(int cell) {
+  /**
+   * Waits for a lagging node, and vouches for no time at which the trigger may have been settled.
+   */
+  private void await(int cell, long settledFrom) {
+    if (!view.cells.is(cell, Cells.SETTLED | Cells.FLAGGED)) {
+      view.partition.waitingFrom = Math.min(view.partition.waitingFrom, settledFrom);
+    }
     open = true;
     view.cells.set(cell, Cells.UNSURE, true);
     LongArrayList waiting = view.partition.waiting;

@@ -132,13 +132,18 @@ final class StepWindow {
     return ascending;
   }
 
-  /** How many of the walked steps are after the trigger; usually all are. If a step's order is unknown, the result is its index, complemented. */
+  /**
+   * How many of the walked steps are after the trigger; usually all are. If a step's order is
+   * unknown, the result is its index, complemented.
+   */
   private int countAfter(long trigger) {
     int after = 0;
     int notAfter = steps.size();
     for (int probe = notAfter - 1; after < notAfter; probe = (after + notAfter) / 2) {
       Answer answer = search.before(trigger, steps.getLong(probe), null);
-      if (answer == Answer.UNKNOWN) { return ~probe; }
+      if (answer == Answer.UNKNOWN) {
+        return ~probe;
+      }
       after = answer == Answer.YES ? probe + 1 : after;
       notAfter = answer == Answer.YES ? notAfter : probe;
     }

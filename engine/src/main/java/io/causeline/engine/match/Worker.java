@@ -70,6 +70,7 @@ final class Worker {
                 || partition.cells.size() < FEW_KEYS);
     if (sweeps || partition.waitingOn != coverage.complete()) {
       partition.waitingOn = coverage.complete();
+      partition.waitingFrom = Long.MAX_VALUE;
       visitAll(partition, partition.waiting, Reason.DUE);
     }
     visitAll(partition, partition.woken, Reason.STEP);

@@ -1,6 +1,7 @@
 package io.causeline.engine.state;
 
 import io.causeline.engine.StateMemory;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
@@ -24,7 +25,7 @@ public final class Arena {
   }
 
   private final StateMemory memory;
-  private final int[] firstFree = new int[WORDS.length];
+  private final IntArrayList[] free = new IntArrayList[WORDS.length];
   private LongBuffer[] chunks = new LongBuffer[0];
   private int chunk = -1;
   private int used;
@@ -32,6 +33,7 @@ public final class Arena {
 
   public Arena(StateMemory memory) {
     this.memory = memory;
+    Arrays.setAll(free, unused -> new IntArrayList());
   }
 
   static int words(int size) {
@@ -53,32 +55,21 @@ public final class Arena {
 
   /** Frees every block, and keeps the memory for later use. */
   public void clear() {
-    Arrays.fill(firstFree, NONE);
+    Arrays.stream(free).forEach(IntArrayList::clear);
     chunk = -1;
     wordsHeld = 0;
   }
 
   /** Returns {@link #NONE} if memory has run out. */
   int allocate(int size) {
-    int address = firstFree[size] != NONE ? takeFree(size) : cut(size);
+    int address = free[size].isEmpty() ? cut(size) : free[size].popInt();
     wordsHeld += address == NONE ? 0 : WORDS[size];
     return address;
   }
 
   void free(int address, int size) {
     wordsHeld -= WORDS[size];
-    addFree(address, size);
-  }
-
-  private int takeFree(int size) {
-    int address = firstFree[size];
-    firstFree[size] = (int) get(address);
-    return address;
-  }
-
-  private void addFree(int address, int size) {
-    put(address, firstFree[size]);
-    firstFree[size] = address;
+    free[size].push(address);
   }
 
   private int cut(int size) {
@@ -109,10 +100,10 @@ public final class Arena {
 
   private int split(int size) {
     for (int larger = size + 1; larger < WORDS.length; larger++) {
-      if (firstFree[larger] != NONE) {
-        int address = takeFree(larger);
+      if (!free[larger].isEmpty()) {
+        int address = free[larger].popInt();
         for (int at = WORDS[size]; at + WORDS[size] <= WORDS[larger]; at += WORDS[size]) {
-          addFree(address + at, size);
+          free[size].push(address + at);
         }
         return address;
       }

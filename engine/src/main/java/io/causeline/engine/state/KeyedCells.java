@@ -15,6 +15,7 @@ public final class KeyedCells {
   /** A key is visited up to this much later than it is due. */
   public static final long TICK_MICROS = 1 << 13;
 
+  public static final int WARMED_AT_ONCE = 32;
   public static final int CELLS_MAX = (1 << 17) - 1;
 
   private static final long AGEING_TICK_MICROS = 1 << 17;
@@ -31,6 +32,11 @@ public final class KeyedCells {
   private final Wheel due = new Wheel();
   private final Wheel ageing = new Wheel();
   private final Cells moving = new Cells();
+  private final int[] warming = new int[WARMED_AT_ONCE];
+
+  /** Keeps the compiler from dropping the reads that warm the cache. */
+  long warmth;
+
   private int loaded;
 
   public KeyedCells(Arena arena) {
@@ -113,6 +119,22 @@ public final class KeyedCells {
     return moved;
   }
 
+  /**
+   * Brings some keys' blocks into the cache. Most are cold, and in these short loops the misses
+   * overlap, where in the work that follows each would wait for the last.
+   */
+  public void warm(long[] words, int from, int end, int stride) {
+    int count = 0;
+    for (int at = from; at < end && count < WARMED_AT_ONCE; at += stride) {
+      warming[count++] = blocks.get(words[at]);
+    }
+    for (int at = 0; at < count; at++) {
+      if (warming[at] != Arena.NONE) {
+        warmth += arena.get(warming[at]) + arena.get(warming[at] + Cells.WORDS);
+      }
+    }
+  }
+
   /** Copies a key's cells out. {@link #store} then refers to this key. */
   public boolean load(long key, Cells into) {
     loaded = blocks.get(key);
@@ -179,6 +201,9 @@ public final class KeyedCells {
     long tick = now / TICK_MICROS;
     for (LongArrayList keys = due.poll(tick); keys != null; keys = due.poll(tick)) {
       for (int at = 0; at < keys.size(); at++) {
+        if (at % WARMED_AT_ONCE == 0) {
+          warm(keys.elements(), at, keys.size(), 1);
+        }
         int block = blocks.get(keys.getLong(at));
         if (block != Arena.NONE && arena.get(block) >>> TICK_SHIFT <= tick) {
           visit.accept(keys.getLong(at));
@@ -192,6 +217,9 @@ public final class KeyedCells {
     long tick = clock / AGEING_TICK_MICROS;
     for (LongArrayList keys = ageing.poll(tick); keys != null; keys = ageing.poll(tick)) {
       for (int at = 0; at < keys.size(); at++) {
+        if (at % WARMED_AT_ONCE == 0) {
+          warm(keys.elements(), at, keys.size(), 1);
+        }
         int block = blocks.get(keys.getLong(at));
         if (block != Arena.NONE && (arena.get(block) & AGEING) != 0) {
           arena.put(block, arena.get(block) & ~AGEING);

@@ -3,32 +3,50 @@ package io.causeline.engine.state;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Keys by the tick at which they are due, at eight bytes each. Nothing is ever cancelled. */
 final class Wheel {
+  private static final int RECENT = 64;
+
+  /** Most keys go to one of a few ticks. Tick 0 is never used. */
+  private final long[] recentTicks = new long[RECENT];
+
+  private final @Nullable LongArrayList[] recent = new LongArrayList[RECENT];
   private final Long2ObjectOpenHashMap<LongArrayList> keysByTick = new Long2ObjectOpenHashMap<>();
   private final LongHeapPriorityQueue ticks = new LongHeapPriorityQueue();
 
   void add(long tick, long key) {
-    LongArrayList keys = keysByTick.get(tick);
+    int at = (int) tick & RECENT - 1;
+    LongArrayList keys = recentTicks[at] == tick ? recent[at] : null;
+    if (keys == null) {
+      keys = keysByTick.get(tick);
+    }
     if (keys == null) {
       keys = new LongArrayList();
       keysByTick.put(tick, keys);
       ticks.enqueue(tick);
+    }
+    if (recentTicks[at] != tick) {
+      recentTicks[at] = tick;
+      recent[at] = keys;
     }
     keys.add(key);
   }
 
   /** Removes the keys of the earliest tick, if that is no later than {@code tick}. */
   @Nullable LongArrayList poll(long tick) {
-    return ticks.isEmpty() || ticks.firstLong() > tick
-        ? null
-        : keysByTick.remove(ticks.dequeueLong());
+    if (ticks.isEmpty() || ticks.firstLong() > tick) {
+      return null;
+    }
+    recentTicks[(int) ticks.firstLong() & RECENT - 1] = 0;
+    return keysByTick.remove(ticks.dequeueLong());
   }
 
   void clear() {
     keysByTick.clear();
     ticks.clear();
+    Arrays.fill(recentTicks, 0);
   }
 }
