@@ -115,8 +115,13 @@ public final class Fleet {
     Long since = announced.get(node.id);
     if (since != null && !(silent && since == state.since())) {
       announced.remove(node.id);
-      gaps.silence(node, since + 1, since, state.since());
-      endSilence(node, state.since());
+      // This copy has vouched up to its frontier on the strength of the open gap.
+      long end =
+          state.status() == Status.GONE
+              ? state.since()
+              : Math.max(state.since(), coverage.frontier);
+      gaps.silence(node, since + 1, since, end);
+      endSilence(node, end);
     }
     if (silent && announced.putIfAbsent(node.id, state.since()) == null) {
       gaps.silence(node, state.since() + 1, state.since(), Long.MAX_VALUE);

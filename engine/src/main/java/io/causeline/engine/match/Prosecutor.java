@@ -256,9 +256,8 @@ final class Prosecutor {
 
   private void doubt(Trial bare) {
     if (ruling.doubt == Doubt.PENDING) {
-      await(
-          bare.cell,
-          ruling.closed ? ruling.settledAt : ruling.stepsKnown ? coverage.complete() : bare.clock);
+      long ifKnown = ruling.closed ? ruling.settledAt : coverage.complete();
+      await(bare.cell, ruling.stepsKnown ? ifKnown : bare.clock);
     } else if (view.cells.is(bare.cell, Cells.SETTLED)) {
       keepUntil(view.cells.state(bare.cell));
     } else if (!view.partition.acting) {
