@@ -23,11 +23,13 @@ rule flood {
 
 
 def burst(trial: Trial) -> None:
-    """Ten times the load for 30 s, on five monitors that share two cores."""
-    cores = sorted(os.sched_getaffinity(0))
-    trial.cluster.launcher = ["taskset", "-c", f"{cores[0]},{cores[1]}"]
-    trial.load(100, "--burst", "10", "--burst-start", "40", "--burst-seconds", "30")
+    """Ten times the load for 30 s, on five monitors that share four cores."""
+    cores = sorted(os.sched_getaffinity(0))[:4]
+    trial.cluster.launcher = ["taskset", "-c", ",".join(map(str, cores))]
+    shape = ["--burst", "10", "--burst-start", "40", "--burst-seconds", "30"]
+    trial.load(100, *shape, "--threads", "4")
     trial.judge()
+    trial.expect("overloaded", bool(trial.history.gaps), "the monitors were not too small")
     trial.expect_gaps_end_by(80)
     rate = trial.last_line("sim.log")["messagesPerSecond"]
     planned = 150_000 * (70 + 10 * 30) / 100
