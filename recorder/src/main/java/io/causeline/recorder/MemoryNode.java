@@ -12,6 +12,7 @@ public final class MemoryNode {
       "for tests, and no secret".getBytes(StandardCharsets.UTF_8);
 
   private final Scribe scribe = new Scribe();
+  private final ClusterClock clock;
   private final Encoder encoder;
   private final Recorder recorder;
   private boolean closed;
@@ -24,9 +25,8 @@ public final class MemoryNode {
   /** Uses the given clock, which must be positive and never fall, as cluster time. */
   public MemoryNode(
       int node, CapturePlan plan, int ringRecords, LongSupplier nanos, Consumer<byte[]> batches) {
-    ClusterClock clock = new ClusterClock(nanos, 0);
-    long micros = nanos.getAsLong() / 1000;
-    clock.sample(micros * 1000, micros * 1000, micros, 0);
+    clock = new ClusterClock(nanos, 0);
+    setClock();
     Registration registration = new Registration(1, 1, node, 0, clock, new Ring(ringRecords));
     encoder = new Encoder(scribe, registration, new KeyedHash(HASH_KEY), 1 << 30, batches);
     encoder.use(plan, false);
@@ -57,6 +57,12 @@ public final class MemoryNode {
 
   public synchronized void use(CapturePlan plan, boolean off) {
     encoder.use(plan, off);
+  }
+
+  /** Does what a monitor's answer does: it ends the growth of the clock's error by drift. */
+  public synchronized void setClock() {
+    long micros = clock.localNanos() / 1000;
+    clock.sample(micros * 1000, micros * 1000, micros, 0);
   }
 
   /** Makes a batch of all that has been recorded since the last. */

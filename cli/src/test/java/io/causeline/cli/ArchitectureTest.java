@@ -1,0 +1,79 @@
+package io.causeline.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** It lives in this module because every other is on its class path. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(
+              file -> !file.contains("test-classes") && !file.contains("io/causeline/agent/"))
+          .importPackages("io.causeline");
+
+  @Test
+  void modulesDependOneWay() {
+    slices().matching("io.causeline.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void theEnginesPartsDependOneWay() {
+    slices().matching("io.causeline.engine.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void theProductDoesNotDependOnTheLab() {
+    forbid(
+        modules("wire", "report", "rules", "recorder", "engine", "ledger", "api", "monitor"),
+        modules("truth", "verifier", "workload", "simulator"));
+  }
+
+  @Test
+  void theVerifierSharesNoJudgingWithTheEngine() {
+    forbid(modules("truth", "verifier"), modules("engine", "monitor", "recorder", "replay"));
+  }
+
+  @Test
+  void theRecorderKnowsNoRulesAndNoActorRuntime() {
+    forbid(modules("recorder"), "io.causeline.rules..", "org.apache.pekko..", "akka..");
+  }
+
+  @Test
+  void theEngineDoesNoIoAndReadsNoClock() {
+    forbid(modules("engine"), "java.nio.file..", "java.nio.channels..", "java.net..");
+    noClasses()
+        .that()
+        .resideInAnyPackage(modules("engine"))
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .dependOnClassesThat()
+        .areAssignableTo(Clock.class)
+        .check(CLASSES);
+  }
+
+  private static void forbid(String[] from, String... to) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(from)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(to)
+        .check(CLASSES);
+  }
+
+  private static String[] modules(String... names) {
+    return Stream.of(names).map(name -> "io.causeline." + name + "..").toArray(String[]::new);
+  }
+}

@@ -1,0 +1,108 @@
+package io.causeline.engine;
+
+import static io.causeline.engine.Freight.CONFIRMED;
+import static io.causeline.engine.Freight.PAID;
+import static io.causeline.engine.Freight.shipments;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.rules.RuleException;
+import java.nio.LongBuffer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LimitsTest {
+  private record Grant(long yard, long bay) {}
+
+  private record Close(long yard, long bay) {}
+
+  /** Every grant has to be compared with every close, and none of them fits. */
+  @ParameterizedTest(name = "keyed by {0}")
+  @ValueSource(strings = {"yard: y,", ""})
+  void aHotOrEmptyKeyOverBudgetCostsOnlyItsOwnRule(String key) throws RuleException {
+    String costly =
+        """
+        rule costly {
+          when Yard sends Grant(KEY bay: b)
+          must not be preceded by Yard sends Close(KEY bay: c) where c > b within 1m
+        }
+        """;
+    Scene scene = new Scene(costly.replace("KEY", key) + PAID);
+    Entity yard = scene.west.start("Yard", 1);
+    Entity dock = scene.east.start("Dock", 1);
+    for (int nth = 0; nth < 4_000; nth++) {
+      yard.wakes().sends(new Close(1, 0));
+      yard.sends(new Grant(1, 1));
+    }
+    // Enough shipments that some share the hot key's partition.
+    for (int shipment = 0; shipment < 600; shipment++) {
+      dock.wakes().sends(new Release(shipment));
+    }
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.gaps())
+        .isNotEmpty()
+        .allMatch(gap -> gap.rules().equals(List.of("costly")))
+        .allMatch(gap -> gap.reason().equals("the rule is over its budget"));
+    assertThat(scene.counts("costly").held()).isPositive();
+    assertThat(scene.counts("costly").held() + scene.counts("costly").unchecked()).isEqualTo(4_000);
+    assertThat(scene.reports()).hasSize(600).allMatch(report -> report.rule().equals("paid"));
+  }
+
+  @Test
+  void whenStateMemoryRunsOutEachViolationHasAReportOrAGap() throws RuleException {
+    Scene scene = new Scene(withStateLongs(30_000), CONFIRMED);
+    Entity dock = scene.east.start("Dock", 1);
+    List<Instant> released = new ArrayList<>();
+    for (int shipment = 0; shipment < 10_000; shipment++) {
+      dock.wakes().sends(new Release(shipment));
+      released.add(scene.now());
+      scene.pass(ofMillis(shipment % 100 == 0 ? 100 : 0));
+    }
+    scene.pass(ofHours(2));
+
+    List<Object> reported = shipments(scene.reports());
+    assertThat(reported).isNotEmpty().hasSizeLessThan(released.size());
+    assertThat(scene.gaps()).anyMatch(gap -> gap.reason().contains("room"));
+    for (long shipment = 0; shipment < released.size(); shipment++) {
+      Instant at = released.get((int) shipment);
+      assertThat(scene.isUnderGap("confirmed", shipment, at) || reported.contains(shipment))
+          .as("shipment %d", shipment)
+          .isTrue();
+    }
+  }
+
+  @Test
+  void anAckThatThereWasNoRoomForCausesNoFalseReport() throws RuleException {
+    Scene scene = new Scene(withStateLongs(30_000), PAID);
+    Entity dock = scene.east.start("Dock", 1);
+    List<Sent> acks = new ArrayList<>();
+    for (int shipment = 0; shipment < 10_000; shipment++) {
+      acks.add(scene.west.start("Payment", shipment).wakes().sends(new Ack(shipment)));
+    }
+    scene.pass(ofSeconds(2));
+    acks.forEach(ack -> dock.receives(ack).sends(new Release(((Ack) ack.message()).shipment())));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.gaps()).anyMatch(gap -> gap.reason().contains("room"));
+  }
+
+  private static EngineConfig withStateLongs(long limit) {
+    AtomicLong used = new AtomicLong();
+    return EngineConfig.inMemory(256 << 20)
+        .withStateMemory(
+            longs -> used.addAndGet(longs) > limit ? null : LongBuffer.allocate(longs));
+  }
+}

@@ -1,0 +1,124 @@
+package io.causeline.engine;
+
+import static io.causeline.engine.Freight.CONFIRMED;
+import static io.causeline.engine.Freight.PAID;
+import static io.causeline.engine.Freight.chain;
+import static io.causeline.engine.Freight.shipments;
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Confirm;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.rules.RuleException;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The step log lasts a minute. These verdicts need events that left it long ago. */
+class LongLookBackTest {
+  @Test
+  void anAckADayOldStillCounts() throws RuleException {
+    Scene scene = new Scene(PAID);
+    Entity dock = scene.east.start("Dock", 1);
+    Entity shipment = scene.west.start("Shipment", 7);
+    shipment.receives(scene.east.start("Payment", 7).wakes().sends(new Ack(7)));
+    scene.pass(ofDays(1));
+
+    dock.receives(shipment.wakes().sends("go")).sends(new Release(7));
+    dock.wakes().sends(new Release(8));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.counts("paid").held()).isEqualTo(1);
+    assertThat(shipments(scene.reports())).containsExactly(8L);
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "it moves after {0} hours")
+  @ValueSource(ints = {0, 12, 24})
+  void anAckADayOldCountsAfterItsEntityHasMoved(int hours) throws RuleException {
+    Scene scene = new Scene(PAID);
+    Entity dock = scene.east.start("Dock", 1);
+    Entity shipment = scene.west.start("Shipment", 7);
+    shipment.receives(scene.east.start("Payment", 7).wakes().sends(new Ack(7)));
+    scene.pass(ofHours(hours));
+    shipment.stops();
+    scene.pass(ofSeconds(1));
+    Entity moved = scene.east.start("Shipment", 7);
+    scene.pass(ofHours(24 - hours));
+
+    dock.receives(moved.wakes().sends("go")).sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.counts("paid").held()).isEqualTo(1);
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  @Test
+  void anOldAckWhosePathHasExpiredIsNeverAViolation() throws RuleException {
+    Scene scene = new Scene(PAID);
+    Entity dock = scene.east.start("Dock", 1);
+    Entity shipment = scene.west.start("Shipment", 7);
+    shipment.receives(scene.east.start("Payment", 7).wakes().sends(new Ack(7)));
+    scene.pass(ofHours(12));
+    dock.receives(shipment.wakes().sends("paid"));
+    scene.pass(ofHours(12));
+
+    dock.wakes().sends(new Release(7));
+    Instant released = scene.now();
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
+  }
+
+  @Test
+  void anHoursDeadlineKeepsItsChain() throws RuleException {
+    Scene scene = new Scene(CONFIRMED);
+    Entity dock = scene.east.start("Dock", 1);
+    Entity truck = scene.west.start("Truck", 7);
+    Sent request = scene.west.start("Shipment", 7).wakes().sends("go");
+    truck.receives(dock.receives(request).sends(new Release(7)));
+    scene.pass(ofMinutes(59));
+    assertThat(scene.reports()).isEmpty();
+
+    scene.pass(ofSeconds(61));
+
+    assertThat(scene.reports()).hasSize(1);
+    assertThat(scene.reports().get(0).complete()).isTrue();
+    assertThat(chain(scene.reports().get(0)))
+        .containsExactly(
+            "gateway SEND String",
+            "Shipment/7 RECEIVE String",
+            "Shipment/7 SEND String",
+            "Dock/1 RECEIVE String",
+            "Dock/1 SEND Release",
+            "Truck/7 RECEIVE Release");
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "it confirms in step {0}")
+  @ValueSource(ints = {5, 6})
+  void stepsMinutesApartAreAllCounted(int confirmsInStep) throws RuleException {
+    Scene scene = new Scene(CONFIRMED);
+    Entity truck = scene.west.start("Truck", 7);
+    truck.receives(scene.east.start("Dock", 1).wakes().sends(new Release(7)));
+    for (int step = 2; step <= confirmsInStep; step++) {
+      scene.pass(ofMinutes(5));
+      truck.wakes();
+    }
+    truck.sends(new Confirm(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.reports()).hasSize(confirmsInStep > 5 ? 1 : 0);
+    assertThat(scene.counts("confirmed").held()).isEqualTo(confirmsInStep > 5 ? 0 : 1);
+    assertThat(scene.gaps()).isEmpty();
+  }
+}

@@ -1,0 +1,97 @@
+package io.causeline.engine;
+
+import static io.causeline.engine.Freight.PAID;
+import static io.causeline.engine.Freight.shipments;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.report.NodeState.Status;
+import io.causeline.rules.RuleException;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class LossTest {
+  private final Scene scene = new Scene(PAID);
+  private final Entity dock = scene.east.start("Dock", 1);
+
+  LossTest() throws RuleException {}
+
+  @Test
+  void aSuspectBecomesAReportOrIsClearedWhenTheSilentNodeReturns() {
+    releaseTwoWhileWestIsSilent();
+    assertThat(scene.reports()).isEmpty();
+    assertThat(shipments(scene.suspects())).containsExactlyInAnyOrder(7L, 8L);
+    assertThat(scene.gaps()).anyMatch(gap -> gap.to() == null && gap.reason().contains("west"));
+
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(3));
+
+    assertThat(shipments(scene.reports())).containsExactly(8L);
+    assertThat(scene.suspects()).isEmpty();
+    assertThat(scene.gaps()).noneMatch(gap -> gap.to() == null);
+  }
+
+  @Test
+  void aSuspectStaysOneIfTheSilentNodeNeverReturns() {
+    releaseTwoWhileWestIsSilent();
+
+    scene.west.becomes(Status.GONE);
+    scene.pass(ofMinutes(2));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(shipments(scene.suspects())).containsExactlyInAnyOrder(7L, 8L);
+    assertThat(scene.gaps()).noneMatch(gap -> gap.to() == null);
+  }
+
+  /** Shipment 7 is paid for on the silent node; shipment 8 is not paid for at all. */
+  private void releaseTwoWhileWestIsSilent() {
+    Entity payment = scene.west.start("Payment", 7);
+    scene.pass(ofSeconds(1));
+    scene.west.becomes(Status.SILENT);
+    scene.pass(ofSeconds(1));
+    dock.receives(payment.wakes().sends(new Ack(7))).sends(new Release(7));
+    dock.wakes().sends(new Release(8));
+    scene.pass(ofSeconds(8));
+  }
+
+  /** The same messages, from a version of the application that renamed their field. */
+  private interface Renamed {
+    record Ack(long consignment) {}
+
+    record Release(long consignment) {}
+  }
+
+  @Test
+  void anAckThatLacksTheFieldIsAnErrorAndNoViolation() {
+    Sent ack = scene.west.start("Payment", 7).wakes().sends(new Renamed.Ack(7));
+    dock.receives(ack).sends(new Release(7));
+    Instant released = scene.now();
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.counts("paid").errors())
+        .singleElement()
+        .asString()
+        .contains("Ack", "shipment");
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
+  }
+
+  @Test
+  void aTriggerThatLacksTheFieldIsAnErrorAndNoPass() {
+    dock.wakes().sends(new Renamed.Release(7));
+    Instant released = scene.now();
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.counts("paid").errors())
+        .singleElement()
+        .asString()
+        .contains("Release", "shipment");
+    assertThat(scene.counts("paid").held()).isZero();
+    assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
+  }
+}

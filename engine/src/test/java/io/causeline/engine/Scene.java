@@ -1,0 +1,216 @@
+package io.causeline.engine;
+
+import io.causeline.recorder.ActorState;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.MemoryNode;
+import io.causeline.report.Findings;
+import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
+import io.causeline.report.NodeState.Status;
+import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
+import io.causeline.report.Times;
+import io.causeline.rules.Rule;
+import io.causeline.rules.RuleCompiler;
+import io.causeline.rules.RuleException;
+import io.causeline.rules.RuleSet;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.Keys;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Two real recorders and an engine on a clock that the test moves. It plays the ledger too. */
+final class Scene {
+  private static final long START = 1_000_000_000;
+  private static final long ROUND_MICROS = 100_000;
+  private static final long ROUND_MICROS_MAX = 20_000_000;
+
+  final Engine engine;
+  final Node east;
+  final Node west;
+
+  private final List<Node> nodes;
+  private final Context context = new Context();
+  private final Map<String, InstalledRule> installed = new HashMap<>();
+  private final Map<String, Report> reports = new LinkedHashMap<>();
+  private final Map<String, Gap> gaps = new LinkedHashMap<>();
+  private final Set<String> cleared = new HashSet<>();
+  private final Map<String, RuleCounts> counts = new HashMap<>();
+  private CapturePlan plan = CapturePlan.EMPTY;
+  private int serial;
+  private long now = START;
+
+  /** A message on its way, with its stamp. */
+  record Sent(Object message, long id, long bits) {}
+
+  Scene(String rules) throws RuleException {
+    this(EngineConfig.inMemory(256 << 20), rules);
+  }
+
+  Scene(EngineConfig config, String rules) throws RuleException {
+    engine = new Engine(config);
+    engine.actForAll();
+    apply(rules, START - 1);
+    east = new Node(1, "east");
+    west = new Node(2, "west");
+    nodes = List.of(east, west);
+  }
+
+  /** Installs a new file. A node records under it only after {@link Node#takePlan}. */
+  void apply(String rules) throws RuleException {
+    apply(rules, now);
+  }
+
+  private void apply(String text, long at) throws RuleException {
+    RuleSet rules = RuleCompiler.compile("test.rules", text);
+    plan = rules.capturePlan(plan.version() + 1);
+    List<InstalledRule> on = new ArrayList<>();
+    for (Rule rule : rules.rules()) {
+      on.add(
+          installed.computeIfAbsent(
+              rule.name(), name -> new InstalledRule(rule, ++serial, plan.version(), at)));
+    }
+    engine.install(on);
+  }
+
+  Sent fromOutside(Object message) {
+    now++;
+    east.agent.recorder().root(context, "gateway", message);
+    return new Sent(message, context.stampId(), context.stampBits());
+  }
+
+  /** Lets time pass, in rounds that grow so that a day costs few of them. */
+  void pass(Duration time) {
+    long end = now + time.toNanos() / 1_000;
+    for (long passed = 0; now < end; ) {
+      long round =
+          Math.min(end - now, Math.max(ROUND_MICROS, Math.min(ROUND_MICROS_MAX, passed / 20)));
+      now += round;
+      passed += round;
+      round();
+    }
+  }
+
+  private void round() {
+    List<byte[]> batches = new ArrayList<>();
+    for (Node node : nodes) {
+      node.agent.flush();
+      node.agent.setClock();
+      if (node.state.status() == Status.LIVE) {
+        batches.addAll(node.unsent);
+        node.unsent.clear();
+      }
+    }
+    engine.roster(nodes.stream().map(node -> node.state).toList(), now);
+    engine.ingest(batches);
+    Findings findings = engine.advance();
+    findings.reports().forEach(report -> reports.merge(report.id(), report, Report::grownBy));
+    findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));
+    findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
+    cleared.addAll(findings.cleared());
+  }
+
+  Instant now() {
+    return Times.instant(now);
+  }
+
+  List<Report> reports() {
+    return List.copyOf(reports.values());
+  }
+
+  List<Gap> gaps() {
+    return List.copyOf(gaps.values());
+  }
+
+  /** Those that have been neither cleared nor reported. */
+  List<Report> suspects() {
+    return gaps.values().stream()
+        .flatMap(gap -> gap.suspects().stream())
+        .filter(suspect -> !cleared.contains(suspect.id()) && !reports.containsKey(suspect.id()))
+        .toList();
+  }
+
+  RuleCounts counts(String rule) {
+    return counts.getOrDefault(rule, RuleCounts.NONE);
+  }
+
+  /** Whether a gap says that this shipment's trigger, at this time, is unchecked. */
+  boolean isUnderGap(String rule, long shipment, Instant at) {
+    return gaps.values().stream()
+        .filter(gap -> gap.rules().contains(rule) && !gap.from().isAfter(at))
+        .filter(gap -> gap.to() == null || !gap.to().isBefore(at))
+        .filter(gap -> gap.keys() == null || gap.keys().contains(Map.of("s", shipment)))
+        .anyMatch(
+            gap ->
+                gap.keyRanges() == null
+                    || gap.keyRanges().contains(Keys.partition(rule, List.of(shipment))));
+  }
+
+  /** One JVM. */
+  final class Node {
+    private final List<byte[]> unsent = new ArrayList<>();
+    private final MemoryNode agent;
+    private NodeState state;
+
+    private Node(int id, String name) {
+      agent = new MemoryNode(id, plan, 1 << 16, () -> now * 1_000, unsent::add);
+      state = new NodeState(id, name, START, Status.LIVE, 0);
+    }
+
+    void takePlan() {
+      agent.use(plan, false);
+    }
+
+    /** A node that is not live keeps its batches until it is again. */
+    void becomes(Status status) {
+      state = new NodeState(state.id(), state.name(), START, status, now);
+    }
+
+    Entity start(String kind, long id) {
+      now++;
+      ActorState actor = new ActorState(kind, Long.toString(id), null, () -> "");
+      agent.recorder().start(context, actor, 0, 0);
+      return new Entity(agent, actor);
+    }
+  }
+
+  /** One incarnation of a sharded entity. */
+  final class Entity {
+    private final MemoryNode agent;
+    private final ActorState actor;
+
+    private Entity(MemoryNode agent, ActorState actor) {
+      this.agent = agent;
+      this.actor = actor;
+    }
+
+    Entity receives(Sent sent) {
+      now++;
+      agent.recorder().step(context, actor, sent.message(), sent.id(), sent.bits());
+      return this;
+    }
+
+    /** Takes a step for a message from outside. */
+    Entity wakes() {
+      return receives(fromOutside("wake"));
+    }
+
+    /** Sends from the step that this entity has just begun. */
+    Sent sends(Object message) {
+      agent.recorder().send(context, message);
+      return new Sent(message, context.stampId(), context.stampBits());
+    }
+
+    void stops() {
+      now++;
+      agent.recorder().stop(context, actor);
+    }
+  }
+}
