@@ -36,6 +36,9 @@ public final class Checker {
   /** Without a ledger nothing can be judged, so feeding stops soon after its time does. */
   private static final long PAST_ROSTER_MICROS = 10_000_000;
 
+  /** The findings of one round are all in memory at once, so a round covers only so much time. */
+  private static final long ROUND_MICROS_MAX = 500_000;
+
   private static final long ROSTER_STALE_MICROS = 200_000;
   private static final long STEADY_MICROS = 1_500_000;
 
@@ -147,11 +150,10 @@ public final class Checker {
     }
     relieve(current, view, live, ready, now);
 
-    // Out of touch, an empty log would pass for a quiet one, and the monitor for one that is
-    // current.
+    // Out of touch, nothing arrives, and reading on would only make the monitor look current.
     boolean more = peers.inTouchFor(0) && !outbox.full() && feed(current, live, view, now);
     tellRoster(current, view);
-    outbox.add(engine.advance());
+    outbox.add(engine.advance(), around.monotonic().getAsLong());
 
     for (Letter letter = mail.poll(); letter != null; letter = mail.poll()) {
       current.partitions.received(letter.peer(), letter.message(), view, now);
@@ -175,13 +177,16 @@ public final class Checker {
     long limit = Math.min(now, view.rosterTime() + PAST_ROSTER_MICROS);
     long horizon = current.feed.horizon(view.roster(), live, limit);
     long deadline = around.monotonic().getAsLong() + TICK_MICROS;
+    long farEnough = current.feed.position() + ROUND_MICROS_MAX;
     do {
-      List<byte[]> batches = current.feed.next(horizon, view.roster().size(), current.rulesVersion);
+      List<byte[]> batches =
+          current.feed.next(
+              horizon, current.engine.progress(), view.roster().size(), current.rulesVersion);
       if (batches.isEmpty()) {
         return false;
       }
       current.engine.ingest(batches);
-    } while (around.monotonic().getAsLong() < deadline);
+    } while (around.monotonic().getAsLong() < deadline && current.feed.position() < farEnough);
     return true;
   }
 

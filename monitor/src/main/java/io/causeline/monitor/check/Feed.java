@@ -32,6 +32,7 @@ final class Feed {
   private long position;
   private boolean missedSome;
   private boolean waitsForRepair;
+  private boolean passedOver;
   private int resumeAt;
 
   private static final class Cursor {
@@ -89,8 +90,17 @@ final class Feed {
   /**
    * The next batches up to a time; empty when there are none. A batch waits until its node is among
    * the first {@code nodeCount}, and its rules are no newer than {@code rulesVersion}.
+   *
+   * @param passedTime the engine has gone past this without waiting. What comes from before it, as
+   *     a returning node's backlog does, gets only spare time, or it would cost every node a gap
    */
-  List<byte[]> next(long horizon, int nodeCount, int rulesVersion) {
+  List<byte[]> next(long horizon, long passedTime, int nodeCount, int rulesVersion) {
+    List<byte[]> batches = slice(horizon, passedTime, nodeCount, rulesVersion);
+    return batches.isEmpty() && passedOver ? slice(horizon, 0, nodeCount, rulesVersion) : batches;
+  }
+
+  private List<byte[]> slice(long horizon, long notBefore, int nodeCount, int rulesVersion) {
+    passedOver = false;
     List<NodeLog> nodes = List.copyOf(log.nodes());
     List<byte[]> batches = new ArrayList<>();
     while (!waitsForRepair) {
@@ -103,8 +113,12 @@ final class Feed {
           continue;
         }
         Cursor cursor = cursors.computeIfAbsent(node.node(), unused -> new Cursor());
-        NodeLog.Entry entry;
-        while ((entry = peek(node, cursor)) != null && entry.watermark() <= end) {
+        NodeLog.Entry entry = peek(node, cursor);
+        if (entry != null && entry.watermark() < notBefore) {
+          passedOver = true;
+          continue;
+        }
+        for (; entry != null && entry.watermark() <= end; entry = peek(node, cursor)) {
           if (bytes >= SLICE_BYTES) {
             resumeAt = (resumeAt + turn) % nodes.size();
             return batches;

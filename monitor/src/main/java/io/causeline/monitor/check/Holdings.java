@@ -14,7 +14,7 @@ final class Holdings {
   /** How long a holder that is not heard is waited for, before making do with less than it has. */
   private static final long WAIT_MICROS = 2_000_000;
 
-  private static final long STUCK_MICROS = 2_000_000;
+  private static final long STUCK_MICROS = 3_000_000;
 
   private final String self;
   private final Timer[] unheld = Timer.array(Keys.PARTITIONS);

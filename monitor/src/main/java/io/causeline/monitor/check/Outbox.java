@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Takes findings to the ledger, a few writes at a time, and merges those that come meanwhile.
- * Nothing is dropped: when too much is waiting, the checker stops feeding the engine.
+ * Takes findings to the ledger, a few writes at a time, and merges those that come meanwhile. No
+ * violation goes unsaid: when too much is waiting, the checker stops feeding the engine.
  */
 final class Outbox {
   /** Each write costs every monitor a sync, so writes are spaced out. */
@@ -25,8 +25,9 @@ final class Outbox {
   private static final int WRITES_MAX = 4;
 
   private static final long STUCK_MICROS = 2_000_000;
-  private static final int WAITING_MAX = 2_000;
-  private static final int WAITING_EVENTS_MAX = 30_000;
+
+  /** Chain events and gaps that are not yet stored, each of which takes about a kilobyte. */
+  private static final int WEIGHT_MAX = 60_000;
 
   private final Ledger ledger;
   private final Map<String, Report> reports = new LinkedHashMap<>();
@@ -36,9 +37,11 @@ final class Outbox {
   private final Map<String, RuleCounts> counts = new HashMap<>();
 
   private final ArrayDeque<Write> writes = new ArrayDeque<>();
+  private final Flood flood = new Flood();
+  private long waitingWeight;
   private long writtenAt = Long.MIN_VALUE / 2;
 
-  private record Write(CompletableFuture<Void> done, long startedAt) {
+  private record Write(CompletableFuture<Void> done, long startedAt, long weight) {
     boolean isStored() {
       return done.isDone() && !done.isCompletedExceptionally();
     }
@@ -48,17 +51,26 @@ final class Outbox {
     this.ledger = ledger;
   }
 
-  void add(Findings findings) {
-    findings.reports().forEach(report -> reports.merge(report.id(), report, Report::grownBy));
-    findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));
+  /** {@code now} is on the monotonic clock. */
+  void add(Findings findings, long now) {
+    for (Report report : findings.reports()) {
+      if (flood.admits(report, now)) {
+        reports.merge(report.id(), report, Report::grownBy);
+        waitingWeight += report.events().size();
+      } else {
+        add(Flood.instead(report));
+      }
+    }
+    for (Gap gap : findings.gaps()) {
+      add(gap.withSuspects(gap.suspects().stream().filter(it -> flood.admits(it, now)).toList()));
+    }
     cleared.addAll(findings.cleared());
     findings.checkedThrough().forEach((at, time) -> checkedThrough.merge(at, time, Math::max));
     findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
   }
 
   boolean full() {
-    int events = reports.values().stream().mapToInt(report -> report.events().size()).sum();
-    return reports.size() + gaps.size() > WAITING_MAX || events > WAITING_EVENTS_MAX;
+    return waitingWeight + writes.stream().mapToLong(Write::weight).sum() > WEIGHT_MAX;
   }
 
   boolean stuck(long now) {
@@ -82,10 +94,17 @@ final class Outbox {
         (awaited && now - writtenAt >= AWAITED_MICROS)
             || (routine && now - writtenAt >= ROUTINE_MICROS);
     if (due && writes.size() < WRITES_MAX) {
-      writes.add(new Write(ledger.submit(drain()), now));
+      writes.add(new Write(ledger.submit(drain()), now, waitingWeight));
+      waitingWeight = 0;
 
       writtenAt = now;
     }
+  }
+
+  private void add(Gap gap) {
+    waitingWeight += gaps.containsKey(gap.id()) ? 0 : 1;
+    gap.suspects().forEach(suspect -> waitingWeight += suspect.events().size());
+    gaps.merge(gap.id(), gap, Gap::mergedWith);
   }
 
   private Findings drain() {

@@ -9,8 +9,8 @@ import io.causeline.wire.BatchHeader;
  */
 final class Overload {
   private static final long WINDOW_MICROS = 1_000_000;
-  private static final long LIGHTEN_LAG_MICROS = 2_500_000;
-  private static final long SHED_LAG_MICROS = 4_000_000;
+  private static final long LIGHTEN_LAG_MICROS = 3_500_000;
+  private static final long SHED_LAG_MICROS = 4_500_000;
   private static final long SKIP_LAG_MICROS = 6_000_000;
   private static final long CALM_LAG_MICROS = 1_000_000;
   private static final long CALM_MICROS = 3_000_000;

@@ -13,7 +13,7 @@ import java.util.Map;
  */
 final class Takeover {
   /** One that acts may fall this far behind the best holder before it is replaced. */
-  private static final long KEEPS_WITHIN_MICROS = 1_500_000;
+  private static final long KEEPS_WITHIN_MICROS = 2_500_000;
 
   /** One that stands by must come this near to the best holder before it is chosen. */
   private static final long TAKES_WITHIN_MICROS = 500_000;
@@ -22,11 +22,17 @@ final class Takeover {
   private static final long CONFIRM_MICROS = 400_000;
 
   /**
-   * Whatever heartbeats say, a holder acts if the ledger falls this far behind its own progress.
+   * Beginning to act costs a pass over all open matches, so work that goes well is left a while.
    */
-  private static final long STALL_MICROS = 2_500_000;
+  private static final long HAND_BACK_MICROS = 4_000_000;
 
-  private static final long STALL_CONFIRM_MICROS = 1_000_000;
+  /**
+   * Holders that hear different peers may each wait for another. So one that is not chosen acts all
+   * the same if the ledger falls this far behind its own progress, or thrice as far if it sees
+   * another at work.
+   */
+  private static final long STALL_MICROS = 3_500_000;
+
   private static final long STALL_HOLD_MICROS = 5_000_000;
 
   private final String self;
@@ -52,11 +58,6 @@ final class Takeover {
       Map<String, Standing> live,
       long checkedThrough,
       long now) {
-    boolean stalls =
-        own.able() && !own.acts(partition) && own.progress() - checkedThrough > STALL_MICROS;
-    if (stalled[partition].heldFor(stalls, now) >= STALL_CONFIRM_MICROS) {
-      forcedUntil[partition] = now + STALL_HOLD_MICROS;
-    }
     List<Holder> holders = new ArrayList<>();
     for (String name : order) {
       Standing standing = live.get(name);
@@ -66,6 +67,21 @@ final class Takeover {
     }
     Holder best = choose(partition, holders);
     long chosenFor = chosen[partition].heldFor(best.name().equals(self), now);
+    long ownReach = new Holder(self, own).reach();
+    boolean anyActs = false;
+    boolean inGoodHands = false;
+    for (Holder holder : holders) {
+      boolean acts = holder.standing().acts(partition);
+      anyActs |= acts;
+      inGoodHands |=
+          acts && holder.standing().able() && ownReach - holder.reach() <= KEEPS_WITHIN_MICROS;
+    }
+    long patience = inGoodHands ? 3 * STALL_MICROS : STALL_MICROS;
+    boolean stalls =
+        own.able() && !own.acts(partition) && own.progress() - checkedThrough > patience;
+    if (stalled[partition].heldFor(stalls, now) >= CONFIRM_MICROS) {
+      forcedUntil[partition] = now + STALL_HOLD_MICROS;
+    }
     if (now < forcedUntil[partition]) {
       return true;
     }
@@ -73,8 +89,8 @@ final class Takeover {
       return own.acts(partition) && !best.standing().acts(partition);
     }
     return own.acts(partition)
-        || chosenFor >= CONFIRM_MICROS
-        || holders.stream().noneMatch(holder -> holder.standing().acts(partition));
+        || !anyActs
+        || chosenFor >= (inGoodHands ? HAND_BACK_MICROS : CONFIRM_MICROS);
   }
 
   private record Holder(String name, Standing standing) {

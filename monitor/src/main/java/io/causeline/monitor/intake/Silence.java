@@ -23,6 +23,9 @@ final class Silence {
   private static final long SILENT_MICROS = 5_000_000;
   private static final long BACK_MICROS = 2_000_000;
 
+  /** A node that its cluster has removed, unheard since, gets only the time to change monitors. */
+  private static final long REMOVED_QUIET_MICROS = 3_000_000;
+
   /** The time that agents get to find a monitor, after this one was down, paused or cut off. */
   private static final long GRACE_MICROS = 4_000_000;
 
@@ -67,14 +70,15 @@ final class Silence {
       declare(node, Status.EXITED, batches.watermark());
     } else if (node.status() == Status.SILENT && now - heard < BACK_MICROS) {
       declare(node, Status.LIVE, heard);
-    } else if (now - heard > SILENT_MICROS && peers.inTouchFor(GRACE_MICROS)) {
+    } else if (now - heard > REMOVED_QUIET_MICROS && peers.inTouchFor(GRACE_MICROS)) {
       boolean behind = Peers.furthest(live, node.id()) > batches.next();
-      if (node.status() == Status.SILENT) {
-        Long removed = removedAt.get(node.id());
-        if (removed != null && !behind && heard < removed + LEAVING_MICROS) {
-          declare(node, Status.GONE, removed > heard ? removed : now);
-        }
-      } else if (!behind || now - checked > EXCUSED_MICROS) {
+      boolean silent = now - heard > SILENT_MICROS;
+      long removed = removedAt.getOrDefault(node.id(), 0L);
+      if (!behind && (removed > heard || (silent && heard < removed + LEAVING_MICROS))) {
+        declare(node, Status.GONE, removed > heard ? removed : now);
+      } else if (silent
+          && node.status() == Status.LIVE
+          && (!behind || now - checked > EXCUSED_MICROS)) {
         // The node was waited for until now, so it was heard through what has been checked.
         declare(node, Status.SILENT, batches.watermark() > 0 ? heard : Math.max(heard, checked));
       }

@@ -29,7 +29,7 @@ class OverloadTest {
 
   @Test
   void mildOverloadShedsBeforeItSkipsAndThenRecovers() {
-    run(22, 0.8, true);
+    run(26, 0.8, true);
     assertThat(skips).isEmpty();
     assertThat(overload.lightened()).isTrue();
     assertThat(overload.shedShare()).isPositive();

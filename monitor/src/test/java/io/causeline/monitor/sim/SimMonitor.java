@@ -86,7 +86,8 @@ final class SimMonitor {
     Jvm() {
       var around =
           new Surroundings(
-              () -> monotonic() + busyMicros(),
+              // Enough for the checker to see that its turn is over. The rest is spent after it.
+              () -> monotonic() + Math.min(busyMicros(), Checker.TICK_MICROS),
               clock,
               ledger,
               new Rulebook(Runnable::run, counters),

@@ -1,0 +1,64 @@
+package io.causeline.monitor.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.causeline.report.Event;
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * Keeps a rule that is broken all the time from filling the ledger and crowding out the others.
+ * Each rule may store so many chain events a second. Its further reports become a gap.
+ */
+final class Flood {
+  private static final long MICROS_PER_EVENT = 200;
+
+  /** A rule that has been quiet may use this much of its allowance at once. */
+  private static final long SAVED_UP_MICROS = 6_000_000;
+
+  /** More than the clocks' error. */
+  private static final Duration MARGIN = Duration.ofMillis(250);
+
+  private static final long GAP_SECONDS = 10;
+
+  private final Map<String, Long> spentUntil = new HashMap<>();
+
+  /** Whether the report's rule may still store it. If so, it is charged. */
+  boolean admits(Report report, long now) {
+    long spent = Math.max(spentUntil.getOrDefault(report.rule(), now), now);
+    if (spent - now >= SAVED_UP_MICROS) {
+      return false;
+    }
+    spentUntil.put(report.rule(), spent + report.events().size() * MICROS_PER_EVENT);
+    return true;
+  }
+
+  /** The gap that stands for a report. Those of one rule and time merge, on all monitors. */
+  static Gap instead(Report report) {
+    // Of a concurrent pair, either event may count as the trigger.
+    List<Instant> times =
+        report.events().stream()
+            .filter(it -> it.id().equals(report.trigger()) || report.matches().contains(it.id()))
+            .map(Event::time)
+            .sorted()
+            .toList();
+    Instant last = times.get(times.size() - 1);
+    String name = "flood " + report.rule() + " " + last.getEpochSecond() / GAP_SECONDS;
+    return new Gap(
+        UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).toString().replace("-", ""),
+        List.of(report.rule()),
+        times.get(0).minus(MARGIN),
+        last.plus(MARGIN),
+        "the rule is broken too often for every report to be stored",
+        null,
+        null,
+        null,
+        List.of());
+  }
+}

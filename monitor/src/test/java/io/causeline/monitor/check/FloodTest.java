@@ -1,0 +1,54 @@
+package io.causeline.monitor.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.report.Event;
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FloodTest {
+  private static final Instant TIME = Instant.parse("2027-01-04T10:00:01Z");
+
+  private final Flood flood = new Flood();
+
+  @Test
+  void aNoisyRuleUsesUpOnlyItsOwnAllowanceAndGetsItBack() {
+    Report noisy = report("noisy", TIME);
+
+    assertThat(IntStream.range(0, 100).filter(unused -> flood.admits(noisy, 0))).hasSize(30);
+    assertThat(flood.admits(report("quiet", TIME), 0)).isTrue();
+    assertThat(IntStream.range(0, 100).filter(unused -> flood.admits(noisy, 1_000_000))).hasSize(5);
+  }
+
+  @Test
+  void reportsThatAreLeftOutShareAGapThatCoversTheirTriggers() {
+    Gap first = Flood.instead(report("noisy", TIME));
+    Gap second = Flood.instead(report("noisy", TIME.plusSeconds(3)));
+
+    assertThat(second.id()).isEqualTo(first.id());
+    Gap merged = first.mergedWith(second);
+    assertThat(merged.rules()).containsExactly("noisy");
+    assertThat(merged.from()).isBetween(TIME.minusSeconds(1), TIME);
+    assertThat(merged.to()).isBetween(TIME.plusSeconds(3), TIME.plusSeconds(4));
+  }
+
+  /** A chain of a thousand events, one a second, of which the last is the trigger. */
+  private static Report report(String rule, Instant triggered) {
+    List<Event> chain =
+        IntStream.rangeClosed(-999, 0).mapToObj(at -> event(at, triggered)).toList();
+    return new Report(
+        "id", rule, 1, "", "", Map.of(), "0", List.of(), null, false, null, triggered, null, chain,
+        List.of());
+  }
+
+  private static Event event(int at, Instant triggered) {
+    Instant time = triggered.plusSeconds(at);
+    return new Event(
+        "" + at, Event.Kind.SEND, "node", null, null, null, null, false, "Tick", Map.of(), time);
+  }
+}
