@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 final class RunLoader {
   private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
   private static final int EVENTS_MAX = Integer.MAX_VALUE - 64;
+  private static final int HEAP_BYTES_PER_EVENT = 16;
 
   /** In bytes or events: below this, other threads cost more than they give. */
   private static final int SMALL_RUN = 100_000;
@@ -70,7 +71,14 @@ final class RunLoader {
             ? nodes.stream()
             : nodes.parallelStream();
     surveys = logs.map(Survey::new).toList();
-    if (surveys.stream().mapToLong(survey -> survey.events).sum() > EVENTS_MAX) {
+    long events = surveys.stream().mapToLong(survey -> survey.events).sum();
+    if (events * HEAP_BYTES_PER_EVENT > Runtime.getRuntime().maxMemory()) {
+      throw new CannotVerify(
+          "The logs need a heap of at least %d MiB, and this JVM has %d MiB"
+              .formatted(
+                  (events * HEAP_BYTES_PER_EVENT) >> 20, Runtime.getRuntime().maxMemory() >> 20));
+    }
+    if (events > EVENTS_MAX) {
       throw new CannotVerify("The logs are over the limit of " + EVENTS_MAX + " events");
     }
     if (Math.max(truth.schema().messages().size(), truth.schema().kinds().size()) > Run.NO_TYPE) {
