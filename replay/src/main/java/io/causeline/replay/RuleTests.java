@@ -99,11 +99,6 @@ public final class RuleTests {
   private static void compareCounts(
       String rule, List<Expectation> expected, Outcome outcome, List<String> failures) {
     RuleCounts counts = outcome.counts().getOrDefault(rule, RuleCounts.NONE);
-    // An event that cannot be read may have been a trigger: it has a gap, but is not counted.
-    if (counts.unchecked() == 0
-        && outcome.gaps().stream().anyMatch(gap -> gap.rules().contains(rule))) {
-      counts = counts.plus(new RuleCounts(1, 0, 0, 1, List.of(), List.of()));
-    }
     Set<Verdict> wanted =
         expected.stream()
             .filter(expectation -> expectation.rule().equals(rule))

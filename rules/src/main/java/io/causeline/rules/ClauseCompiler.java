@@ -145,6 +145,8 @@ final class ClauseCompiler {
           window,
           "steps are those of one actor, so every alternative must name the same kind and id, as"
               + " in Truck(t), where the id is a literal or a variable of 'when'");
+    } else {
+      refuseHiddenId(window, actor);
     }
   }
 
@@ -168,8 +170,21 @@ final class ClauseCompiler {
       } else if (actor.term() == null
           || actor.term().name() == null
           || PatternCompiler.boundVariable(source, scope, bound, actor.term().getStart()) != null) {
-        through.add(patterns.actor(actor));
+        ActorPattern allowed = patterns.actor(actor);
+        refuseHiddenId(actor, allowed);
+        through.add(allowed);
       }
+    }
+  }
+
+  /** Steps and paths are looked up by id, and a hashed id would pass for another actor's. */
+  private void refuseHiddenId(ParserRuleContext where, ActorPattern actor) {
+    if (!actor.hiddenBy().isEmpty()) {
+      source.problem(
+          where,
+          "this needs the actor's plain id, but it could also be of the hashed kind '"
+              + actor.hiddenBy().get(0)
+              + "'; name both by their entity type or class, or hash both");
     }
   }
 

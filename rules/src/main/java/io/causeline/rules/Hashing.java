@@ -4,13 +4,18 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The field paths, and the actor kinds whose ids, leave the application only as a keyed hash. */
-public record Hashing(List<String> fields, List<String> actorKinds) {
-  public static final Hashing NONE = new Hashing(List.of(), List.of());
+/**
+ * The field paths, and the actor kinds whose ids, leave the application only as a keyed hash.
+ *
+ * @param declaredKinds the kinds that an actor can have besides its own
+ */
+public record Hashing(List<String> fields, List<String> actorKinds, List<String> declaredKinds) {
+  public static final Hashing NONE = new Hashing(List.of(), List.of(), List.of());
 
   public Hashing {
     fields = List.copyOf(fields);
     actorKinds = List.copyOf(actorKinds);
+    declaredKinds = List.copyOf(declaredKinds);
   }
 
   /** Whether a declaration covers this path. */
@@ -21,6 +26,14 @@ public record Hashing(List<String> fields, List<String> actorKinds) {
   /** Whether the ids of this kind are hashed; null stands for {@code any}. */
   public boolean hidesIdOf(@Nullable String kind) {
     return kind != null && actorKinds.contains(kind);
+  }
+
+  /** The hashed kinds that an actor of this kind, which is not hashed itself, could also have. */
+  List<String> mayHideIdOf(@Nullable String kind) {
+    boolean overlaps = kind == null || declaredKinds.contains(kind);
+    return hidesIdOf(kind)
+        ? List.of()
+        : actorKinds.stream().filter(hashed -> overlaps || declaredKinds.contains(hashed)).toList();
   }
 
   /** {@code cardId} covers every way to read it: {@code pay.getCardId()}, {@code card_id.value}. */

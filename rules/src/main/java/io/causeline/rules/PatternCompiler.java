@@ -67,7 +67,7 @@ final class PatternCompiler {
       source.problem(syntax, "a kind needs a name");
     }
     Term id = syntax.term() == null ? null : term(syntax.term(), hashing.hidesIdOf(kind));
-    return new ActorPattern(kind, id);
+    return new ActorPattern(kind, id, id == null ? List.of() : hashing.mayHideIdOf(kind));
   }
 
   private Term term(TermContext syntax, boolean hashed) {

@@ -162,6 +162,7 @@ final class RuleBlockCompiler {
     for (ActorPattern actor :
         Stream.concat(patterns.stream().map(Pattern::actor), through.stream()).toList()) {
       text.append('\n').append(hashing.hidesIdOf(actor.kind()));
+      actor.hiddenBy().forEach(kind -> text.append(" hashed ").append(kind));
       for (CapturePlan.Kind kind : kinds) {
         if (kind.name().equals(actor.kind())) {
           text.append(' ').append(kind.by()).append(' ').append(kind.pattern());

@@ -55,7 +55,8 @@ public final class RuleCompiler {
             source.atMost(Limits.RULES, "hashed kinds", hashedKinds).stream()
                 .map(kind -> Literals.text(kind.getText()))
                 .distinct()
-                .toList());
+                .toList(),
+            kinds.stream().map(CapturePlan.Kind::name).toList());
     RuleSet rules = new RuleSet(shown, kinds, hashing, rules(kinds, hashing));
     source.failOnProblems();
     refuseMisspeltHashing(rules, hashedFields, hashedKinds);

@@ -42,7 +42,7 @@ class RuleCompilerTest {
   @Test
   void compilesCountsPathsAndExceptions() throws RuleException {
     assertThat(freight(1).clauses().get(0).through())
-        .containsExactly(new ActorPattern("Shipment", new Term.Variable(0)));
+        .containsExactly(new ActorPattern("Shipment", new Term.Variable(0), List.of()));
     Clause quorum = freight(3).clauses().get(0);
     assertThat(quorum.count()).isEqualTo(3);
     assertThat(freight(3).variables().get(quorum.distinctVariable())).isEqualTo("r");

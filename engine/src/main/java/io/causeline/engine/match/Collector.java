@@ -38,13 +38,15 @@ final class Collector {
   void beforeRound(Worker worker) {
     worker.output.suspectsLeft = SUSPECTS_PER_ROUND;
     worker.router.problems.forEach(
-        (problem, span) -> {
+        (problem, events) -> {
           Slot slot = problem.slot();
-          coverage.add(slot.unreadable, span[0], span[1]);
-          slot.rules.forEach(
-              rule -> add(rule, new RuleCounts(0, 0, 0, 0, List.of(), List.of(problem.text()))));
+          coverage.add(slot.unreadable, events.from, events.to);
+          RuleCounts unchecked =
+              new RuleCounts(
+                  events.triggers, 0, 0, events.triggers, List.of(), List.of(problem.text()));
+          slot.rules.forEach(rule -> add(rule, unchecked));
           if (slot.part == Slot.Part.TRIGGER && !slot.retired) {
-            gapBook.add(new Blanket(span[0], span[1], slot.rules, "", problem.text()), null);
+            gapBook.add(new Blanket(events.from, events.to, slot.rules, "", problem.text()), null);
           }
         });
     worker.router.problems.clear();

@@ -6,9 +6,11 @@ import io.causeline.rules.FieldPattern;
 import io.causeline.rules.Pattern;
 import io.causeline.rules.Term;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Values;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,15 +26,17 @@ final class Route {
   boolean announced;
 
   private final Shape shape;
+  private final boolean idIsHidden;
   private final int[] positions;
   private final Term[] terms;
   private final int[] key;
   private final int[] conditionNeeds;
 
-  Route(Slot slot, Pattern pattern, Shape shape) {
+  Route(Slot slot, Pattern pattern, Shape shape, Role role) {
     this.slot = slot;
     this.pattern = pattern;
     this.shape = shape;
+    idIsHidden = !Collections.disjoint(role.kinds(), pattern.actor().hiddenBy());
     positions =
         pattern.fields().stream().mapToInt(field -> shape.fields().indexOf(field.path())).toArray();
     terms = pattern.fields().stream().map(FieldPattern::term).toArray(Term[]::new);
@@ -59,7 +63,8 @@ final class Route {
    */
   Answer bind(@Nullable Object actorId, @Nullable Object[] values, @Nullable Object[] bindings) {
     Term id = pattern.actor().id();
-    Answer answer = id == null ? Answer.YES : bind(id, actorId, bindings);
+    Answer answer =
+        id == null ? Answer.YES : bind(id, idIsHidden ? Values.UNREADABLE : actorId, bindings);
     for (int field = 0; field < terms.length && answer != Answer.NO; field++) {
       answer = answer.and(bind(terms[field], value(field, values), bindings));
     }
@@ -114,6 +119,9 @@ final class Route {
       if (value(field, values) == Values.UNREADABLE) {
         return shape.name() + " has no readable field " + pattern.fields().get(field).path();
       }
+    }
+    if (idIsHidden) {
+      return "`" + pattern.text() + "` needs a plain id, but met an actor whose id is hashed";
     }
     return "the id or condition of `" + pattern.text() + "` could not be evaluated";
   }

@@ -20,8 +20,7 @@ public final class Router {
   final LongArrayList[] routed = new LongArrayList[Keys.PARTITIONS];
   final List<Route> firstMatches = new ArrayList<>();
 
-  /** The earliest and latest clock of each kind of unreadable event. */
-  final Map<Problem, long[]> problems = new LinkedHashMap<>();
+  final Map<Problem, Unreadable> problems = new LinkedHashMap<>();
 
   private final Graph graph;
   private final Routes routes;
@@ -29,6 +28,15 @@ public final class Router {
   private @Nullable Object[] bindings = new Object[0];
 
   record Problem(Slot slot, String text) {}
+
+  /**
+   * The events that share a problem: their earliest and latest clock, and the triggers to count.
+   */
+  static final class Unreadable {
+    long from = Long.MAX_VALUE;
+    long to;
+    long triggers;
+  }
 
   Router(Graph graph, Routes routes, Partition[] partitions) {
     this.graph = graph;
@@ -57,13 +65,19 @@ public final class Router {
       if (answer == Answer.YES) {
         file(route, record);
       } else if (answer == Answer.UNKNOWN) {
-        long[] span =
-            problems.computeIfAbsent(
-                new Problem(route.slot, route.problem(values)),
-                unused -> new long[] {record.clock, record.clock});
-        span[0] = Math.min(span[0], record.clock);
-        span[1] = Math.max(span[1], record.clock);
+        noteUnreadable(new Problem(route.slot, route.problem(values)), record.clock);
       }
+    }
+  }
+
+  private void noteUnreadable(Problem problem, long clock) {
+    Unreadable events = problems.computeIfAbsent(problem, unused -> new Unreadable());
+    events.from = Math.min(events.from, clock);
+    events.to = Math.max(events.to, clock);
+    // It has no key, and every monitor sees it, so one partition counts it for all.
+    Slot slot = problem.slot();
+    if (slot.part == Slot.Part.TRIGGER && partitions[Keys.partition(slot.emptyKeyHash)].acting) {
+      events.triggers++;
     }
   }
 

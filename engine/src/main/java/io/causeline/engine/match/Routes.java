@@ -70,7 +70,7 @@ final class Routes {
             pattern.type() == null
                 || (shape.planVersion() >= slot.since && shape.types().contains(pattern.type()));
         if (!slot.retired && pattern.kind() == record.kind.event() && actorFits && messageFits) {
-          routes.add(new Route(slot, pattern, shape));
+          routes.add(new Route(slot, pattern, shape, role));
         }
       }
     }
