@@ -91,7 +91,11 @@ public final class Monitor implements AutoCloseable {
     lockFolder();
     Path credentials = config.credentials();
     Transport transport =
-        keep(new Transport(credentials == null ? null : Credentials.load(credentials), counters));
+        keep(
+            new Transport(
+                credentials == null ? null : Credentials.load(credentials),
+                workers.pool("handshakes", 1),
+                counters));
     Ledger ledger = openLedger();
     Peers peers =
         new Peers(

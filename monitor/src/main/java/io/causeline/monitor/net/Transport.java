@@ -30,6 +30,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
@@ -45,9 +46,14 @@ public final class Transport implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("causeline-network"), NioIoHandler.newFactory());
   private final @Nullable Credentials credentials;
+  private final Executor handshakes;
   private final Counters counters;
 
-  public Transport(@Nullable Credentials credentials, Counters counters) {
+  /**
+   * {@code handshakes} does TLS's key work, so that a crowd of new connections holds up no batch.
+   */
+  public Transport(@Nullable Credentials credentials, Executor handshakes, Counters counters) {
+    this.handshakes = handshakes;
     this.credentials = credentials;
     this.counters = counters;
   }
@@ -131,7 +137,7 @@ public final class Transport implements AutoCloseable {
     SSLEngine engine = credentials.context().createSSLEngine();
     engine.setUseClientMode(asClient);
     engine.setNeedClientAuth(!asClient);
-    channel.pipeline().addLast(new SslHandler(engine), new RoleCheck(engine, role));
+    channel.pipeline().addLast(new SslHandler(engine, handshakes), new RoleCheck(engine, role));
   }
 
   /** Lets nothing in until the other end has shown the right role, and then says so. */
