@@ -20,15 +20,18 @@
     <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.87</version><scope>test</scope></dependency>
   </dependencies>
   <profiles>
-    <!-- RocksDB for every platform is 84 MB. -DallPlatforms keeps it, for an archive that must run anywhere. -->
+    <!-- RocksDB for every platform is 84 MB, which only a release needs. The later profile wins. -->
     <profile>
       <id>linux-x86-64</id>
       <activation>
         <os><name>Linux</name><arch>amd64</arch></os>
         <file><exists>/lib64/ld-linux-x86-64.so.2</exists></file>
-        <property><name>!allPlatforms</name></property>
       </activation>
       <properties><rocksdb.platform>linux64</rocksdb.platform></properties>
+    </profile>
+    <profile>
+      <id>release</id>
+      <properties><rocksdb.platform/></properties>
     </profile>
   </profiles>
 </project>
