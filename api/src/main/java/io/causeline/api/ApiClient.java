@@ -180,6 +180,10 @@ public final class ApiClient {
     return parse(write("/api/v1/rules", new Requests.ApplyRules(name, text)), RuleFile.class);
   }
 
+  public void clearRules() {
+    write("/api/v1/rules/clear", new Requests.Nothing());
+  }
+
   public void setSwitch(Switch target, boolean on) {
     write("/api/v1/switches", new Requests.SetSwitch(target.scope(), target.name(), on));
   }

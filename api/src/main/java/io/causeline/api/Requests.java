@@ -10,6 +10,8 @@ final class Requests {
 
   record ApplyRules(String name, String text) {}
 
+  record Nothing() {}
+
   record SetSwitch(Switch.Scope scope, String name, boolean on) {}
 
   /** Names a node or a monitor. */

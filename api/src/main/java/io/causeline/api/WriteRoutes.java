@@ -10,6 +10,7 @@ import io.causeline.report.Json;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -31,6 +32,7 @@ final class WriteRoutes {
 
   void addTo(RoutesConfig routes) {
     post(routes, "rules", Requests.ApplyRules.class, this::applyRules);
+    post(routes, "rules/clear", Requests.Nothing.class, unused -> clearRules());
     post(routes, "switches", Requests.SetSwitch.class, this::setSwitch);
     post(routes, "nodes/gone", Requests.Named.class, node -> backend.nodeGone(node.name()));
     post(
@@ -53,6 +55,10 @@ final class WriteRoutes {
     return backend
         .applyRules(file.name(), file.text())
         .thenApply(rules -> new RuleFile(rules.version(), rules.text()));
+  }
+
+  private CompletableFuture<?> clearRules() {
+    return ledger.applyRules("", List.of()).thenAccept(rules -> {});
   }
 
   private CompletableFuture<?> setSwitch(Requests.SetSwitch request) {

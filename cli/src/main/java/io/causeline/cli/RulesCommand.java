@@ -11,5 +11,6 @@ import picocli.CommandLine.Command;
       RulesTestCommand.class,
       RulesApplyCommand.class,
       RulesShowCommand.class,
+      RulesClearCommand.class,
     })
 final class RulesCommand {}

@@ -18,6 +18,7 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -128,6 +129,8 @@ class ClusterIT {
     assertThat(result.err()).containsPattern("bad.rules:\\d+:\\d+: ");
     assertThatThrownBy(() -> cluster.client().applyRules("api.rules", "rule {"))
         .hasMessageStartingWith("api.rules:1:");
+    assertThatThrownBy(() -> cluster.client().applyRules("empty.rules", "# nothing yet"))
+        .hasMessageContaining("holds no rule");
     assertThat(cluster.client().rules().version()).isEqualTo(version);
   }
 
@@ -253,6 +256,20 @@ class ClusterIT {
         .extracting(Report::id)
         .containsExactlyInAnyOrderElementsOf(
             before.stream().filter(it -> !it.rule().equals(rule)).map(Report::id).toList());
+  }
+
+  @Test
+  @Order(9)
+  void clearsTheRulesOnlyWhenAskedTo() throws Exception {
+    causeline("rules", "clear").succeeded();
+    assertThat(cluster.client().rules().text()).isEmpty();
+  }
+
+  @Test
+  @Order(10)
+  void otherUsersCannotReadAMonitorsFolder() throws Exception {
+    assertThat(Files.getPosixFilePermissions(dir.resolve("monitor-0/ledger")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   static boolean hasPrometheus() {

@@ -41,6 +41,9 @@ final class MonitorBackend implements Backend {
           RuleCompiler.compile(name, text).rules().stream()
               .map(rule -> new RuleSet.Definition(rule.name(), rule.fingerprint()))
               .toList();
+      if (rules.isEmpty()) {
+        throw Refusal.badInput(name + " holds no rule; to remove all rules, use 'rules clear'");
+      }
       return ledger().applyRules(text, rules);
     } catch (RuleException e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
