@@ -53,7 +53,11 @@
           </execution>
         </executions>
       </plugin>
-      <plugin><artifactId>maven-failsafe-plugin</artifactId></plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <!-- The cluster tests mostly wait, so two at once suit even two cores. -->
+        <configuration><forkCount>2</forkCount></configuration>
+      </plugin>
     </plugins>
   </build>
 </project>

@@ -1,12 +1,16 @@
 package testapp;
 
 import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.pekko.actor.typed.ActorRef;
 import org.apache.pekko.actor.typed.ActorSystem;
+import org.apache.pekko.actor.typed.Behavior;
 import org.apache.pekko.actor.typed.javadsl.Adapter;
 import org.apache.pekko.actor.typed.javadsl.Behaviors;
+import org.apache.pekko.cluster.sharding.typed.ClusterShardingSettings;
 import org.apache.pekko.cluster.sharding.typed.javadsl.ClusterSharding;
 import org.apache.pekko.cluster.sharding.typed.javadsl.Entity;
 import org.apache.pekko.cluster.sharding.typed.javadsl.EntityTypeKey;
@@ -31,6 +35,7 @@ public final class ClusterApp {
           join(first, first);
           Scene.play("coldShard", 1 + ENTITIES, () -> sendToAll(scenes, "source", "hello"));
           Scene.play("passivation", 0, () -> passivate(scenes));
+          Scene.play("entityLimit", 1 + 3 + 2, () -> limit(scenes));
           Scene.play("rebalance", 0, () -> rebalance(scenes, second));
           Scene.play("singleton", 4, () -> singleton(first, second));
           new RemoteScenes(Adapter.toClassic(first), Adapter.toClassic(second)).playAll();
@@ -79,6 +84,33 @@ public final class ClusterApp {
       sendToAll(scenes, "source" + round, "rest");
       Scene.await(1 + ENTITIES);
     }
+  }
+
+  /** Each delivery makes the shard stop the entity before, with a message that has no cause. */
+  private static void limit(TypedScenes scenes) {
+    EntityTypeKey<Note> key = EntityTypeKey.create(Note.class, "Limited");
+    Config one =
+        ConfigFactory.parseString(
+                "number-of-shards = 1, passivation { strategy = one, one { active-entity-limit = 1, replacement.policy = least-recently-used } }")
+            .withFallback(scenes.system().settings().config().getConfig("pekko.cluster.sharding"));
+    Behavior<Note> entity =
+        Behaviors.receive(
+            (context, note) ->
+                TypedScenes.step(context, note).is("hello")
+                    ? Behaviors.same()
+                    : Behaviors.stopped());
+    ClusterSharding sharding = ClusterSharding.get(scenes.system());
+    sharding.init(
+        Entity.of(key, context -> entity)
+            .withStopMessage(Note.root("stop"))
+            .withSettings(ClusterShardingSettings.fromConfig(one)));
+    scenes.once(
+        "source",
+        (got, context) -> {
+          for (String id : List.of("a", "b", "c")) {
+            sharding.entityRefFor(key, id).tell(got.then(id.equals("c") ? "last" : "hello"));
+          }
+        });
   }
 
   /** A hand-off may drop what is buffered, so this waits for no message in particular. */

@@ -7,10 +7,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
+import org.apache.pekko.actor.Props;
 import org.apache.pekko.actor.Scheduler;
 import org.apache.pekko.dispatch.Futures;
 import org.apache.pekko.pattern.Patterns;
@@ -24,6 +26,8 @@ record FutureScenes(ActorSystem system) {
   private static final Duration LONG = Duration.ofSeconds(60);
   private static final Duration SHORT = Duration.ofMillis(20);
 
+  private static final int RACES = 2000;
+
   void playAll() throws Exception {
     Scene.play("ask", 4, this::ask);
     Scene.play("pipe", 5, this::pipe);
@@ -31,8 +35,10 @@ record FutureScenes(ActorSystem system) {
     Scene.play("scalaChain", 6, this::scalaChain);
     Scene.play("scalaSequence", 5, this::scalaSequence);
     Scene.play("scalaFlatMap", 4, this::scalaFlatMap);
-    Scene.play("stageJoins", 7, this::stageJoins);
-    Scene.play("stageAsync", 3, this::stageAsync);
+    Scene.play("stageJoins", 8, this::stageJoins);
+    Scene.play("stageAsync", 4, this::stageAsync);
+    Scene.play("completeWith", 3, this::completeWith);
+    Scene.play("racingFutures", 1 + RACES * 4, this::races);
     Scene.play("foreignPool", 4, this::foreignPool);
     Scene.play("scheduler", 1 + 1 + 3 + 1 + 3, this::scheduler);
   }
@@ -152,6 +158,8 @@ record FutureScenes(ActorSystem system) {
           Runnable both = () -> Doer.tell(sink, joined(got, List.of(a.join(), b.join())));
           CompletableFuture.allOf(a, b).thenRunAsync(both);
           a.thenCompose(unused -> b.minimalCompletionStage()).thenRun(both);
+          CompletableFuture.anyOf(b.copy(), new CompletableFuture<>())
+              .thenAccept(cause -> Doer.tell(sink, joined(got, List.of((String) cause))));
           a.acceptEither(
               new CompletableFuture<>(), cause -> Doer.tell(sink, joined(got, List.of(cause))));
         });
@@ -165,10 +173,62 @@ record FutureScenes(ActorSystem system) {
         (got, context) -> {
           CompletableFuture.supplyAsync(() -> got.then("java"))
               .thenAccept(note -> Doer.tell(sink, note));
+          CompletableFuture<Note> later = new CompletableFuture<>();
+          later.thenAccept(note -> Doer.tell(sink, note));
+          later.completeAsync(() -> got.then("async"));
           Future<Note> scala = Futures.future(() -> got.then("scala"), system.dispatcher());
           // The task runs on a future that was born complete.
           Patterns.pipe(scala, system.dispatcher()).to(sink);
         });
+  }
+
+  private void completeWith() {
+    ActorRef sink = Doer.sink(system, "sink");
+    ActorRef keeper = keeper();
+    Doer.once(
+        system,
+        "joiner",
+        (got, context) -> {
+          Promise<String> promise = Promise.apply();
+          promise.future().foreach(c -> tell(sink, joined(got, List.of(c))), system.dispatcher());
+          promise.completeWith(promised(keeper, got));
+        });
+  }
+
+  /** Another thread completes each future just as it is being merged into the next. */
+  private void races() {
+    ActorRef sink = Doer.sink(system, "sink");
+    ActorRef keeper = keeper();
+    ExecutionContext direct = ExecutionContext.fromExecutor(Runnable::run);
+    Doer.once(
+        system,
+        "joiner",
+        (got, context) -> {
+          for (int i = 0; i < RACES; i++) {
+            Future<String> inner = almostDone(keeper, got);
+            Future.unit()
+                .flatMap(unused -> inner, direct)
+                .foreach(cause -> tell(sink, joined(got, List.of(cause))), direct);
+            Promise<String> promise = Promise.apply();
+            promise.future().foreach(cause -> tell(sink, joined(got, List.of(cause))), direct);
+            promise.completeWith(almostDone(keeper, got));
+          }
+        });
+  }
+
+  private static Future<String> almostDone(ActorRef keeper, Got got) {
+    Promise<String> promise = Promise.apply();
+    AtomicBoolean begun = new AtomicBoolean();
+    Consumer<String> complete =
+        cause -> {
+          begun.set(true);
+          promise.success(cause);
+        };
+    Doer.tell(keeper, got.then("keep").with(complete));
+    while (!begun.get()) {
+      Thread.yield();
+    }
+    return promise.future();
   }
 
   /** A thread that knows nothing of actors completes the futures. */
@@ -232,10 +292,9 @@ record FutureScenes(ActorSystem system) {
   /** An actor that completes the future in each note with the name of its own step. */
   @SuppressWarnings("unchecked")
   private ActorRef keeper() {
-    return Doer.spawn(
-        system,
-        "keeper",
-        (got, context) -> ((Consumer<String>) got.note().with()).accept(got.name()));
+    Props props =
+        Doer.props((got, context) -> ((Consumer<String>) got.note().with()).accept(got.name()));
+    return system.actorOf(props.withDispatcher("pinned"), Scene.named("keeper"));
   }
 
   private static Future<String> promised(ActorRef keeper, Got got) {

@@ -9,9 +9,12 @@ import org.apache.pekko.actor.AbstractActorWithTimers;
 import org.apache.pekko.actor.AbstractFSM;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
+import org.apache.pekko.actor.PoisonPill;
 import org.apache.pekko.actor.Props;
 import org.apache.pekko.actor.ReceiveTimeout;
 import org.apache.pekko.actor.Terminated;
+import org.apache.pekko.pattern.BackoffOpts;
+import org.apache.pekko.pattern.BackoffSupervisor;
 import org.apache.pekko.persistence.AbstractPersistentActor;
 
 /** What happens inside a classic actor: stash, timers, spawn, death, failure and persistence. */
@@ -24,7 +27,9 @@ record LifeScenes(ActorSystem system) {
     Scene.play("classicTimers", 3, this::timers);
     Scene.play("stateMachine", 2, this::stateMachine);
     Scene.play("spawnAndWatch", 0, this::spawnAndWatch);
+    Scene.play("stoppedByOthers", 0, this::stoppedByOthers);
     Scene.play("restart", 3, this::restart);
+    Scene.play("classicBackoff", 2, this::backoff);
     Scene.play("classicPersistence", 1 + 6 + 6, this::persistence);
   }
 
@@ -215,6 +220,51 @@ record LifeScenes(ActorSystem system) {
     public void postStop() {
       Doer.tell(sink, last.then("lastWords"));
     }
+  }
+
+  /** What an actor sends as it stops follows the request to stop, which is no step. */
+  private void stoppedByOthers() throws InterruptedException {
+    ActorRef sink = Doer.sink(system, "sink");
+    Note go = Note.root("go");
+    Props mourner = Props.create(Mourner.class, sink, new Got(Scene.named("stopper"), go));
+    ActorRef stopped = system.actorOf(mourner, Scene.named("stopped"));
+    ActorRef poisoned = system.actorOf(mourner, Scene.named("poisoned"));
+    Doer.Deed stop =
+        (got, context) -> {
+          context.stop(stopped);
+          Doer.tell(poisoned, PoisonPill.getInstance());
+        };
+    Doer.tell(Doer.spawn(system, "stopper", stop), go);
+    Scene.await(3);
+  }
+
+  static final class Mourner extends AbstractActor {
+    private final ActorRef sink;
+    private final Got stopper;
+
+    Mourner(ActorRef sink, Got stopper) {
+      this.sink = sink;
+      this.stopper = stopper;
+    }
+
+    @Override
+    public Receive createReceive() {
+      return emptyBehavior();
+    }
+
+    @Override
+    public void postStop() {
+      Doer.tell(sink, stopper.then("lastWords").causedBy(stopper.name(), getSelf().path().name()));
+    }
+  }
+
+  private void backoff() {
+    Props child = Doer.props((got, context) -> {});
+    ActorRef supervisor =
+        system.actorOf(
+            BackoffSupervisor.props(
+                BackoffOpts.onStop(child, Scene.named("child"), SHORT, SHORT, 0)));
+    Doer.once(system, "source", (got, context) -> Doer.tell(supervisor, got.then("forwarded")));
   }
 
   private void restart() {

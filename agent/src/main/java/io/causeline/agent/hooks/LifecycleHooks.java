@@ -131,6 +131,11 @@ public final class LifecycleHooks {
     public static void exit(@This Carrier request) {
       Frame frame = Frames.current().top();
       frame.send(BuiltIn.SIGNAL, request);
+      Activation activation = frame.activation();
+      if (activation != null) {
+        // If it stops itself, as for a poison pill, its end belongs to what it is doing now.
+        activation.reached();
+      }
       // Naming the sender lets an actor that stops itself see that this is no message.
       request.causelineCarry(request.causelineRecord(), request.causelineTick(), frame.cell());
     }

@@ -9,6 +9,7 @@ import io.causeline.agent.trace.Messages;
 import io.causeline.agent.trace.Outcomes;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import net.bytebuddy.asm.Advice.Argument;
 import net.bytebuddy.asm.Advice.Enter;
@@ -71,9 +72,19 @@ public final class ScalaFutureHooks {
   public static final class Complete {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
     public static void enter(@This Object promise, @Argument(1) Object result) {
+      Frame frame = Frames.current().top();
       Object root = Outcomes.root(promise);
-      if (!isComplete(root)) {
-        Outcomes.complete(root, Completion.send(Frames.current().top(), result));
+      Object from = frame.resultFrom();
+      // After a merge, whoever completed the merged future has been noted here already.
+      if (isComplete(root) || (from == root && Outcomes.get(root) instanceof Completion)) {
+        return;
+      }
+      Completion earlier = from == null ? null : Outcomes.ofScala(from);
+      if (earlier != null && frame.isFrameworks()) {
+        Outcomes.complete(promise, earlier);
+      } else {
+        Completion own = Completion.send(frame, result);
+        Outcomes.complete(promise, Objects.requireNonNull(Completion.both(earlier, own)));
       }
     }
   }
@@ -89,21 +100,26 @@ public final class ScalaFutureHooks {
       if (inner == outer) {
         return;
       }
-      Object note = Outcomes.get(inner);
-      if (!isComplete(inner) && !(note instanceof Completion)) {
-        if (note instanceof Outcomes.After after) {
-          Continuation.alsoReceive(frame, after.earlier());
-        }
-        // Only the latest callback is kept, or an endless loop of futures would fill the heap.
-        Object old = Outcomes.get(outer);
-        if (!(old instanceof Completion)) {
-          Outcomes.replace(outer, old, new Outcomes.After(Completion.send(frame, returned), false));
-        }
-        if (Outcomes.replace(inner, note, new Outcomes.Merged(outer))) {
-          return;
-        }
+      if (isComplete(inner)) {
+        Continuation.alsoReceive(frame, Outcomes.ofScala(inner));
+        return;
       }
-      Continuation.alsoReceive(frame, Outcomes.ofScala(inner));
+      Object note = Outcomes.get(inner);
+      if (note instanceof Outcomes.After after) {
+        Continuation.alsoReceive(frame, after.earlier());
+      }
+      // Only the latest callback is kept, or an endless loop of futures would fill the heap.
+      Object old = Outcomes.get(outer);
+      if (!(old instanceof Completion)) {
+        Outcomes.replace(outer, old, new Outcomes.After(Completion.send(frame, returned)));
+      }
+      if (note instanceof Completion
+          || !Outcomes.replace(inner, note, new Outcomes.Merged(outer))) {
+        // Another thread is completing it, and may complete the result without passing a hook.
+        Outcomes.complete(
+            outer, Objects.requireNonNullElse(Outcomes.ofScala(inner), Completion.UNKNOWN));
+      }
+      frame.takeResultFrom(outer);
     }
   }
 
@@ -125,12 +141,13 @@ public final class ScalaFutureHooks {
   @Hook(in = PROMISE, method = "completeWith", arity = 1, probed = Probed.CLASSIC)
   public static final class CompleteWith {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
-    public static void enter(@This Object promise, @Argument(0) Object other) {
-      Completion earlier = isComplete(other) ? Outcomes.ofScala(other) : null;
-      if (earlier != null && promise != other) {
-        boolean relayed = Frames.current().top().isFrameworks();
-        Outcomes.replace(Outcomes.root(promise), null, new Outcomes.After(earlier, relayed));
-      }
+    public static void enter(@Argument(0) Object other) {
+      Frames.current().top().takeResultFrom(other);
+    }
+
+    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    public static void exit() {
+      Frames.current().top().takeResultFrom(null);
     }
   }
 

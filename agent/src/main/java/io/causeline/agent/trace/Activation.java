@@ -316,7 +316,7 @@ public final class Activation {
   /**
    * Notes the step that the actor has reached, to which whatever it sends between steps belongs.
    */
-  private void reached() {
+  public void reached() {
     Context context = frame.context;
     Node.recorder().mark(context);
     cell().record = context.stampId();

@@ -55,6 +55,16 @@ public record Completion(
     return message != BuiltIn.COMPLETION;
   }
 
+  /** Whether no send in the list has a past. */
+  boolean isPastless() {
+    for (Completion c = this; c != null; c = c.also) {
+      if (c.hasPast()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   boolean hasPast() {
     return !Stamps.hasNoPast(record, tick);
   }

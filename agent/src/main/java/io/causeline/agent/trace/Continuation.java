@@ -96,7 +96,11 @@ public final class Continuation extends Slot {
     passedOn = false;
     Frame frame = Frames.current().next();
     frame.continuation = this;
-    boolean hasPast = !Stamps.hasNoPast(record, tick) || zipped != null;
+    boolean hasPast = !Stamps.hasNoPast(record, tick);
+    for (int i = 0; zipped != null && i < zipped.length; i++) {
+      Completion part = Outcomes.ofScala(zipped[i]);
+      hasPast |= part != null && !part.isPastless();
+    }
     for (Completion input = received; input != null; input = input.also()) {
       hasPast |= input.hasPast();
       if (input.isReply()) {
@@ -136,7 +140,7 @@ public final class Continuation extends Slot {
     frame.relays = Relays.NOTHING;
     if (running.open) {
       join(frame.context, more);
-    } else if (more.hasPast() || more.also() != null) {
+    } else if (!more.isPastless()) {
       frame.mode = Mode.STRAND;
     }
   }

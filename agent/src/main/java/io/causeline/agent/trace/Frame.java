@@ -49,6 +49,9 @@ public final class Frame extends Slot {
   /** The two futures that are being zipped. */
   Object @Nullable [] zipped;
 
+  /** The future whose result is being handed to a promise; the promise itself after a merge. */
+  private @Nullable Object resultFrom;
+
   /** Whether this is the transport of an ask's reply, which completes a future. */
   boolean replying;
 
@@ -125,6 +128,14 @@ public final class Frame extends Slot {
 
   public void startingTimer(@Nullable Object message) {
     timerMessage = message;
+  }
+
+  public @Nullable Object resultFrom() {
+    return resultFrom;
+  }
+
+  public void takeResultFrom(@Nullable Object future) {
+    resultFrom = future;
   }
 
   public void zipping(Object @Nullable [] futures) {
@@ -244,6 +255,7 @@ public final class Frame extends Slot {
     continuation = null;
     timerMessage = null;
     zipped = null;
+    resultFrom = null;
     replying = false;
     activation.clear();
   }

@@ -16,12 +16,8 @@ public final class Outcomes {
   /** A Scala future that {@code flatMap} has merged into another, which completes for both. */
   public record Merged(Object into) {}
 
-  /**
-   * A Scala future that is not complete yet, but will come after this send when it is.
-   *
-   * @param relayed whether the thread that completes it only hands that result on
-   */
-  public record After(Completion earlier, boolean relayed) {}
+  /** A Scala future that is not complete yet, but will come after this send when it is. */
+  public record After(Completion earlier) {}
 
   private record Access(@Nullable AtomicReferenceFieldUpdater<Object, @Nullable Object> field) {}
 
@@ -68,20 +64,19 @@ public final class Outcomes {
    * hook cannot see which will win.
    */
   public static void complete(Object future, Completion completion) {
-    Object old;
-    Object note;
-    do {
-      old = get(future);
-      if (old instanceof Completion) {
-        note = Completion.UNKNOWN;
+    while (true) {
+      Object root = root(future);
+      Object old = get(root);
+      Object note = completion;
+      if (old instanceof Completion rival) {
+        note = rival.isPastless() && completion.isPastless() ? rival : Completion.UNKNOWN;
       } else if (old instanceof After after) {
-        note =
-            Objects.requireNonNull(
-                Completion.both(after.earlier(), after.relayed() ? null : completion));
-      } else {
-        note = completion;
+        note = Completion.both(after.earlier(), completion);
       }
-    } while (!replace(future, old, note));
+      if (!(old instanceof Merged) && replace(root, old, Objects.requireNonNull(note))) {
+        return;
+      }
+    }
   }
 
   /** The Scala future that stands for this one and for all that were merged into it. */

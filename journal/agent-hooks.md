@@ -1,0 +1,78 @@
+# Where the agent hooks, and what a missing hook does
+
+## The problem
+
+A lost cause is a false report and a wrong cause is a false chain, so each hook had to be chosen for how it fails. Other
+agents' trackers show the ways: inlined methods, rebuilt envelopes, pooled envelopes, hidden marker interfaces.
+
+## Stamp at the cell, not in the envelope's constructor
+
+The first prototype stamped in `Envelope`'s constructor. Reading the source showed that this fails the wrong way. A durable
+mailbox builds a new envelope on the dispatcher's thread, where no actor runs, and that would pass for a root: a message
+with *no* past. So envelopes are stamped in `sendMessage`, and zero means unknown. Whatever no hook has seen is then
+unchecked, never exact. The constructor version was not rebuilt to compare; the `rebuilt` scenario pins the behaviour.
+
+The opposite default is needed for the framework's own messages, or every receptionist listing would be a gap. They carry
+a stamp for "no past" that costs no record. It becomes a root only on reaching an application actor.
+
+## Relays pass a stamp on by identity
+
+No list of relay classes is kept. A framework actor passes the stamp on if what it sends is, once unwrapped, the object
+that it was handed. Anything else it originates. Shards are the exception, because the application's extractor may open
+an envelope of its own. They pass the stamp to whatever comes out, so passivation needs a hook that says "not this one".
+
+## Artery: insert the stamp afterwards
+
+The plan was a `RemoteInstrument`, with a second serialization when the stamp pushed a message over the frame limit. That
+needs a generated subclass in the application's loader, and runs the application's serializer twice. Instead the agent
+shifts the finished frame by 32 bytes and writes a metadata entry, if there is room. It depends on the frame's layout,
+which is the same in all four tested releases. The largest message that arrives is the same with and without the agent
+(`RollingIT`). The retry was not built.
+
+Two things were wrong at first, both found by reading and then given a test. A peer that only receives may never send more
+than its handshake, which arrives before there is an association. And a node that shuts down publishes the removal of
+*every* member, which would have told the monitors that live nodes were gone.
+
+## Futures: push for Scala, pull for the JDK
+
+Scala's promises are completed in one method, so the completer is noted there. `CompletableFuture` completes dependents in
+private code on whichever thread arrives first, so a callback asks its sources afterwards. Pulling would not do for Scala:
+it keeps the whole chain of an endless `flatMap` loop alive, which Scala's promise linking exists to prevent.
+
+The first version passed every scenario on all eight builds and was wrong. `flatMap` and `completeWith` look at a future
+twice, once in the hook and once themselves. If it completed in between, the link was lost *silently*. A scenario that
+releases the completer just before the merge (`racingFutures`) showed lost links on its first run. Now the hook notes
+where the result will come from, and decides when the promise is really completed.
+
+A callback gets a strand only if it sends, completes a future, or takes a reply for the application. So a typed
+`context.ask`, with its timer and the framework's own callbacks, adds no record to the two steps.
+
+## The probe runs for real, and is waited for
+
+Checking that a method exists does not show that anything calls it. So a private actor system uses each local feature, and
+each hook sets a flag. It paid for itself at once: the first guess at the dead-letter mailbox's anonymous class was wrong,
+and the probe named the hook.
+
+It first ran in the background. That left the time before its verdict looking exact, and it raced the application to
+initialise SLF4J, which printed a warning. Remoting, sharding and persistence are not probed, since that would open
+sockets. Their methods are checked to exist, and the version matrix tests them.
+
+Inlining bit in one place that was not expected. A typed actor's kind comes from the class that wrote its behavior. Scala
+had inlined an interceptor's lambda into the singleton's implementation, so singletons looked like the framework's own
+actors and were not recorded. The search now goes on through any framework lambda that holds a behavior.
+
+## Cost
+
+A ring of 500 actors on one thread, empty handlers, thread CPU time per message: the tenth percentile of 100 rounds, in
+three JVMs each. The machine was at a load of 70 on 32 cores, so these compare only with each other.
+
+| ns a message | Classic | Typed |
+|---|---|---|
+| No agent | 127 to 139 | 147 to 178 |
+| Hooks only (recorder not registered) | 152 to 154 | 199 to 206 |
+| Hooks and recorder | 226 to 239 | 286 to 303 |
+| The same, with the frame stack in a field of the dispatcher's thread | 218 to 229 | 277 to 300 |
+
+The aim was 70 ns, and this misses it. A profile put 14% of the time in `ThreadLocal`, so the last row replaced it with a
+field. The gain was within the noise, and the new accessor took over the same samples, so they were probably the cost of
+a nearby fence. The field was dropped.
