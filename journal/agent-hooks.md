@@ -76,3 +76,6 @@ three JVMs each. The machine was at a load of 70 on 32 cores, so these compare o
 The aim was 70 ns, and this misses it. A profile put 14% of the time in `ThreadLocal`, so the last row replaced it with a
 field. The gain was within the noise, and the new accessor took over the same samples, so they were probably the cost of
 a nearby fence. The field was dropped.
+
+On the same loaded machine a small application delivered its first messages 1.6 to 1.8 s later with the agent (weaving and
+the probe; medians of five). It exited within 70 ms with the monitor up, down or mute, against 60 ms with no agent.

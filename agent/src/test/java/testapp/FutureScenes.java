@@ -216,6 +216,7 @@ record FutureScenes(ActorSystem system) {
         });
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // Parking would wake too late to race.
   private static Future<String> almostDone(ActorRef keeper, Got got) {
     Promise<String> promise = Promise.apply();
     AtomicBoolean begun = new AtomicBoolean();

@@ -80,6 +80,8 @@ class LocalLinksIT {
         Stream.of(
             DynamicTest.dynamicTest("no loss", () -> noLoss(result, records)),
             DynamicTest.dynamicTest("steps in order", () -> stepsInOrder(log, records)),
+            DynamicTest.dynamicTest(
+                "an ask that is piped on has no strand", () -> noStrand(records)),
             DynamicTest.dynamicTest("kinds", () -> kinds(records)),
             DynamicTest.dynamicTest("failures", () -> failures(records)),
             DynamicTest.dynamicTest("dead letters", () -> deadLetters(records)),
@@ -98,6 +100,12 @@ class LocalLinksIT {
         .filter(actor -> !actor.startsWith("$"))
         .distinct()
         .forEach(actor -> records.assertOrder(actor, log));
+  }
+
+  private static void noStrand(Records records) {
+    assertThat(records.of(RecordKind.STRAND).stream().map(Entry::actorId).distinct())
+        .contains("ask-asker")
+        .doesNotContain("contextAsk-asker", "pipe-asker");
   }
 
   private static void kinds(Records records) {
