@@ -99,11 +99,25 @@ public final class Dispatch implements Callable<Integer> {
   long seed = 1;
 
   public static void main(String[] args) {
-    System.exit(new CommandLine(new Dispatch()).execute(args));
+    System.exit(
+        new CommandLine(new Dispatch())
+            .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure))
+            .execute(args));
+  }
+
+  private static int explain(Exception failure) throws Exception {
+    if (!(failure instanceof IllegalArgumentException || failure instanceof IOException)) {
+      throw failure;
+    }
+    System.err.println(failure);
+    return CommandLine.ExitCode.USAGE;
   }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (index < 0 || index >= members.size()) {
+      throw new IllegalArgumentException("--index must be from 0 to " + (members.size() - 1));
+    }
     String name = SYSTEM + "-" + index;
     Load load = new Load(rate, seconds, bugRate, List.of(), Load.Burst.NONE);
     World world = new World(seed, rate, actors == null ? World.referenceActors(rate) : actors);
