@@ -1,7 +1,6 @@
 package io.causeline.verifier;
 
 import io.causeline.report.Report;
-import io.causeline.rules.Hashing;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleSet;
 import io.causeline.truth.Truth;
@@ -34,7 +33,7 @@ public final class Verifier {
   }
 
   public Outcome check(RuleSet rules, Claims claims) {
-    if (!rules.hashing().equals(Hashing.NONE)) {
+    if (!rules.hashing().fields().isEmpty() || !rules.hashing().actorKinds().isEmpty()) {
       throw new CannotVerify(
           "The rules hash some values, so reports cannot be set against the log");
     }
