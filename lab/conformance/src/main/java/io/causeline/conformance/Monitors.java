@@ -29,8 +29,8 @@ final class Monitors {
   private static final long SILENT_AFTER_MICROS = 5_000_000;
   private static final long IDLE_STRIDE_MICROS = 2_000_000;
 
-  /** Longer than any window of a random rule, plus the time for which a report grows. */
-  private static final long RUN_OUT_MICROS = 40_000_000;
+  /** Longer than the time for which a report grows. The longest window is added to it. */
+  private static final long RUN_OUT_MICROS = 20_000_000;
 
   /** Broken promises that the verifier cannot see. */
   final List<String> faults = new ArrayList<>();
@@ -48,6 +48,7 @@ final class Monitors {
   private final List<InstalledRule> installed = new ArrayList<>();
   private final Map<String, Instant> installedAt = new HashMap<>();
   private final boolean standsBy;
+  private final long longestWindow;
   private final long[] checkedThrough = new long[Keys.PARTITIONS];
   private final long[] watermarks;
   private final long[] heardAt;
@@ -61,6 +62,7 @@ final class Monitors {
     this.agents = agents;
     this.twists = twists;
     this.dice = dice;
+    longestWindow = RandomRules.WINDOW_TICKS_MAX * tickMicros;
     EngineConfig config = EngineConfig.inMemory(64 << 20);
     if (twists.contains(Twist.SMALL_BUDGET)) {
       config = config.withSearchBudget(dice.pick(2, 8, 30));
@@ -116,7 +118,7 @@ final class Monitors {
         turn(waiting);
       }
     }
-    long until = Math.max(now, agents.end) + RUN_OUT_MICROS;
+    long until = Math.max(now, agents.end) + longestWindow + RUN_OUT_MICROS;
     for (; now < until; now += IDLE_STRIDE_MICROS) {
       for (NodeState node : roster) {
         if (node.status() == Status.SILENT && now > agents.end && dice.percent(20)) {

@@ -9,6 +9,7 @@ import java.util.Set;
 
 /** Writes rules about a {@link RandomRun}, drawing on the whole language. */
 final class RandomRules {
+  static final int WINDOW_TICKS_MAX = 500;
   private static final String NAMED = "actor Named = path \"/user/1*\"\n";
   private static final String HISTORY = "  history from any sends Open(k: x)";
 
@@ -125,7 +126,7 @@ final class RandomRules {
   }
 
   private String time() {
-    return tickMillis * dice.pick(1, 2, 5, 10, 20, 50, 100, 500) + "ms";
+    return tickMillis * dice.pick(1, 2, 5, 10, 20, 50, 100, WINDOW_TICKS_MAX) + "ms";
   }
 
   /** Adds the variables that it binds to {@code known}. */
