@@ -158,7 +158,7 @@ public final class Checker {
     for (Letter letter = mail.poll(); letter != null; letter = mail.poll()) {
       current.partitions.received(letter.peer(), letter.message(), view, now);
     }
-    current.partitions.checkpoint(view.clusterId(), current.feed.position(), now);
+    current.partitions.checkpoint(view, current.feed.position(), now);
     publish(current, ready);
     long behindOthers = view.overallCheckedThrough() - current.feed.position();
     if (behindOthers > LOST_MICROS + current.replay

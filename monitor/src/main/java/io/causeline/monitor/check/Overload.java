@@ -5,7 +5,10 @@ import io.causeline.wire.BatchHeader;
 /**
  * Decides what to give up when checking falls behind, least harm first: standing by, then some
  * partitions, then a stretch of time. It must act before the lag nears 10 s, since by then a report
- * or a gap is due. A lag that is shrinking fast enough is simply worked off.
+ * or a gap is due.
+ *
+ * <p>The backlog after an outage is different. It is late already, and skipping it would leave
+ * every open match unchecked, so it is worked off if that can be done soon.
  */
 final class Overload {
   private static final long WINDOW_MICROS = 1_000_000;
@@ -15,8 +18,12 @@ final class Overload {
   private static final long CALM_LAG_MICROS = 1_000_000;
   private static final long CALM_MICROS = 3_000_000;
 
-  /** A backlog that will be gone this soon is checked late rather than skipped. */
-  private static final long CATCH_UP_MICROS = 4_000_000;
+  /**
+   * After an outage the pace is uneven, as partitions are adopted, so it is measured for longer.
+   */
+  private static final long RECOVERY_WINDOW_MICROS = 6_000_000;
+
+  private static final long RECOVERY_MICROS_MAX = 30_000_000;
 
   /** Below this pace, reading the batches is the bottleneck, and shedding would only lose keys. */
   private static final double SHEDDING_HELPS_PACE = 0.7;
@@ -31,6 +38,7 @@ final class Overload {
   /** Stream time checked for each unit of real time; NaN until it has been measured. */
   private double pace = Double.NaN;
 
+  private boolean recovering;
   private boolean lightened;
   private double shedShare;
 
@@ -60,11 +68,16 @@ final class Overload {
     }
     // Skipping together leaves the same stretches whole for every key.
     if (peersSkippedTo > position && lag > LIGHTEN_LAG_MICROS) {
-      return skipTo(peersSkippedTo, now);
+      return skipTo(peersSkippedTo);
     }
+    recovering = windowStart == 0 ? lag > SKIP_LAG_MICROS : recovering && lag > LIGHTEN_LAG_MICROS;
     boolean measured = measure(now, position);
-    if (!needed || Double.isNaN(pace) || (pace - 1) * CATCH_UP_MICROS > lag) {
+    if (!needed) {
       return 0;
+    }
+    long latestEpoch = now - now % BatchHeader.EPOCH_MICROS;
+    if (recovering) {
+      return measured && (pace - 1) * RECOVERY_MICROS_MAX < lag ? skipTo(latestEpoch) : 0;
     }
     if (pace < 1 && lag > LIGHTEN_LAG_MICROS) {
       lightened = true;
@@ -72,10 +85,7 @@ final class Overload {
     if (measured && lag > SHED_LAG_MICROS && pace < 1 && pace >= SHEDDING_HELPS_PACE) {
       shedShare = Math.min(SHED_SHARE_MAX, shedShare + SHED_STEP);
     }
-    if (lag > SKIP_LAG_MICROS) {
-      return skipTo(now - now % BatchHeader.EPOCH_MICROS, now);
-    }
-    return 0;
+    return lag > SKIP_LAG_MICROS && pace <= 1 ? skipTo(latestEpoch) : 0;
   }
 
   /** Forgets the pace, after a time in which this monitor could not work. */
@@ -85,7 +95,8 @@ final class Overload {
   }
 
   private boolean measure(long now, long position) {
-    boolean due = windowStart != 0 && now - windowStart >= WINDOW_MICROS;
+    long window = recovering ? RECOVERY_WINDOW_MICROS : WINDOW_MICROS;
+    boolean due = windowStart != 0 && now - windowStart >= window;
     if (due) {
       pace = (double) (position - windowPosition) / (now - windowStart);
     }
@@ -96,11 +107,10 @@ final class Overload {
     return due;
   }
 
-  private long skipTo(long time, long now) {
+  private long skipTo(long time) {
     // Shedding did not save the stream, so what is left of it is checked for all keys.
     shedShare = 0;
     interrupted();
-    calm.heldFor(false, now);
     return time;
   }
 }

@@ -7,6 +7,7 @@ import io.causeline.monitor.peer.PeerMessage.SnapshotPart;
 import io.causeline.monitor.peer.PeerMessage.SnapshotWanted;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.wire.Keys;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Carries out, on one engine, what {@link Holdings}, {@link Takeover} and {@link Overload} say. */
 final class Partitions {
   static final long CHECKPOINT_MICROS = 30_000_000;
+
+  private static final int UNSAVED_MAX = 8;
 
   private final Engine engine;
 
@@ -26,6 +29,9 @@ final class Partitions {
   private long acting;
   private long shed;
   private long checkpointTurn;
+  private final ArrayDeque<Checkpoint> unsaved = new ArrayDeque<>();
+
+  private record Checkpoint(int partition, long time, byte[] snapshot) {}
 
   Partitions(Surroundings around, Engine engine, Checkpoints checkpoints) {
     this.engine = engine;
@@ -116,11 +122,17 @@ final class Partitions {
   }
 
   /** Saves the partitions that this monitor acts for, one at a time, so that no pause is long. */
-  void checkpoint(long cluster, long position, long now) {
+  void checkpoint(View view, long position, long now) {
+    // A snapshot lacks the matches that were judged. Saved before their reports, it would be a gap.
+    while (!unsaved.isEmpty()
+        && view.checkedThrough().get(unsaved.element().partition()) >= unsaved.element().time()) {
+      Checkpoint due = unsaved.remove();
+      checkpoints.save(view.clusterId(), due.partition(), due.time(), due.snapshot());
+    }
     long turn = now / (CHECKPOINT_MICROS / Keys.PARTITIONS);
     int partition = (int) (turn % Keys.PARTITIONS);
-    if (turn != checkpointTurn && Standing.has(acting, partition)) {
-      checkpoints.save(cluster, partition, position, engine.export(partition));
+    if (turn != checkpointTurn && Standing.has(acting, partition) && unsaved.size() < UNSAVED_MAX) {
+      unsaved.add(new Checkpoint(partition, position, engine.export(partition)));
     }
     checkpointTurn = turn;
   }

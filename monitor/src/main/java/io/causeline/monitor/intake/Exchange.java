@@ -31,6 +31,7 @@ public final class Exchange {
   public static final long TICK_MICROS = 100_000;
 
   private static final int SERVE_BYTES = 256 << 10;
+  private static final long OUTAGE_LAG_MICROS = 10_000_000;
   private static final long LOSS_SHOWN_MICROS = 10_000_000;
 
   private final Surroundings around;
@@ -100,8 +101,11 @@ public final class Exchange {
     if (peers.inTouchFor(0) && checker.needsFrom() > 0) {
       repair.tick(around.monotonic().getAsLong(), checker.needsFrom());
     }
+    if (!intake.hasStarted(view) || !peers.inTouchFor(0) || isWorkingOffOutage()) {
+      silence.couldNotListen(around.monotonic().getAsLong());
+    }
     if (leads && view.health().ready() && clock.known()) {
-      silence.judge(view, clock.now());
+      silence.judge(view, clock.now(), around.monotonic().getAsLong());
     }
     latestLosses.values().removeIf(loss -> loss.to() < clock.now() - LOSS_SHOWN_MICROS);
     sendHeartbeats();
@@ -120,6 +124,15 @@ public final class Exchange {
     } else {
       checker.post(peer, message);
     }
+  }
+
+  /** If every monitor is this far behind, nodes that are sending their backlog hold nobody up. */
+  private boolean isWorkingOffOutage() {
+    long furthest = checker.standing().position();
+    for (Peers.Peer peer : peers.live()) {
+      furthest = Math.max(furthest, peer.standing().position());
+    }
+    return clock.now() - furthest > OUTAGE_LAG_MICROS;
   }
 
   private void relay(BatchHeader header, byte[] batch) {

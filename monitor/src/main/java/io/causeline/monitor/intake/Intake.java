@@ -38,6 +38,8 @@ public final class Intake implements Repair.Spools {
   private final Map<AgentLink, Session> sessions = new LinkedHashMap<>();
   private final Map<Integer, Session> byNode = new LinkedHashMap<>();
 
+  private boolean started;
+
   private static final class Session {
     final AgentLink link;
     final String name;
@@ -94,6 +96,15 @@ public final class Intake implements Repair.Spools {
     refuse(link, Reason.REJECTED, cause);
   }
 
+  /** Whether this monitor knows enough to take agents. */
+  boolean hasStarted(View view) {
+    started |=
+        view.clusterId() != 0
+            && around.clock().known()
+            && around.rulebook().current().version() == view.rules().version();
+    return started;
+  }
+
   List<Integer> nodes() {
     return List.copyOf(byNode.keySet());
   }
@@ -137,11 +148,7 @@ public final class Intake implements Repair.Spools {
       reject(link, "a node's name must have 1 to " + NAME_LENGTH_MAX + " characters");
       return;
     }
-    boolean started =
-        view.clusterId() != 0
-            && around.clock().known()
-            && around.rulebook().current().version() == view.rules().version();
-    if (!started || !around.peers().inTouchFor(0)) {
+    if (!hasStarted(view) || !around.peers().inTouchFor(0)) {
       refuse(link, Reason.UNAVAILABLE, "this monitor is starting, or hears too few others");
       return;
     }

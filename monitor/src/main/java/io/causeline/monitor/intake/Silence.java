@@ -40,6 +40,8 @@ final class Silence {
   private final Peers peers;
   private final Map<Integer, Long> removedAt = new HashMap<>();
   private final Set<Integer> beingWritten = ConcurrentHashMap.newKeySet();
+  private long deafUntil;
+  private boolean mayBlame;
 
   Silence(Ledger ledger, BatchLog log, Peers peers) {
     this.ledger = ledger;
@@ -52,8 +54,14 @@ final class Silence {
     removedAt.merge(gone.node(), gone.clock(), Math::min);
   }
 
+  /** Says that no node can be blamed for the time up to now, on the monotonic clock. */
+  void couldNotListen(long monotonic) {
+    deafUntil = monotonic;
+  }
+
   /** Call it only while this monitor leads. {@code now} is cluster time. */
-  void judge(View view, long now) {
+  void judge(View view, long now, long monotonic) {
+    mayBlame = monotonic - deafUntil > GRACE_MICROS && peers.inTouchFor(GRACE_MICROS);
     List<Peer> live = peers.live();
     long checked = view.overallCheckedThrough();
     for (NodeState node : view.roster()) {
@@ -70,7 +78,7 @@ final class Silence {
       declare(node, Status.EXITED, batches.watermark());
     } else if (node.status() == Status.SILENT && now - heard < BACK_MICROS) {
       declare(node, Status.LIVE, heard);
-    } else if (now - heard > REMOVED_QUIET_MICROS && peers.inTouchFor(GRACE_MICROS)) {
+    } else if (now - heard > REMOVED_QUIET_MICROS && mayBlame) {
       boolean behind = Peers.furthest(live, node.id()) > batches.next();
       boolean silent = now - heard > SILENT_MICROS;
       long removed = removedAt.getOrDefault(node.id(), 0L);

@@ -18,10 +18,20 @@ class OverloadTest {
   private long worstLag;
 
   @Test
-  void aBacklogThatShrinksFastIsWorkedOff() {
-    position -= 12 * SECOND;
+  void anOutageThatWouldTakeTooLongToWorkOffIsSkipped() {
+    position -= 60 * SECOND;
 
-    run(10, 5.0, true);
+    run(10, 1.5, true);
+
+    assertThat(skips).hasSize(1);
+  }
+
+  @Test
+  void anOutageIsCheckedLateIfThatIsSoonDone() {
+    position -= 25 * SECOND;
+
+    run(1, 0.1, true);
+    run(20, 3.0, true);
 
     assertThat(skips).isEmpty();
     assertThat(overload.lightened()).isFalse();
