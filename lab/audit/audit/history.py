@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import datetime
+from functools import cached_property
 from pathlib import Path
 from typing import Self
 
@@ -24,6 +25,27 @@ class Sighting:
     got: float
     version: str
     item: Json
+
+
+class Coverage:
+    """The triggers that one version of a gap names."""
+
+    def __init__(self, sighting: Sighting) -> None:
+        self.gap = sighting.item
+        self.seen = sighting.got
+        self.start = unix(self.gap["from"])
+        self.end = unix(self.gap["to"]) if self.gap.get("to") else math.inf
+
+    def names(self, report: Json, trigger_time: float) -> bool:
+        return (
+            self.start <= trigger_time <= self.end
+            and report["rule"] in self.gap["rules"]
+            and (not self.gap.get("nodes") or report["triggerNode"] in self.gap["nodes"])
+            and any(
+                all(str(report["bindings"].get(name)) == str(value) for name, value in key.items())
+                for key in self.gap.get("keys") or [{}]
+            )
+        )
 
 
 class HighWater:
@@ -84,32 +106,16 @@ class History:
                     found[item["id"]].append(seen)
         return dict(found)
 
-    def covers(self, gap: Json, report: Json) -> bool:
-        """Whether the gap names the report's trigger."""
-        bindings = {name: str(value) for name, value in report["bindings"].items()}
-        return (
-            report["rule"] in gap["rules"]
-            and unix(gap["from"]) <= unix(report["triggerTime"])
-            and (not gap.get("to") or unix(report["triggerTime"]) <= unix(gap["to"]))
-            and (not gap.get("nodes") or report["triggerNode"] in gap["nodes"])
-            and any(
-                all(bindings.get(name) == str(value) for name, value in key.items())
-                for key in gap.get("keys") or [{}]
-            )
-        )
+    @cached_property
+    def coverage(self) -> list[Coverage]:
+        """Each version of each gap, in the order in which they were first seen."""
+        first = {seen.version: seen for gap in self.gaps.values() for seen in reversed(gap)}
+        return [Coverage(seen) for seen in sorted(first.values(), key=lambda seen: seen.got)]
 
     def first_covered(self, report: Json) -> float:
         """When a gap that names the report's trigger was first seen, or infinity."""
-        return min(
-            (
-                seen.got
-                for sightings in self.gaps.values()
-                if report["rule"] in sightings[0].item["rules"]
-                for seen in sightings
-                if self.covers(seen.item, report)
-            ),
-            default=math.inf,
-        )
+        time = unix(report["triggerTime"])
+        return next((gap.seen for gap in self.coverage if gap.names(report, time)), math.inf)
 
 
 def unix(time: str) -> float:

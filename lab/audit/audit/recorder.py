@@ -150,14 +150,16 @@ class Recorder:
 
     def keep(self, kind: str, item: Json) -> str:
         """Writes this version of a report or gap unless it is written, and returns its name."""
+        if kind == "gap":
+            item = digest.of_gap(item)  # Its suspects' chains can take megabytes.
         version = digest.fingerprint(item)
         with self.lock:
             if version not in self.versions:
                 self.versions.add(version)
                 if kind == "report":
                     self.report_ids.append(item["id"])
-                short = digest.of_report(item) if kind == "report" else digest.of_gap(item)
-                self.write({"op": "version", "version": version, kind: short})
+                    item = digest.of_report(item)
+                self.write({"op": "version", "version": version, kind: item})
         return version
 
     def write(self, line: Json) -> None:
