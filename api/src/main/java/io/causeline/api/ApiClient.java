@@ -213,6 +213,7 @@ public final class ApiClient {
   /** Tells every monitor that answers to stop waiting for the lost ones. Returns those told. */
   public List<URI> recoverWithout(List<String> lost) {
     List<URI> told = new ArrayList<>();
+    List<Refusal> refusals = new ArrayList<>();
     for (URI monitor : connection.monitors()) {
       try {
         connection.ask(
@@ -220,9 +221,13 @@ public final class ApiClient {
         told.add(monitor);
       } catch (Refusal refusal) {
         if (!refusal.isUnavailable()) {
-          throw refusal;
+          refusals.add(refusal);
         }
       }
+    }
+    // One may refuse because it is no member, or because those told before it have recovered.
+    if (told.isEmpty() && !refusals.isEmpty()) {
+      throw refusals.get(0);
     }
     return told;
   }
