@@ -21,6 +21,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,15 @@ final class Connection {
     String scheme = credentials == null ? "http://" : "https://";
     monitors = addresses.stream().map(address -> URI.create(scheme + address)).toList();
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    http = (credentials == null ? builder : builder.sslContext(tls(credentials))).build();
+    http =
+        (credentials == null ? withoutTls(builder) : builder.sslContext(tls(credentials))).build();
+  }
+
+  /** Left to itself, the client would spend a fifth of a second on loading the JDK's TLS. */
+  private static HttpClient.Builder withoutTls(HttpClient.Builder builder) {
+    return builder
+        .sslContext(new SSLContext(null, null, "none") {})
+        .sslParameters(new SSLParameters());
   }
 
   /** The server's role is checked in the handshake, so no request reaches a lesser holder. */

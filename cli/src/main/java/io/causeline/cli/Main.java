@@ -51,7 +51,16 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    int exit = commandLine().execute(args);
+    stopHttpClients();
+    System.exit(exit);
+  }
+
+  /** JDK 17 cannot close one, and at exit waits 0.3 s for a thread that sits in a selector. */
+  private static void stopHttpClients() {
+    Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().matches("HttpClient-\\d+-SelectorManager"))
+        .forEach(Thread::interrupt);
   }
 
   static CommandLine commandLine() {

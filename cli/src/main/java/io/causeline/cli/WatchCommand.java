@@ -27,9 +27,12 @@ final class WatchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Watcher watcher = Watcher.start(cluster.client(), truth);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> close(watcher)));
+    Thread onSignal = new Thread(() -> close(watcher));
+    Runtime.getRuntime().addShutdownHook(onSignal);
     Out.line("Watching");
     TimeUnit.SECONDS.sleep(seconds);
+    Runtime.getRuntime().removeShutdownHook(onSignal);
+    watcher.close();
     return Exit.OK;
   }
 
