@@ -1,6 +1,7 @@
 package io.causeline.wire;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ public final class BatchReader {
   private final ByteReader in = new ByteReader(new byte[0]);
   private final List<Role> roles = new ArrayList<>();
   private final List<Shape> shapes = new ArrayList<>();
+  private int[] fieldCounts = new int[16];
   private long epochFirst;
   private long end;
   private long record;
@@ -61,12 +63,25 @@ public final class BatchReader {
           default -> back(in.varint(), 1);
         };
     readCause();
-    shapeIndex = define(shapes, Shape::read);
+    shapeIndex = readShape();
     valuesOffset = in.position();
-    for (int left = shapeIndex < 0 ? 0 : shapes.get(shapeIndex).fields().size(); left > 0; left--) {
+    for (int left = fieldCounts[shapeIndex + 1]; left > 0; left--) {
       Values.skip(in);
     }
     return true;
+  }
+
+  private int readShape() {
+    int known = shapes.size();
+    int index = define(shapes, Shape::read);
+    if (index == known) {
+      fieldCounts =
+          index + 1 < fieldCounts.length
+              ? fieldCounts
+              : Arrays.copyOf(fieldCounts, 2 * fieldCounts.length);
+      fieldCounts[index + 1] = shapes.get(index).fields().size();
+    }
+    return index;
   }
 
   private void readActor() {

@@ -101,6 +101,7 @@ public final class Appender {
     }
     if (header.startsEpoch()) {
       node.epochRoles.clear();
+      node.epochKindCodes.clear();
       node.epochShapes.clear();
     }
     BatchReader reader = node.reader;
@@ -133,14 +134,14 @@ public final class Appender {
     }
 
     Page page = node.pageToWrite(record.id, log.pool);
-    int capacity = page.detail.length;
+    long bytes = page.bytes();
     page.put(record, idHolder);
     if (idHolder == record.id) {
       page.addDetail(batch, reader.idOffset(), reader.idLength());
     }
     page.addDetail(batch, reader.valuesOffset(), reader.valuesLength());
-    if (page.detail.length != capacity) {
-      log.pool.grew(page.detail.length - capacity);
+    if (page.bytes() != bytes) {
+      log.pool.grew(page.bytes() - bytes);
     }
     Page before = Stamp.isRecord(record.previous) ? node.page(record.previous) : null;
     if (before != null) {
@@ -160,13 +161,16 @@ public final class Appender {
     Role role = reader.role();
     if (reader.roleIndex() == node.epochRoles.size()) {
       node.epochRoles.add(log.roles.numberOf(role));
+      node.epochKindCodes.add(Keys.code(role.kind()));
     }
     record.role = node.epochRoles.getInt(reader.roleIndex());
     record.step = reader.step(0);
     record.actor =
         switch (role.nature()) {
           case ENTITY ->
-              address(role.kind(), Values.readCode(idReader.reset(batch, reader.idOffset())));
+              Keys.combine(
+                  node.epochKindCodes.getLong(reader.roleIndex()),
+                  Values.readCode(idReader.reset(batch, reader.idOffset())));
           case THREAD -> Keys.code(record.id);
           case PLAIN, OPAQUE -> Keys.code(reader.firstRecord());
         };

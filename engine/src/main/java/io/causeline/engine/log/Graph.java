@@ -43,6 +43,14 @@ public final class Graph {
     return load(id, vertex) ? vertex : null;
   }
 
+  /** A record with no actor's id, which lies in another, for a caller that has no use for it. */
+  public @Nullable Fact anonymousFact(long id) {
+    Vertex vertex = new Vertex();
+    return log.load(id, vertex)
+        ? new Fact(vertex, Values.UNREADABLE, values(vertex))
+        : kept.get(id);
+  }
+
   public @Nullable Fact fact(long id) {
     Vertex vertex = new Vertex();
     if (!log.load(id, vertex) || !log.seekActorId(id, in)) {

@@ -32,6 +32,7 @@ public final class NodeLog {
 
   final BatchReader reader = new BatchReader();
   final IntArrayList epochRoles = new IntArrayList();
+  final LongArrayList epochKindCodes = new LongArrayList();
   final IntArrayList epochShapes = new IntArrayList();
 
   /** Pairs of a send of this node that has not been read yet, and its receive. */

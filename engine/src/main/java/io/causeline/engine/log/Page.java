@@ -26,27 +26,41 @@ final class Page {
   static final int NEXT_SIBLING = 3;
 
   private static final int WORDS = 8;
+  static final int PAGE_WORDS = RECORDS * WORDS;
+  static final int DETAIL_BYTES = RECORDS * 8;
+
   private static final long LOW_32 = 0xFFFF_FFFFL;
   private static final long UNKNOWN_BACK = LOW_32;
   private static final int LOW_24 = (1 << 24) - 1;
   private static final int NAME_MASK = (1 << Names.BITS) - 1;
   private static final RecordKind[] KINDS = RecordKind.values();
 
-  final long[] words = new long[RECORDS * WORDS];
-  byte[] detail = new byte[RECORDS * 8];
+  final long[] words;
+  byte[] detail;
   long latestClock;
+  private final int firstWord;
+  private int detailStart;
+  private int detailCapacity = DETAIL_BYTES;
   private int detailSize;
 
-  static int base(long id) {
-    return ((int) id & RECORDS - 1) * WORDS;
+  /** The page is the {@code number}th part of two arrays that it shares with others. */
+  Page(long[] words, byte[] detail, int number) {
+    this.words = words;
+    this.detail = detail;
+    firstWord = number * PAGE_WORDS;
+    detailStart = number * DETAIL_BYTES;
+  }
+
+  int base(long id) {
+    return firstWord + ((int) id & RECORDS - 1) * WORDS;
   }
 
   long bytes() {
-    return (long) words.length * Long.BYTES + detail.length;
+    return (long) PAGE_WORDS * Long.BYTES + detailCapacity;
   }
 
   void clear() {
-    Arrays.fill(words, 0);
+    Arrays.fill(words, firstWord, firstWord + PAGE_WORDS, 0);
     detailSize = 0;
     latestClock = 0;
   }
@@ -79,10 +93,14 @@ final class Page {
   }
 
   void addDetail(byte[] batch, int offset, int length) {
-    if (detailSize + length > detail.length) {
-      detail = Arrays.copyOf(detail, detailSize + length + detail.length / 2);
+    if (detailSize + length > detailCapacity) {
+      detailCapacity = detailSize + length + detailCapacity / 4;
+      byte[] own = new byte[detailCapacity];
+      System.arraycopy(detail, detailStart, own, 0, detailSize);
+      detail = own;
+      detailStart = 0;
     }
-    System.arraycopy(batch, offset, detail, detailSize, length);
+    System.arraycopy(batch, offset, detail, detailStart + detailSize, length);
     detailSize += length;
   }
 
@@ -127,6 +145,6 @@ final class Page {
   }
 
   int detailOffset(long id) {
-    return (int) (words[base(id) + 7] >>> 40);
+    return detailStart + (int) (words[base(id) + 7] >>> 40);
   }
 }

@@ -75,7 +75,7 @@ final class KeyView {
   }
 
   @Nullable Fact fact(int cell) {
-    return graph.fact(record(cell));
+    return slot(cell).namesActorId ? graph.fact(record(cell)) : graph.anonymousFact(record(cell));
   }
 
   /** Whether the cell is of this slot, and old enough to be judged. */

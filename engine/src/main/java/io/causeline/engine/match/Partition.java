@@ -18,7 +18,7 @@ final class Partition {
   /** A report takes in the matching events that turn up this long after it was settled. */
   static final long GROWTH_MICROS = 10_000_000;
 
-  /** A copy that stands by keeps what it would need to let the last reports grow. */
+  /** A copy that stands by keeps a violation this long, in case it has to let the report grow. */
   static final long STANDBY_LAG = GROWTH_MICROS + 1_000_000;
 
   /** Events and records that one clause may look at in a second, in one partition. */

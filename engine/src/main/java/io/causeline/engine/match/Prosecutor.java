@@ -44,6 +44,11 @@ final class Prosecutor {
   private final Output output;
   private final LongSupplier work;
   private final Ruling ruling = new Ruling();
+
+  /** One event often fills several slots of a key, one after another. */
+  private long lastExcerptOf;
+
+  private byte[] lastExcerpt = new byte[0];
   private long due;
   private long keptUntil;
   private boolean open;
@@ -89,7 +94,8 @@ final class Prosecutor {
     // A copy that stood by has let events pass without holding them against this trigger.
     boolean sawAll = !cells.is(cell, Cells.UNSURE);
     boolean paired = cells.is(cell, Cells.JUDGED) && sawAll;
-    cells.set(cell, Cells.UNSURE, !partition.acting);
+    cells.set(cell, Cells.UNSURE, !partition.acting && check.clause.negated());
+    cells.set(cell, Cells.TRIED, true);
     due = KeyedCells.NEVER;
     keptUntil = 0;
     open = false;
@@ -175,9 +181,8 @@ final class Prosecutor {
     }
     if (!view.partition.acting) {
       boolean clean = !violated && keptUntil == 0;
-      return clean || settledAt + Partition.STANDBY_LAG <= view.partition.covered
-          ? DONE
-          : settledAt;
+      long keptFor = check.clause.negated() ? 0 : Partition.STANDBY_LAG;
+      return clean || settledAt + keptFor <= view.partition.covered ? DONE : settledAt + keptFor;
     }
     if (isTrigger
         && !cells.is(cell, Cells.FLAGGED | Cells.SETTLED)
@@ -375,6 +380,10 @@ final class Prosecutor {
   /** The stored form of what an event will need when the step log no longer has it. */
   byte[] excerpt(int cell) {
     Slot slot = view.slot(cell);
+    boolean plain = slot.part != Slot.Part.TRIGGER;
+    if (plain && view.cells.record(cell) == lastExcerptOf) {
+      return lastExcerpt;
+    }
     LongLinkedOpenHashSet records = evidence.toKeep(view.record(cell));
     if (slot.part == Slot.Part.TRIGGER && slot.check != null) {
       for (Trial bare : triggers.of(slot.check, cell)) {
@@ -386,6 +395,8 @@ final class Prosecutor {
         }
       }
     }
-    return evidence.excerpt(records);
+    lastExcerptOf = view.cells.record(cell);
+    lastExcerpt = evidence.excerpt(records);
+    return lastExcerpt;
   }
 }

@@ -9,12 +9,19 @@ import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's cache of the patterns that each sort of record could match. */
 final class Routes {
+  private static final int RECENT_BITS = 10;
+
+  /** In front of the map, since every record of the fleet asks. */
+  private final Route[][] recent = new Route[1 << RECENT_BITS][];
+
+  private final long[] recentSorts = new long[1 << RECENT_BITS];
   private final Plan plan;
   private final Graph graph;
   private final Long2ObjectOpenHashMap<Route[]> bySort = new Long2ObjectOpenHashMap<>();
@@ -26,14 +33,17 @@ final class Routes {
 
   void planChanged() {
     bySort.clear();
+    Arrays.fill(recent, null);
   }
 
   Route[] of(Vertex record) {
     long sort = (long) record.shape << 32 | (long) record.role << 4 | record.kind.ordinal();
-    Route[] routes = bySort.get(sort);
-    if (routes == null) {
-      routes = fit(record);
-      bySort.put(sort, routes);
+    int at = (int) (sort * 0x9E3779B97F4A7C15L >>> Long.SIZE - RECENT_BITS);
+    Route[] routes = recent[at];
+    if (routes == null || recentSorts[at] != sort) {
+      routes = bySort.computeIfAbsent(sort, unused -> fit(record));
+      recent[at] = routes;
+      recentSorts[at] = sort;
     }
     return routes;
   }

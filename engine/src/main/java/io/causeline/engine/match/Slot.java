@@ -27,6 +27,7 @@ final class Slot {
   final Selector selector;
   final List<Integer> key;
   final int variables;
+  final boolean namesActorId;
 
   /** Slots with equal spaces keep their events in the same blocks. */
   final long space;
@@ -52,6 +53,8 @@ final class Slot {
     this.name = name;
     this.part = part;
     this.selector = selector;
+    this.namesActorId =
+        selector.alternatives().stream().anyMatch(pattern -> pattern.actor().id() != null);
     this.key = filing.key();
     this.variables = filing.variables();
     this.space = filing.space();

@@ -39,7 +39,7 @@ final class Visit {
   private long[] visitOf = new long[0];
   private long visit;
 
-  /** How far the partition has come: the frontier, or well behind the ledger if it stands by. */
+  /** How far the partition has come: the frontier, or the ledger's time if it stands by. */
   long now;
 
   /** Events this old get their excerpts. */
@@ -138,13 +138,17 @@ final class Visit {
           : Math.max(keptUntil, now + Prosecutor.STEP_POLL_MICROS);
     }
     boolean ageing = clock <= agedThrough && !cells.is(cell, Cells.AGED);
-    if (!view.partition.acting && !ageing && !cells.is(cell, Cells.AGED)) {
+    // A copy that stands by leaves a forbidden order unjudged: its window is all that it must keep.
+    if (!view.partition.acting
+        && check.clause.negated()
+        && !ageing
+        && !cells.is(cell, Cells.AGED)) {
       cells.set(cell, Cells.UNSURE, true);
       long closesAt = prosecutor.closesAt(check, cell);
       return closesAt <= now ? Prosecutor.DONE : closesAt;
     }
     boolean unchanged =
-        cells.is(cell, Cells.JUDGED)
+        cells.is(cell, Cells.TRIED)
             && !cells.is(cell, Cells.UNSURE)
             && !news
             && !ageing

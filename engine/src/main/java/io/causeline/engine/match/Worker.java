@@ -53,10 +53,7 @@ final class Worker {
 
   void advance(Partition partition, long agedThrough) {
     long frontier = coverage.frontier();
-    visit.now =
-        partition.acting
-            ? frontier
-            : Math.max(0, Math.min(frontier, partition.covered - Partition.STANDBY_LAG));
+    visit.now = partition.acting ? frontier : Math.min(frontier, partition.covered);
     visit.agedThrough = agedThrough;
     visit.forgetBefore = 0;
     partition.retiredThrough =

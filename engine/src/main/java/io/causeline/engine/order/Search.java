@@ -23,7 +23,10 @@ public final class Search {
   private static final int CAUSES_TRIED_FIRST = 64;
 
   /** A search that cannot end in "no" by crossing gets this share of the budget. */
-  private static final int SHARE_WHEN_IN_DOUBT = 16;
+  private static final int SHARE_WHEN_IN_DOUBT = 32;
+
+  /** A foothold is met soon or not at all. */
+  private static final int SHARE_WHEN_EXPIRED = 256;
 
   private final Graph graph;
   private final HandOffs handOffs;
@@ -114,8 +117,8 @@ public final class Search {
         inLog
             && coverage.links(from.clock, to.clock) == Doubt.NONE
             && !coverage.hidesHandOff(from.clock, to.clock);
-    int limit =
-        nothingLost ? budget : Math.max(budget / SHARE_WHEN_IN_DOUBT, Math.min(budget, 1000));
+    int share = nothingLost ? 1 : inLog ? SHARE_WHEN_IN_DOUBT : SHARE_WHEN_EXPIRED;
+    int limit = Math.max(budget / share, Math.min(budget, 1000));
     while (!backward.isExhausted()) {
       boolean crossed = forward.isExhausted() || forward.nextClock() > backward.nextClock();
       if (crossed && nothingLost) {

@@ -38,6 +38,9 @@ public final class Cells {
   /** The trigger has been found concurrent with some event. */
   public static final int PAIRED = 512;
 
+  /** The trigger has been judged here, if only while standing by. */
+  public static final int TRIED = 1024;
+
   static final int WORDS = 4;
   private static final int FLAGS_SHIFT = 32;
   private static final int SLOT_SHIFT = 44;
