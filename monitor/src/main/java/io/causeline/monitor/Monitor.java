@@ -49,7 +49,14 @@ public final class Monitor implements AutoCloseable {
   private static final double LOG_MEMORY_SHARE = 0.125;
 
   private static final long LOG_MEMORY_BYTES_MAX = 512 << 20;
-  private static final double STEP_LOG_HEAP_SHARE = 0.45;
+
+  /**
+   * The step log gets this share of a small heap, and of a large one all that the rest can spare.
+   */
+  private static final double STEP_LOG_HEAP_SHARE = 0.4;
+
+  private static final double STEP_LOG_LARGE_HEAP_SHARE = 0.75;
+  private static final long OTHER_HEAP_BYTES = 800 << 20;
 
   private final MonitorConfig config;
   private final Counters counters = new Counters();
@@ -194,7 +201,10 @@ public final class Monitor implements AutoCloseable {
     MappedState state =
         keep(new MappedState(config.dir().resolve("state"), config.stateBytes(), counters));
     EngineConfig engine =
-        EngineConfig.inMemory(heapShare(STEP_LOG_HEAP_SHARE))
+        EngineConfig.inMemory(
+                Math.max(
+                    heapShare(STEP_LOG_HEAP_SHARE),
+                    heapShare(STEP_LOG_LARGE_HEAP_SHARE) - OTHER_HEAP_BYTES))
             .withThreads(config.threads(), workers.pool("engine", config.threads()));
     Executor writer = workers.droppingWhenBehind("checkpoints", 4);
     return new Checker(
