@@ -38,6 +38,7 @@ public final class Excerpt {
     long clock = 0;
     for (int left = in.count(); left > 0; left--) {
       Vertex record = new Vertex();
+      record.kept = true;
       record.id = in.varint();
       clock += in.signed();
       record.clock = clock;

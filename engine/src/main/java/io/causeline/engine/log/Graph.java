@@ -28,9 +28,15 @@ public final class Graph {
   }
 
   public boolean load(long id, Vertex into) {
-    if (log.load(id, into)) {
-      return true;
-    }
+    return log.load(id, into) || loadKept(id, into);
+  }
+
+  /** Loads a receive from its sender's list. A list stays in the log or in the excerpts. */
+  public boolean loadChild(Vertex sender, long id, Vertex into) {
+    return sender.kept ? loadKept(id, into) : log.load(id, into);
+  }
+
+  private boolean loadKept(long id, Vertex into) {
     Fact fact = kept.get(id);
     if (fact != null) {
       into.set(fact.vertex());

@@ -113,6 +113,7 @@ final class Page {
     long back = words[at + 5] >>> 32;
     long ahead = words[at + 5] & LOW_32;
     into.id = id;
+    into.kept = false;
     into.clock = Stamp.clock(words[at]);
     into.causeIndex = Stamp.index(words[at]);
     into.cause = words[at + 1];

@@ -30,6 +30,9 @@ public final class Vertex {
   /** 0 if the record has no message. */
   public int shape;
 
+  /** Whether this came from an excerpt, whose lists of receives are not those of the step log. */
+  public boolean kept;
+
   public boolean receivesMessage() {
     return Stamp.isRecord(cause) && causeIndex != Stamp.OWN;
   }
@@ -49,5 +52,6 @@ public final class Vertex {
     nextSibling = other.nextSibling;
     role = other.role;
     shape = other.shape;
+    kept = other.kept;
   }
 }

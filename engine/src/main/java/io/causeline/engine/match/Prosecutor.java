@@ -123,12 +123,12 @@ final class Prosecutor {
         ruling.doubt(Doubt.LOST, Cause.ORDER);
       }
       if (keepsState && !ruling.closed && check.clause.relation().forward()) {
-        long through =
-            ruling.unmatched
-                ? Math.min(coverage.complete(), ruling.closesAt)
-                : trial.unmatchedThrough;
+        // Where something was missing, an event can still turn up, so nothing is remembered.
+        long seenTo = Math.min(coverage.complete(), ruling.closesAt);
+        boolean certain = ruling.unmatched && coverage.events(trial.clock, seenTo) == Doubt.NONE;
+        long through = certain ? seenTo : trial.unmatchedThrough;
         cells.setState(cell, check.hasSteps() ? ruling.state : Stamp.tick(through, 0));
-        cells.set(cell, Cells.UNMATCHED, ruling.unmatched || !check.hasSteps());
+        cells.set(cell, Cells.UNMATCHED, certain || !check.hasSteps());
       }
       act(trial);
     }
@@ -142,6 +142,7 @@ final class Prosecutor {
   /** Gives up on a trigger, under a gap. A copy that stands by leaves that to the one that acts. */
   long abandon(Check check, int cell, Cause cause) {
     if (!view.partition.acting && cause == Cause.BUDGET) {
+      view.cells.set(cell, Cells.UNSURE, true);
       return coverage.frontier() + SUSPECT_RETRY_MICROS;
     }
     if (!view.cells.is(cell, Cells.SETTLED)) {
@@ -240,7 +241,8 @@ final class Prosecutor {
       if (report != null
           && !report.complete()
           && latestClock(report) > coverage.complete()
-          && coverage.frontier() < at + CHAIN_AWAITED_MICROS) {
+          && (view.cells.is(bare.cell, Cells.SETTLED)
+              || coverage.frontier() < at + CHAIN_AWAITED_MICROS)) {
         // The rest of the chain may be on its way from a node that lags.
         await(bare.cell, at);
         return;
@@ -260,7 +262,8 @@ final class Prosecutor {
   }
 
   private void doubt(Trial bare) {
-    if (ruling.doubt == Doubt.PENDING) {
+    // For a trigger past what is complete, the start of its history may yet rule a loss out.
+    if (ruling.doubt == Doubt.PENDING || bare.clock > coverage.complete()) {
       long ifKnown = ruling.closed ? ruling.settledAt : coverage.complete();
       await(bare.cell, ruling.stepsKnown ? ifKnown : bare.clock);
     } else if (view.cells.is(bare.cell, Cells.SETTLED)) {
@@ -313,7 +316,7 @@ final class Prosecutor {
 
   /** The event may be a trigger with values that were not found. */
   private void doubtTrigger(Check check, int cell) {
-    if (triggers.doubts.doubt == Doubt.PENDING) {
+    if (triggers.doubts.doubt == Doubt.PENDING || view.cells.clock(cell) > coverage.complete()) {
       await(cell, view.cells.clock(cell));
     } else if (view.partition.acting) {
       countOnce(check, cell);

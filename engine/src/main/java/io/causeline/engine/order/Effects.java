@@ -48,7 +48,7 @@ public final class Effects {
         return at;
       }
       for (long child = record.firstChild;
-          reached.size() < limit && graph.load(child, effect);
+          reached.size() < limit && graph.loadChild(record, child, effect);
           child = effect.nextSibling) {
         add(child, at);
       }

@@ -142,7 +142,7 @@ public final class Search {
 
   private boolean expandForward(int visit) {
     for (long child = expanding.firstChild; child != Stamp.NONE; child = offered.nextSibling) {
-      if (!graph.load(child, offered)) {
+      if (!graph.loadChild(expanding, child, offered)) {
         // The rest of the list is out of reach.
         edgeInDoubt |= from.clock > graph.log().horizon();
         break;
