@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Sends a recording as imperfect agents would: skewed, with drops, in uneven batches, late. */
 final class Agents {
@@ -68,10 +69,31 @@ final class Agents {
       dropRecords(node);
     }
     int faulty = 1 + dice.below(recording.nodes.size());
+    long frozenAt = twists.contains(Twist.FROZEN_NODES) ? firstLull(all) : Long.MAX_VALUE;
     for (int node = 1; node <= recording.nodes.size(); node++) {
-      deliver(node, batches(node), node == faulty);
+      List<Arrival> batches = batches(node);
+      if (frozenAt != Long.MAX_VALUE && dice.percent(70)) {
+        long unsentFrom = frozenAt - tickMicros * dice.pick(0, 10, 40);
+        long resumed = frozenAt + RandomRun.FREEZE_MICROS + dice.between(0, 1_000_000);
+        batches.replaceAll(
+            sent ->
+                sent.at < unsentFrom
+                    ? sent
+                    : new Arrival(Math.max(sent.at, resumed), sent.node, sent.batch));
+      }
+      deliver(node, batches, node == faulty);
     }
     arrivals.sort(Comparator.comparingLong(Arrival::at));
+  }
+
+  /** The clock of the last record before the run froze, if it did. */
+  private static long firstLull(List<Entry> all) {
+    long[] clocks = all.stream().mapToLong(entry -> entry.clock).sorted().toArray();
+    return IntStream.range(1, clocks.length)
+        .filter(i -> clocks[i] - clocks[i - 1] > RandomRun.FREEZE_MICROS / 2)
+        .mapToLong(i -> clocks[i - 1])
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** The clock is hybrid: never behind the actor's last record or the message's stamp. */

@@ -30,6 +30,9 @@ final class RandomRun {
   /** The log goes on this long after its last event, so that every deadline falls inside it. */
   static final long AFTERMATH_MICROS = 200_000_000;
 
+  static final long FREEZE_MICROS = 6_000_000;
+  private static final int EVENTS_BEFORE_FREEZE = 36;
+
   private static final Schema SCHEMA = new Schema();
   private static final List<MessageType> TYPES =
       List.of(type("A"), type("B"), type("C", "app.Base"), type("D", "app.Base"), type("Noise"));
@@ -114,6 +117,9 @@ final class RandomRun {
     now += tied ? 0 : tickMicros * dice.pick(1, 1, 1, 2, 5);
     if (twists.contains(Twist.LONG_PAUSES) && dice.percent(2)) {
       now += dice.pick(6, 15, 70) * 1_000_000L;
+    }
+    if (twists.contains(Twist.FROZEN_NODES) && events == EVENTS_BEFORE_FREEZE) {
+      now += FREEZE_MICROS;
     }
     return now;
   }

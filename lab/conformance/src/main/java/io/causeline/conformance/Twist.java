@@ -32,7 +32,9 @@ enum Twist {
   /** Some partitions are shed for a while. */
   SHEDDING(true),
   /** The rules are installed in mid-run, and each node takes them up in its own time. */
-  LATE_RULES(true);
+  LATE_RULES(true),
+  /** Several nodes freeze at one moment with records unsent, and resume about 6 s later in turn. */
+  FROZEN_NODES(false);
 
   /** Whether a chain may rightly lack events because of it. */
   final boolean cutsChains;
@@ -41,13 +43,16 @@ enum Twist {
     this.cutsChains = cutsChains;
   }
 
-  static Set<Twist> draw(Dice dice, Dice installation) {
+  static Set<Twist> draw(Dice dice, Dice extras) {
     Set<Twist> twists = EnumSet.noneOf(Twist.class);
     for (int left = dice.pick(0, 0, 0, 1, 1, 1, 2, 4); left > 0; left--) {
       twists.add(values()[dice.below(LATE_RULES.ordinal())]);
     }
-    if (installation.percent(8)) {
+    if (extras.percent(8)) {
       twists.add(LATE_RULES);
+    }
+    if (extras.percent(12)) {
+      twists.add(FROZEN_NODES);
     }
     // Skewing follows the events in causal order, which only distinct times give.
     if (twists.contains(SKEWED_CLOCKS)) {
