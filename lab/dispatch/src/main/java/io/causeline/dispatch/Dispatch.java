@@ -89,8 +89,20 @@ public final class Dispatch implements Callable<Integer> {
 
   @Option(
       names = "--warm-up",
-      description = "Seconds of light, healthy traffic first, while shards are placed.")
+      description = "Seconds of light, healthy traffic first, once shards are placed.")
   double warmUpSeconds = 3;
+
+  @Option(names = "--ramp", description = "Seconds in which the rate then climbs, before second 0.")
+  double rampSeconds;
+
+  @Option(names = "--burst", description = "Multiplies the rate during the burst.")
+  double burst = 1;
+
+  @Option(names = "--burst-start", description = "The second at which the burst begins.")
+  double burstStart = 20;
+
+  @Option(names = "--burst-seconds", description = "How long the burst lasts.")
+  double burstSeconds = 30;
 
   @Option(names = "--bug-rate", description = "The share of flows with a planted bug.")
   double bugRate = 0.02;
@@ -119,23 +131,31 @@ public final class Dispatch implements Callable<Integer> {
       throw new IllegalArgumentException("--index must be from 0 to " + (members.size() - 1));
     }
     String name = SYSTEM + "-" + index;
-    Load load = new Load(rate, seconds, bugRate, List.of(), Load.Burst.NONE);
+    Load load =
+        new Load(
+            rate,
+            seconds,
+            bugRate,
+            List.of(),
+            new Load.Burst(burst, burstStart, burstSeconds),
+            rampSeconds);
     World world = new World(seed, rate, actors == null ? World.referenceActors(rate) : actors);
     TruthLog log =
         truth == null
             ? null
             : TruthLog.create(truth, index, name, FreightTruth.SCHEMA, TruthClock.of(truth));
-    Site site = new Site(index, world, log, journal != null);
+    int lanes = generators == null ? founderCount() : generators;
+    Site site = new Site(index, world, log, journal != null, new Races(lanes));
     ActorSystem<Void> system = ActorSystem.create(site.guardian(), SYSTEM, config());
     site.awaitRegions();
     join(Cluster.get(system));
     System.out.println(name + " is up");
 
-    int lanes = generators == null ? founderCount() : generators;
     if (index < lanes) {
+      placement().placeAll(system);
       generate(new Generator(world, load, index, lanes), site);
     } else {
-      pause(leave ? seconds : warmUpSeconds + seconds + Generator.TAIL_SECONDS);
+      pause(leave ? seconds : warmUpSeconds + rampSeconds + seconds + Generator.TAIL_SECONDS);
     }
     if (leave) {
       CoordinatedShutdown.get(system).runAll(CoordinatedShutdown.clusterLeavingReason());
@@ -158,7 +178,7 @@ public final class Dispatch implements Callable<Integer> {
                 "pekko.remote.artery.canonical.hostname", self.host().get(),
                 "pekko.remote.artery.canonical.port", self.port().get(),
                 "pekko.cluster.min-nr-of-members", founderCount(),
-                "pekko.cluster.sharding.number-of-shards", 4 * members.size(),
+                "pekko.cluster.sharding.number-of-shards", placement().shards(),
                 "folder-journal.folder", String.valueOf(journal)))
         .withFallback(ConfigFactory.load());
   }
@@ -181,8 +201,11 @@ public final class Dispatch implements Callable<Integer> {
       pause(1.0 / WARM_UP_FLOWS_PER_SECOND);
     }
     long start = System.nanoTime();
+    Progress progress = new Progress(SYSTEM + "-" + index, site, -rampSeconds);
     while (!generator.isDone()) {
-      generator.advanceTo((System.nanoTime() - start) / 1e9, EVENTS_PER_TICK, gateway);
+      double second = (System.nanoTime() - start) / 1e9 - rampSeconds;
+      generator.advanceTo(second, EVENTS_PER_TICK, gateway);
+      progress.printIfDue(second);
       Thread.sleep(1);
     }
   }
@@ -192,6 +215,10 @@ public final class Dispatch implements Callable<Integer> {
     for (long before = -1; before != site.steps().sum(); Thread.sleep(QUIET_MS)) {
       before = site.steps().sum();
     }
+  }
+
+  private Placement placement() {
+    return new Placement(members.size());
   }
 
   private int founderCount() {

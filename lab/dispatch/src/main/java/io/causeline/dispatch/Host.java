@@ -21,6 +21,7 @@ final class Host implements Context {
   private static final Duration ASK_TIMEOUT = Duration.ofMinutes(5);
 
   private final Site site;
+  private final long id;
   private final Actor actor;
   private final Lane lane;
   private final ActorContext<Message> context;
@@ -36,10 +37,12 @@ final class Host implements Context {
       ActorContext<Message> context,
       TimerScheduler<Message> timers) {
     this.site = site;
+    this.id = id;
     this.context = context;
     this.timers = timers;
     actor = site.world().spawn(kind, id);
     lane = Lane.start(site.truth(), kind, id);
+    site.liveActors().increment();
   }
 
   Actor actor() {
@@ -62,6 +65,7 @@ final class Host implements Context {
     Tag tag = Tag.detachFrom(message);
     lane.receive(message, tag);
     site.steps().increment();
+    site.races().received(id, message);
     asker = tag.replyTo();
     try {
       actor.receive(message, this);
@@ -70,6 +74,15 @@ final class Host implements Context {
       lane.fail();
       throw failure;
     }
+  }
+
+  void stashed(Message message) {
+    site.races().stashed(message);
+  }
+
+  void stopped() {
+    lane.stop();
+    site.liveActors().decrement();
   }
 
   void flush() {

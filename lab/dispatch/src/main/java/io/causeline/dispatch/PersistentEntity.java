@@ -36,9 +36,7 @@ final class PersistentEntity extends EventSourcedBehavior<Message, Integer, Inte
 
   @Override
   public SignalHandler<Integer> signalHandler() {
-    return newSignalHandlerBuilder()
-        .onSignal(PostStop.instance(), state -> host.lane().stop())
-        .build();
+    return newSignalHandlerBuilder().onSignal(PostStop.instance(), state -> host.stopped()).build();
   }
 
   private Effect<Integer, Integer> handle(int state, Message message) {

@@ -50,6 +50,7 @@ abstract class PlainActor extends AbstractBehavior<Message> {
 
   private Behavior<Message> handle(Message message) {
     if (host.actor().defers(message)) {
+      host.stashed(message);
       stash.stash(message);
       return this;
     }
@@ -62,7 +63,7 @@ abstract class PlainActor extends AbstractBehavior<Message> {
   }
 
   private Behavior<Message> stopped() {
-    host.lane().stop();
+    host.stopped();
     return this;
   }
 

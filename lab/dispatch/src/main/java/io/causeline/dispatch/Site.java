@@ -33,12 +33,15 @@ final class Site {
   private final World world;
   private final @Nullable TruthLog truth;
   private final boolean eventSourced;
+  private final Races races;
   private final Map<Kind, EntityTypeKey<Message>> entityTypes = new EnumMap<>(Kind.class);
   private final Map<Kind, ActorRef<Message>> localActors = new ConcurrentHashMap<>();
   private final CompletableFuture<ClusterSharding> sharding = new CompletableFuture<>();
   private final LongAdder steps = new LongAdder();
+  private final LongAdder liveActors = new LongAdder();
 
-  Site(int index, World world, @Nullable TruthLog truth, boolean eventSourced) {
+  Site(int index, World world, @Nullable TruthLog truth, boolean eventSourced, Races races) {
+    this.races = races;
     this.index = index;
     this.world = world;
     this.truth = truth;
@@ -80,8 +83,16 @@ final class Site {
     return truth;
   }
 
+  Races races() {
+    return races;
+  }
+
   LongAdder steps() {
     return steps;
+  }
+
+  LongAdder liveActors() {
+    return liveActors;
   }
 
   private void startRegions(ActorSystem<?> system) {

@@ -93,6 +93,11 @@ public enum Script {
     return ALL[(int) (shipment % RADIX)];
   }
 
+  /** The flow that a shipment belongs to. */
+  public static long flowOf(long shipment) {
+    return shipment / RADIX;
+  }
+
   /** The number of the shipment that follows this script in the given flow. */
   public long shipment(long flow) {
     return flow * RADIX + ordinal();
