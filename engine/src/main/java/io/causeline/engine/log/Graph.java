@@ -54,16 +54,21 @@ public final class Graph {
     Vertex vertex = new Vertex();
     return log.load(id, vertex)
         ? new Fact(vertex, Values.UNREADABLE, values(vertex))
-        : kept.get(id);
+        : keptWhole(id);
   }
 
   public @Nullable Fact fact(long id) {
     Vertex vertex = new Vertex();
     if (!log.load(id, vertex) || !log.seekActorId(id, in)) {
-      return kept.get(id);
+      return keptWhole(id);
     }
     Object actorId = Values.read(in);
     return new Fact(vertex, actorId, values(vertex));
+  }
+
+  private @Nullable Fact keptWhole(long id) {
+    Fact fact = kept.get(id);
+    return fact == null || fact.isBare() ? null : fact;
   }
 
   /** The values of a record that is in the step log. */
@@ -101,8 +106,11 @@ public final class Graph {
   public void keep(List<Fact> excerpt) {
     List<Vertex> added = new ArrayList<>();
     for (Fact fact : excerpt) {
-      if (kept.putIfAbsent(fact.vertex().id, fact) == null) {
+      Fact known = kept.putIfAbsent(fact.vertex().id, fact);
+      if (known == null) {
         added.add(fact.vertex());
+      } else if (known.isBare()) {
+        kept.put(fact.vertex().id, new Fact(known.vertex(), fact.actorId(), fact.values()));
       }
     }
     for (Vertex record : added) {

@@ -209,11 +209,6 @@ final class Evidence {
     return steps;
   }
 
-  /** What an event needs once the step log has moved on: itself and its footholds. */
-  LongLinkedOpenHashSet toKeep(long record) {
-    return new LongLinkedOpenHashSet(orders.effects().first(record, FOOTHOLDS));
-  }
-
   /** Adds what the report on an open match would need. */
   void addChainOf(Trial trial, Ruling ruling, LongLinkedOpenHashSet into) {
     orders.causes().collect(trial.record, 2 * Chain.EVENTS_MAX, into);
@@ -224,15 +219,26 @@ final class Evidence {
     }
   }
 
-  byte[] excerpt(LongLinkedOpenHashSet records) {
-    List<Fact> facts = new ArrayList<>(records.size());
-    records.forEach(
-        (long record) -> {
-          Fact fact = graph.fact(record);
-          if (fact != null) {
-            facts.add(fact);
-          }
-        });
+  /**
+   * Stores an event's footholds, and the records that a chain may show. Names and values lie in
+   * other cache lines, so footholds go without them unless a path or a {@code through} needs them.
+   */
+  byte[] excerpt(long event, LongLinkedOpenHashSet shown, boolean namesFootholds) {
+    List<Fact> facts = new ArrayList<>();
+    for (long foothold : orders.effects().first(event, FOOTHOLDS)) {
+      Vertex vertex = namesFootholds || shown.contains(foothold) ? null : graph.vertex(foothold);
+      if (vertex == null) {
+        shown.add(foothold);
+      } else {
+        facts.add(Fact.bare(vertex));
+      }
+    }
+    for (long record : shown) {
+      Fact fact = graph.fact(record);
+      if (fact != null) {
+        facts.add(fact);
+      }
+    }
     return Excerpt.encode(facts);
   }
 }

@@ -84,6 +84,26 @@ final class Judge {
     ruling.verdict = ruling.doubt == Doubt.NONE ? Verdict.OPEN : Verdict.IN_DOUBT;
   }
 
+  /** Whether a match that is open could have been settled by something that was not seen. */
+  Doubt exposure(Check check, long clock) {
+    long skew = skew(check, clock);
+    long to = coverage.frontier();
+    if (check.clause.negated()) {
+      long from =
+          check.clause.relation().forward()
+              ? clock
+              : Math.max(
+                  view.earliest(check, skew),
+                  clock - Math.min(clock, check.target.lookBack) - skew);
+      return view.unseen(check, check.target, from, to);
+    }
+    if (check.hasSteps()) {
+      return coverage.links(clock, to);
+    }
+    Slot until = check.closesWithHistory() ? check.historyUntil : null;
+    return until == null ? Doubt.NONE : view.unseen(check, until, clock - skew, to);
+  }
+
   private long skew(Check check, long clock) {
     return coverage.clocks.skewSince(clock - Math.min(clock, check.target.lookBack));
   }

@@ -37,6 +37,9 @@ final class Output {
   /** Chains for suspects are costly, and in a flood the first few say it all. */
   int suspectsLeft;
 
+  /** Keys that gaps may name. Past it, a gap covers all of its rule's triggers in its time. */
+  final Budget keyBudget = new Budget(2_000, 15);
+
   private long[] counts = new long[0];
 
   void count(Check check, Count what) {

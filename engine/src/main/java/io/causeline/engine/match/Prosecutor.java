@@ -48,6 +48,7 @@ final class Prosecutor {
   /** One event often fills several slots of a key, one after another. */
   private long lastExcerptOf;
 
+  private boolean lastExcerptNamed;
   private byte[] lastExcerpt = new byte[0];
   private long due;
   private long keptUntil;
@@ -139,6 +140,32 @@ final class Prosecutor {
     return conclude(check, cell, !trials.isEmpty());
   }
 
+  /**
+   * Flags an open match if a loss may have hidden what settles it. A loss can touch a million at
+   * once, so this reads no record. Returns false if the match needs judging in full.
+   */
+  boolean flagIfExposed(Check check, int cell) {
+    Cells cells = view.cells;
+    long clock = cells.clock(cell);
+    if (cells.is(cell, Cells.FLAGGED)) {
+      return true;
+    }
+    Doubt doubt = judge.exposure(check, clock);
+    boolean uncounted = !cells.is(cell, Cells.JUDGED) && clock > view.partition.coveredByOthers;
+    if (doubt == Doubt.PENDING || clock > coverage.complete() || uncounted) {
+      return false;
+    }
+    if (doubt == Doubt.LOST) {
+      flag(check, cell, Cause.LOSS, bare(check, cell), null);
+    }
+    return true;
+  }
+
+  private Trial bare(Check check, int cell) {
+    return new Trial(
+        check, cell, view.cells.record(cell), view.cells.clock(cell), Trial.NO_VALUES, List.of());
+  }
+
   /** Gives up on a trigger, under a gap. A copy that stands by leaves that to the one that acts. */
   long abandon(Check check, int cell, Cause cause) {
     if (!view.partition.acting && cause == Cause.BUDGET) {
@@ -213,6 +240,9 @@ final class Prosecutor {
 
   private void report(Trial bare, long partner) {
     violated = true;
+    if (!view.partition.acting) {
+      view.cells.set(bare.cell, Cells.UNSURE, true);
+    }
     long at = ruling.settledAt;
     Trial trial = view.partition.acting ? triggers.withValues(bare) : null;
     if (partner != Stamp.NONE) {
@@ -269,22 +299,20 @@ final class Prosecutor {
     } else if (view.cells.is(bare.cell, Cells.SETTLED)) {
       keepUntil(view.cells.state(bare.cell));
     } else if (!view.partition.acting) {
+      view.cells.set(bare.cell, Cells.UNSURE, true);
       keepUntil(1);
     } else if (!ruling.closed || ruling.settledAt > view.partition.coveredByOthers) {
       boolean suspect = ruling.closed && !bare.check.clause.negated() && ruling.cause != Cause.LATE;
-      Trial trial = triggers.withValues(bare);
-      flag(
-          bare.check,
-          bare.cell,
-          ruling.cause,
-          trial,
-          suspect && trial != null ? suspect(trial) : null);
+      Trial trial = suspect && output.suspectsLeft > 0 ? triggers.withValues(bare) : null;
+      Report shown = trial == null ? null : suspect(trial);
+      flag(bare.check, bare.cell, ruling.cause, bare, shown);
       if (suspect
           && coverage.awaitsSilentNode(bare.from, ruling.settledAt)
           && coverage.frontier() < ruling.settledAt + SUSPECT_KEPT_MICROS) {
         open = true;
         view.cells.set(bare.cell, Cells.UNSURE, true);
-        due = Math.min(due, coverage.frontier() + SUSPECT_RETRY_MICROS);
+        long waited = coverage.frontier() - ruling.settledAt;
+        due = Math.min(due, coverage.frontier() + Math.max(SUSPECT_RETRY_MICROS, waited / 4));
       }
     }
   }
@@ -320,11 +348,9 @@ final class Prosecutor {
       await(cell, view.cells.clock(cell));
     } else if (view.partition.acting) {
       countOnce(check, cell);
-      Trial bare =
-          new Trial(
-              check, cell, view.record(cell), view.cells.clock(cell), Trial.NO_VALUES, List.of());
-      flag(check, cell, triggers.doubts.cause, triggers.withValues(bare), null);
+      flag(check, cell, triggers.doubts.cause, bare(check, cell), null);
     } else {
+      view.cells.set(cell, Cells.UNSURE, true);
       keepUntil(1);
       settledAt = Math.max(settledAt, Math.min(closesAt(check, cell), Slot.FOREVER));
     }
@@ -364,8 +390,14 @@ final class Prosecutor {
       Check check, int cell, Cause cause, @Nullable Trial trial, @Nullable Report suspect) {
     boolean first = !view.cells.is(cell, Cells.FLAGGED);
     if (view.partition.acting && (first || suspect != null)) {
+      // In a flood, naming each key would cost more than checking did.
+      Trial named =
+          trial == null || output.keyBudget.isSpent(coverage.frontier())
+              ? null
+              : triggers.withValues(trial);
+      output.keyBudget.spend(named == null ? 0 : 1, coverage.frontier());
       Map<String, Object> key =
-          trial == null ? Map.of() : Evidence.named(trial, check.clause.indexKey());
+          named == null ? Map.of() : Evidence.named(named, check.clause.indexKey());
       output.unchecked.add(
           new Output.Unchecked(
               check.rule.name(),
@@ -383,11 +415,16 @@ final class Prosecutor {
   /** The stored form of what an event will need when the step log no longer has it. */
   byte[] excerpt(int cell) {
     Slot slot = view.slot(cell);
-    boolean plain = slot.part != Slot.Part.TRIGGER;
-    if (plain && view.cells.record(cell) == lastExcerptOf) {
+    long record = view.record(cell);
+    boolean named =
+        slot.check != null
+            && (slot.check.clause.negated()
+                || !slot.check.clause.through().isEmpty()
+                || slot.part == Slot.Part.EARLIER);
+    if (slot.part != Slot.Part.TRIGGER && record == lastExcerptOf && (lastExcerptNamed || !named)) {
       return lastExcerpt;
     }
-    LongLinkedOpenHashSet records = evidence.toKeep(view.record(cell));
+    LongLinkedOpenHashSet records = LongLinkedOpenHashSet.of(record);
     if (slot.part == Slot.Part.TRIGGER && slot.check != null) {
       for (Trial bare : triggers.of(slot.check, cell)) {
         boolean keepsState = slot.check.earlier.isEmpty() && !view.cells.is(cell, Cells.SETTLED);
@@ -398,8 +435,9 @@ final class Prosecutor {
         }
       }
     }
-    lastExcerptOf = view.cells.record(cell);
-    lastExcerpt = evidence.excerpt(records);
+    lastExcerptOf = record;
+    lastExcerptNamed = named;
+    lastExcerpt = evidence.excerpt(record, records, named);
     return lastExcerpt;
   }
 }

@@ -152,9 +152,12 @@ final class Visit {
             && !cells.is(cell, Cells.UNSURE)
             && !news
             && !ageing
-            && (reason == Reason.DUE || (reason == Reason.STEP && !check.hasSteps()));
+            && (reason != Reason.STEP || !check.hasSteps());
     long closesAt = unchanged ? prosecutor.closesAt(check, cell) : 0;
-    return closesAt > coverage.frontier() ? closesAt : prosecutor.prosecute(check, cell);
+    boolean staysOpen =
+        closesAt > coverage.frontier()
+            && (reason != Reason.SWEEP || prosecutor.flagIfExposed(check, cell));
+    return staysOpen ? closesAt : prosecutor.prosecute(check, cell);
   }
 
   private void tidyAndStore(long oldestTriggerOfAll, long triggersDue) {

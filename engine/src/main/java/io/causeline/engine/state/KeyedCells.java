@@ -38,6 +38,7 @@ public final class KeyedCells {
   long warmth;
 
   private int loaded;
+  private long visitedThrough;
 
   public KeyedCells(Arena arena) {
     this.arena = arena;
@@ -190,7 +191,9 @@ public final class KeyedCells {
         old & ~((long) CELLS_MAX << COUNT_SHIFT | HAS_TRIGGER)
             | (long) cells.size << COUNT_SHIFT
             | (hasTrigger ? HAS_TRIGGER : 0);
-    if (tick(dueAt) != header >>> TICK_SHIFT) {
+    // A timer that is still to come and early enough serves as well as a new one.
+    long oldTick = header >>> TICK_SHIFT;
+    if (oldTick <= visitedThrough || oldTick > tick(dueAt)) {
       header = withDue(key, header, tick(dueAt));
     }
     arena.put(loaded, oldestUnaged == NEVER ? header : withAgeing(key, header, oldestUnaged));
@@ -199,6 +202,7 @@ public final class KeyedCells {
   /** Visits each key that is due by {@code now}. A visit must leave it due later than that. */
   public void forEachDue(long now, LongConsumer visit) {
     long tick = now / TICK_MICROS;
+    visitedThrough = Math.max(visitedThrough, tick);
     for (LongArrayList keys = due.poll(tick); keys != null; keys = due.poll(tick)) {
       for (int at = 0; at < keys.size(); at++) {
         if (at % WARMED_AT_ONCE == 0) {
