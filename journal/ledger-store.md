@@ -41,3 +41,18 @@ empty one, and a read that is queued behind findings hurries them.
 
 Entries are stamped by the leader, not by the monitor that wrote them. Entry time only moves forward, so one follower that
 had not yet measured its offset could have dragged it an hour ahead for good.
+
+## A follower that acknowledged what it never stored
+
+Reading Ratis 3.2.2 for where a follower waits for its sync, we found that it takes an append for a repeat whenever one with
+the same first index is still being written. It compares neither length nor term, stores nothing, and acknowledges the last
+index. A leader that reconnects to a follower with a stalled disk sends just such an append. No fault test had shown it.
+`SlowFollowerTest` stalls the log's writer and does: entry 2 was acknowledged, and the disk ended at entry 0.
+
+| Option | Against it |
+|---|---|
+| Switch off that code path, as Ratis allows | In this release appends then run on a pool, in any order, and a repeat is answered before the first copy is synced |
+| Check each reply against the log | Stops the false acknowledgement, but the follower could still commit an old term's entry |
+| Refuse an append that overlaps one in flight | Needs a transport class of our own around the server |
+
+The first two were judged by reading. The third is `GuardedGrpc`.

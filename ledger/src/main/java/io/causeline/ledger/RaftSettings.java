@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -21,6 +22,7 @@ final class RaftSettings {
 
   static RaftProperties of(InetSocketAddress address, Path logDir, int entriesKept) {
     RaftProperties p = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(p, new GuardedGrpc());
     GrpcConfigKeys.Server.setHost(p, address.getHostString());
     GrpcConfigKeys.Server.setPort(p, address.getPort());
     GrpcConfigKeys.Server.setHeartbeatChannel(p, false);

@@ -1,0 +1,122 @@
+package io.causeline.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.MetadataProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.apache.ratis.util.DataQueue;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class SlowFollowerTest {
+  private static final UUID GROUP = UUID.randomUUID();
+  private final CompletableFuture<DataQueue<?>> diskQueue = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> diskWakes = new CompletableFuture<>();
+
+  @Test
+  @Timeout(60)
+  void acknowledgesOnlyEntriesThatReachedItsDisk(@TempDir Path dir) throws Exception {
+    Member self;
+    try (TestCluster ports = new TestCluster(dir, 1)) {
+      self = ports.member(0);
+    }
+    LedgerConfig config = new LedgerConfig(dir, self, List.of(self), null, () -> 0);
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(config.listenAddress()).usePlaintext().build();
+    try (DataFolder folder = new DataFolder(dir);
+        Replica replica = new Replica(folder, stored -> {});
+        Life life = new Life(config, folder, null, Peers.service(Map.of()), 4096)) {
+      stallDiskOf(life.self());
+      new Store(Files.createDirectories(folder.store()), true).close();
+      replica.reopen();
+      life.enter(GROUP, List.of(), new RaftMachine(replica, from -> new CompletableFuture<>()));
+
+      CompletableFuture<Long> first = append(channel, life.self(), 1);
+      while (diskQueue.get().getNumElements() == 0) {
+        Thread.sleep(10);
+      }
+      // The leader has reconnected, and sends the same entry again with two later ones.
+      CompletableFuture<Long> again = append(channel, life.self(), 3);
+      again.copy().completeOnTimeout(0L, 2, TimeUnit.SECONDS).get();
+      diskWakes.complete(true);
+      assertThat(first.get()).isZero();
+      long acknowledged = again.get() >= 0 ? again.get() : append(channel, life.self(), 3).get();
+
+      Path segments = folder.logOf(life.self()).resolve(GROUP + "/current");
+      Position onDisk = LogTail.read(segments, new Position(0, 0, -1), entry -> {});
+      assertThat(acknowledged).isEqualTo(2);
+      assertThat(onDisk.index()).isEqualTo(acknowledged);
+    } finally {
+      diskWakes.complete(true);
+      channel.shutdownNow();
+    }
+  }
+
+  private void stallDiskOf(Voter voter) {
+    CodeInjectionForTesting.put(
+        "SegmentedRaftLogWorker.runWorker",
+        (local, remote, arguments) ->
+            voter.id().equals(local)
+                && diskQueue.complete((DataQueue<?>) arguments[0])
+                && diskWakes.join());
+  }
+
+  /** Sends a log's first entries. Gives the last index that is acknowledged, or -1. */
+  private static CompletableFuture<Long> append(ManagedChannel channel, Voter to, int entries) {
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setLeaderTerm(1)
+            .setLeaderCommit(-1)
+            .setInitializing(true)
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRaftGroupId(
+                        ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(GROUP)))
+                    .setRequestorId(new Voter("leader", "its-life", "").id().toByteString())
+                    .setReplyId(to.id().toByteString()));
+    for (int index = 0; index < entries; index++) {
+      request.addEntries(
+          LogEntryProto.newBuilder()
+              .setTerm(1)
+              .setIndex(index)
+              .setMetadataEntry(MetadataProto.getDefaultInstance()));
+    }
+    CompletableFuture<Long> acknowledged = new CompletableFuture<>();
+    RaftServerProtocolServiceGrpc.newStub(channel)
+        .appendEntries(
+            new StreamObserver<>() {
+              @Override
+              public void onNext(AppendEntriesReplyProto reply) {
+                acknowledged.complete(reply.getMatchIndex());
+              }
+
+              @Override
+              public void onError(Throwable refusal) {
+                acknowledged.complete(-1L);
+              }
+
+              @Override
+              public void onCompleted() {}
+            })
+        .onNext(request.build());
+    return acknowledged;
+  }
+}
