@@ -14,13 +14,15 @@ import java.util.UUID;
 
 /**
  * Keeps a rule that is broken all the time from filling the ledger and crowding out the others.
- * Each rule may store so many chain events a second. Its further reports become a gap.
+ * Each rule may store 100 reports, and 5,000 chain events, a second. Its further reports become a
+ * gap.
  */
 final class Flood {
   private static final long MICROS_PER_EVENT = 200;
+  private static final long MICROS_PER_REPORT = 10_000;
 
   /** A rule that has been quiet may use this much of its allowance at once. */
-  private static final long SAVED_UP_MICROS = 6_000_000;
+  private static final long SAVED_UP_MICROS = 10_000_000;
 
   /** More than the clocks' error. */
   private static final Duration MARGIN = Duration.ofMillis(250);
@@ -35,7 +37,8 @@ final class Flood {
     if (spent - now >= SAVED_UP_MICROS) {
       return false;
     }
-    spentUntil.put(report.rule(), spent + report.events().size() * MICROS_PER_EVENT);
+    long cost = Math.max(MICROS_PER_REPORT, report.events().size() * MICROS_PER_EVENT);
+    spentUntil.put(report.rule(), spent + cost);
     return true;
   }
 

@@ -20,7 +20,7 @@ class FloodTest {
   void aNoisyRuleUsesUpOnlyItsOwnAllowanceAndGetsItBack() {
     Report noisy = report("noisy", TIME);
 
-    assertThat(IntStream.range(0, 100).filter(unused -> flood.admits(noisy, 0))).hasSize(30);
+    assertThat(IntStream.range(0, 100).filter(unused -> flood.admits(noisy, 0))).hasSize(50);
     assertThat(flood.admits(report("quiet", TIME), 0)).isTrue();
     assertThat(IntStream.range(0, 100).filter(unused -> flood.admits(noisy, 1_000_000))).hasSize(5);
   }
