@@ -14,30 +14,41 @@ import java.util.UUID;
 
 /**
  * Keeps a rule that is broken all the time from filling the ledger and crowding out the others.
- * Each rule may store 100 reports, and 5,000 chain events, a second. Its further reports become a
+ * Each rule may store 40 reports, and 2,000 chain events, a second. Its further reports become a
  * gap.
  */
 final class Flood {
-  private static final long MICROS_PER_EVENT = 200;
-  private static final long MICROS_PER_REPORT = 10_000;
+  private static final long MICROS_PER_EVENT = 500;
+  private static final long MICROS_PER_REPORT = 25_000;
+  private static final long MICROS_PER_SUSPECT = 2_000_000;
 
   /** A rule that has been quiet may use this much of its allowance at once. */
-  private static final long SAVED_UP_MICROS = 10_000_000;
+  private static final long SAVED_UP_MICROS = 25_000_000;
 
   /** More than the clocks' error. */
   private static final Duration MARGIN = Duration.ofMillis(250);
 
   private static final long GAP_SECONDS = 10;
 
-  private final Map<String, Long> spentUntil = new HashMap<>();
+  private final Map<String, Long> reportsSpentUntil = new HashMap<>();
+  private final Map<String, Long> suspectsSpentUntil = new HashMap<>();
 
   /** Whether the report's rule may still store it. If so, it is charged. */
   boolean admits(Report report, long now) {
+    return charge(reportsSpentUntil, report, MICROS_PER_REPORT, now);
+  }
+
+  /** Suspects have a small allowance of their own. Their gap stands with or without them. */
+  boolean admitsSuspect(Report suspect, long now) {
+    return charge(suspectsSpentUntil, suspect, MICROS_PER_SUSPECT, now);
+  }
+
+  private static boolean charge(Map<String, Long> spentUntil, Report report, long least, long now) {
     long spent = Math.max(spentUntil.getOrDefault(report.rule(), now), now);
     if (spent - now >= SAVED_UP_MICROS) {
       return false;
     }
-    long cost = Math.max(MICROS_PER_REPORT, report.events().size() * MICROS_PER_EVENT);
+    long cost = Math.max(least, report.events().size() * MICROS_PER_EVENT);
     spentUntil.put(report.rule(), spent + cost);
     return true;
   }

@@ -62,7 +62,9 @@ final class Outbox {
       }
     }
     for (Gap gap : findings.gaps()) {
-      add(gap.withSuspects(gap.suspects().stream().filter(it -> flood.admits(it, now)).toList()));
+      add(
+          gap.withSuspects(
+              gap.suspects().stream().filter(it -> flood.admitsSuspect(it, now)).toList()));
     }
     cleared.addAll(findings.cleared());
     findings.checkedThrough().forEach((at, time) -> checkedThrough.merge(at, time, Math::max));

@@ -22,7 +22,8 @@ class FloodTest {
 
     assertThat(IntStream.range(0, 100).filter(unused -> flood.admits(noisy, 0))).hasSize(50);
     assertThat(flood.admits(report("quiet", TIME), 0)).isTrue();
-    assertThat(IntStream.range(0, 100).filter(unused -> flood.admits(noisy, 1_000_000))).hasSize(5);
+    assertThat(flood.admitsSuspect(noisy, 0)).isTrue();
+    assertThat(IntStream.range(0, 100).filter(unused -> flood.admits(noisy, 1_000_000))).hasSize(2);
   }
 
   @Test
