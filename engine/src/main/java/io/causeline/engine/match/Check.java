@@ -34,6 +34,12 @@ final class Check {
   /** Events in chains. A rule that is broken all the time must not crowd out the others. */
   final Budget chainBudget = new Budget(5_000, 10);
 
+  /** In a flood of suspects the first few say it all: one costs three seconds' worth. */
+  final Budget suspectBudget = new Budget(1, 60);
+
+  /** How many monitors' usual share of the partitions this engine acts for; at least 1. */
+  int shares = 1;
+
   /** The last time at which some node ran a plan from before this rule. */
   long blindThrough;
 

@@ -17,7 +17,6 @@ import java.util.Map;
 
 /** Brings the threads' results together, on the engine's own thread. */
 final class Collector {
-  private static final int SUSPECTS_PER_ROUND = 20;
 
   private final Plan plan;
   private final Coverage coverage;
@@ -36,7 +35,7 @@ final class Collector {
 
   /** An event that could not be read is a loss, which the round must know of. */
   void beforeRound(Worker worker) {
-    worker.output.suspectsLeft = SUSPECTS_PER_ROUND;
+
     worker.router.problems.forEach(
         (problem, events) -> {
           Slot slot = problem.slot();

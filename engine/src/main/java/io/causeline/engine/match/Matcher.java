@@ -29,6 +29,7 @@ public final class Matcher {
   /** How much later than it was settled a violation can be found, clock error aside. */
   private static final long SLACK = Prosecutor.STEP_POLL_MICROS + 2 * KeyedCells.TICK_MICROS;
 
+  private static final int USUAL_SHARE = Keys.PARTITIONS / 5;
   private static final int HOLES_REMEMBERED = 64;
 
   private final Plan plan = new Plan();
@@ -126,8 +127,11 @@ public final class Matcher {
   }
 
   public Findings advance() {
-    plan.checks()
-        .forEach(check -> check.blindThrough = fleetGaps.blindThrough(check.installed.since()));
+    int acting = (int) Stream.of(partitions).filter(partition -> partition.acting).count();
+    for (Check check : plan.checks()) {
+      check.blindThrough = fleetGaps.blindThrough(check.installed.since());
+      check.shares = Math.max(1, acting / USUAL_SHARE);
+    }
     Stream.of(workers).forEach(collector::beforeRound);
     LongArrayList newLosses = coverage.takeNewLosses();
     long agedThrough =

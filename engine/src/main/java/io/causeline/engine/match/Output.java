@@ -34,9 +34,6 @@ final class Output {
   /** Triples of an actor's address, and the partition and key to wake at its next step. */
   final LongArrayList watches = new LongArrayList();
 
-  /** Chains for suspects are costly, and in a flood the first few say it all. */
-  int suspectsLeft;
-
   /** Keys that gaps may name. Past it, a gap covers all of its rule's triggers in its time. */
   final Budget keyBudget = new Budget(2_000, 15);
 

@@ -30,6 +30,10 @@ final class Prosecutor {
   /** How often a busy actor's steps are counted. An idle one wakes its matches instead. */
   static final long STEP_POLL_MICROS = 100_000;
 
+  /** However short its chain, a report costs every monitor and reader this much. */
+  private static final int EVENTS_CHARGED_MIN = 100;
+
+  private static final int SUSPECT_CHARGE = 3;
   private static final long CHAIN_AWAITED_MICROS = 7_000_000;
   private static final long SUSPECT_RETRY_MICROS = 1_000_000;
   private static final long SUSPECT_KEPT_MICROS = 60_000_000;
@@ -282,7 +286,9 @@ final class Prosecutor {
     if (report == null) {
       flag(bare.check, bare.cell, Cause.LOSS, trial, null);
     } else {
-      bare.check.chainBudget.spend(report.events().size(), coverage.frontier());
+      bare.check.chainBudget.spend(
+          Math.max(EVENTS_CHARGED_MIN, report.events().size()) / bare.check.shares,
+          coverage.frontier());
       output.reports.add(report);
     }
   }
@@ -303,7 +309,10 @@ final class Prosecutor {
       keepUntil(1);
     } else if (!ruling.closed || ruling.settledAt > view.partition.coveredByOthers) {
       boolean suspect = ruling.closed && !bare.check.clause.negated() && ruling.cause != Cause.LATE;
-      Trial trial = suspect && output.suspectsLeft > 0 ? triggers.withValues(bare) : null;
+      Trial trial =
+          suspect && !bare.check.suspectBudget.isSpent(coverage.frontier())
+              ? triggers.withValues(bare)
+              : null;
       Report shown = trial == null ? null : suspect(trial);
       flag(bare.check, bare.cell, ruling.cause, bare, shown);
       if (suspect
@@ -319,17 +328,12 @@ final class Prosecutor {
 
   private @Nullable Report suspect(Trial trial) {
     String id = Evidence.reportId(trial, Stamp.NONE);
-    if (output.suspectsLeft <= 0
-        || trial.check.chainBudget.isSpent(coverage.frontier())
-        || view.partition.hasSaid("suspect " + id, LongArrayList.of())) {
+    if (view.partition.hasSaid("suspect " + id, LongArrayList.of())) {
       return null;
     }
     view.partition.said("suspect " + id, LongArrayList.of());
-    output.suspectsLeft--;
-    Report suspect = evidence.report(id, trial, ruling, counter.matching(trial), ruling.settledAt);
-    trial.check.chainBudget.spend(
-        suspect == null ? 0 : suspect.events().size(), coverage.frontier());
-    return suspect;
+    trial.check.suspectBudget.spend(SUSPECT_CHARGE, coverage.frontier());
+    return evidence.report(id, trial, ruling, counter.matching(trial), ruling.settledAt);
   }
 
   private void clearSuspect(Trial bare) {
