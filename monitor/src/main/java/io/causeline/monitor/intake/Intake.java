@@ -50,6 +50,10 @@ public final class Intake implements Repair.Spools {
     long acked = -1;
     long ackAt = Long.MIN_VALUE;
     int planVersion = -1;
+
+    /** The welcome of a new node, while it waits for the latest rules to be compiled. */
+    @Nullable Runnable postponed;
+
     boolean off;
     Frame.@Nullable Goodbye goodbye;
     boolean ending;
@@ -98,11 +102,12 @@ public final class Intake implements Repair.Spools {
 
   /** Whether this monitor knows enough to take agents. */
   boolean hasStarted(View view) {
-    started |=
-        view.clusterId() != 0
-            && around.clock().known()
-            && around.rulebook().current().version() == view.rules().version();
+    started |= view.clusterId() != 0 && around.clock().known() && hasCompiled(view);
     return started;
+  }
+
+  private boolean hasCompiled(View view) {
+    return around.rulebook().current().version() >= view.rules().version();
   }
 
   List<Integer> nodes() {
@@ -111,6 +116,13 @@ public final class Intake implements Repair.Spools {
 
   /** Sends the acknowledgements and plans that have become due. */
   void tick(View view) {
+    for (Session session : List.copyOf(sessions.values())) {
+      Runnable welcome = session.postponed;
+      session.postponed = null;
+      if (welcome != null) {
+        welcome.run();
+      }
+    }
     List<Peer> live = around.peers().live();
     boolean inTouch = around.peers().inTouchFor(0);
     for (Session session : List.copyOf(byNode.values())) {
@@ -195,6 +207,12 @@ public final class Intake implements Repair.Spools {
       refuse(session.link, Reason.UNKNOWN_NODE, "this node has ended");
       return;
     }
+    // With an older plan, a node that started after the rules were applied would begin in a gap.
+    View view = around.ledger().view();
+    if (hello.node() == 0 && !hasCompiled(view)) {
+      session.postponed = () -> welcome(session, hello, node);
+      return;
+    }
     session.node = node.id();
     session.oldest = hello.oldestBatch();
     Session earlier = byNode.put(node.id(), session);
@@ -205,7 +223,6 @@ public final class Intake implements Repair.Spools {
     session.expected =
         Math.max(
             around.log().node(node.id()).next(), Peers.furthest(around.peers().live(), node.id()));
-    View view = around.ledger().view();
     List<String> monitors = view.members().stream().map(Member::agentAddress).toList();
     session.link.send(
         new Frame.Welcome(
