@@ -279,6 +279,9 @@ class Drawing {
     if (this.layout.unlinked.includes(event.id)) {
       return "not linked to the trigger";
     }
+    if (this.layout.report.missing && this.layout.part(event) === "match") {
+      return "fits, but fails the clause";
+    }
     return this.layout.part(event) ?? (event.id === this.layout.fork && "the chains fork here");
   }
 
