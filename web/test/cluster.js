@@ -9,6 +9,9 @@ import { chromium } from "playwright-core";
 
 const COMMAND = process.env.CAUSELINE ?? fileURLToPath(new URL("../../causeline", import.meta.url));
 
+// The monitors' optimising compilers would take most of a small machine.
+process.env.JDK_JAVA_OPTIONS = "-XX:TieredStopAtLevel=1";
+
 /** A live cluster under TLS, and Chromium logged in to it through `causeline web`. */
 export class Cluster {
   dir = mkdtempSync(join(tmpdir(), "causeline-web"));

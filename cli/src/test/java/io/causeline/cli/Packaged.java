@@ -23,8 +23,12 @@ final class Packaged {
   private Packaged() {}
 
   static ProcessBuilder command(Object... arguments) {
-    return new ProcessBuilder(
-        Stream.concat(Stream.of(COMMAND), Stream.of(arguments)).map(Object::toString).toList());
+    ProcessBuilder command =
+        new ProcessBuilder(
+            Stream.concat(Stream.of(COMMAND), Stream.of(arguments)).map(Object::toString).toList());
+    // Five monitors' optimising compilers would take most of a small machine.
+    command.environment().put("JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
+    return command;
   }
 
   static Result run(Object... arguments) throws IOException, InterruptedException {
