@@ -31,11 +31,6 @@ public final class BatchWriter {
     this.node = node;
   }
 
-  /** The id that the next record will have. A node's first record has seq 0. */
-  public long nextRecord() {
-    return Stamp.record(node, nextSeq);
-  }
-
   public int size() {
     return body.size();
   }

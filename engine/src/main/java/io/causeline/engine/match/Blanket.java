@@ -16,4 +16,10 @@ record Blanket(
   Blanket(long from, long to, List<String> rules, String node, String reason) {
     this(from, to, rules, node, reason, Long.MAX_VALUE);
   }
+
+  /** Covers both, and every rule and node in between. */
+  Blanket spanning(Blanket later) {
+    return new Blanket(
+        Math.min(from, later.from), Math.max(to, later.to), List.of(), "", later.reason);
+  }
 }

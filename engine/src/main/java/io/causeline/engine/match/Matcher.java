@@ -111,15 +111,7 @@ public final class Matcher {
     Blanket hole = new Blanket(from, to, List.of(), node, reason);
     holes.add(hole);
     if (holes.size() > HOLES_REMEMBERED) {
-      Blanket first = holes.remove();
-      Blanket second = holes.remove();
-      holes.push(
-          new Blanket(
-              Math.min(first.from(), second.from()),
-              Math.max(first.to(), second.to()),
-              List.of(),
-              "",
-              second.reason()));
+      holes.push(holes.remove().spanning(holes.remove()));
     }
     Stream.of(partitions)
         .filter(partition -> partition.held)

@@ -155,15 +155,7 @@ final class Partition {
     blankets.add(blanket);
     if (blankets.size() > BLANKETS_MAX) {
       Blanket first = blankets.remove(0);
-      Blanket second = blankets.get(0);
-      blankets.set(
-          0,
-          new Blanket(
-              Math.min(first.from(), second.from()),
-              Math.max(first.to(), second.to()),
-              List.of(),
-              "",
-              second.reason()));
+      blankets.set(0, first.spanning(blankets.get(0)));
     }
   }
 

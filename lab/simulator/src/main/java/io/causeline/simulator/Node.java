@@ -235,16 +235,6 @@ final class Node {
     }
 
     @Override
-    public void ask(Kind kind, long id, Message request) {
-      send(kind, id, request);
-    }
-
-    @Override
-    public void reply(Kind kind, long id, Message answer) {
-      send(kind, id, answer);
-    }
-
-    @Override
     public void schedule(long delayMs, Message message) {
       long setUp = truth.send(cell.lane, Schema.TIMER);
       recorder.send(thread, BuiltIn.TIMER);

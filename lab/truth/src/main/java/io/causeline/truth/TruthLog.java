@@ -143,14 +143,6 @@ public final class TruthLog implements AutoCloseable {
   }
 
   /**
-   * Logs a timer's firing, its send and the step that handles it, for an application that learns of
-   * the firing only when the message arrives. Returns the receive's id.
-   */
-  public synchronized long receiveTimer(int lane, long setUp, MessageType type, long... values) {
-    return receive(lane, send(continuation(lane, setUp), type, values));
-  }
-
-  /**
    * The actor runs outside a step. What it sends from now on is caused by {@code cause}: an earlier
    * receive of its own for a persistence callback, or {@link EventIds#NONE} for a signal.
    */

@@ -33,7 +33,8 @@ class TruthLogTest {
         TruthLog behind = TruthLog.create(folder, 0, "behind", SCHEMA, () -> 1_000)) {
       int truck = behind.start(TRUCK, 9);
       behind.receive(truck, ahead.rootSend(LOAD, Long.MIN_VALUE, 9, 1, 1));
-      behind.receiveTimer(truck, behind.send(truck, Schema.TIMER), LOAD, 7, 9, 0, 0);
+      int timer = behind.continuation(truck, behind.send(truck, Schema.TIMER));
+      behind.receive(truck, behind.send(timer, LOAD, 7, 9, 0, 0));
       behind.receive(truck, EventIds.of(77, 1));
     }
     List<String> seen = new ArrayList<>();

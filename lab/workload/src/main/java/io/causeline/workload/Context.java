@@ -6,10 +6,14 @@ public interface Context {
   void send(Kind kind, long id, Message message);
 
   /** Sends a request whose {@link #reply} comes back to this actor as a message. */
-  void ask(Kind kind, long id, Message request);
+  default void ask(Kind kind, long id, Message request) {
+    send(kind, id, request);
+  }
 
   /** Answers the request being handled, which the named actor asked. */
-  void reply(Kind kind, long id, Message answer);
+  default void reply(Kind kind, long id, Message answer) {
+    send(kind, id, answer);
+  }
 
   /** Delivers a message to this actor, no sooner than the delay. */
   void schedule(long delayMs, Message message);

@@ -75,11 +75,6 @@ public final class World {
     };
   }
 
-  /** How many busy shared actors there are. */
-  public int busyActors() {
-    return hubsPerKind * BUSY_KINDS;
-  }
-
   long trucks() {
     return trucks;
   }

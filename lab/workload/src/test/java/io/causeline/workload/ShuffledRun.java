@@ -115,16 +115,6 @@ final class ShuffledRun {
     }
 
     @Override
-    public void ask(Kind kind, long id, Message request) {
-      send(kind, id, request);
-    }
-
-    @Override
-    public void reply(Kind kind, long id, Message answer) {
-      send(kind, id, answer);
-    }
-
-    @Override
     public void schedule(long delayMs, Message message) {
       long setUp = log.send(lane, Schema.TIMER);
       agenda.add(

@@ -1,7 +1,6 @@
 package io.causeline.monitor.check;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.causeline.engine.loss.Ids;
 import io.causeline.report.Event;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
@@ -10,7 +9,6 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 
 /**
  * Keeps a rule that is broken all the time from filling the ledger and crowding out the others.
@@ -63,9 +61,8 @@ final class Flood {
             .sorted()
             .toList();
     Instant last = times.get(times.size() - 1);
-    String name = "flood " + report.rule() + " " + last.getEpochSecond() / GAP_SECONDS;
     return new Gap(
-        UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).toString().replace("-", ""),
+        Ids.of("flood", report.rule(), last.getEpochSecond() / GAP_SECONDS),
         List.of(report.rule()),
         times.get(0).minus(MARGIN),
         last.plus(MARGIN),

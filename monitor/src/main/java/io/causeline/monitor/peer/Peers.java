@@ -127,11 +127,6 @@ public final class Peers {
     return peer != null && monotonic.getAsLong() - peer.confirmedAt() <= LIVE_MICROS ? peer : null;
   }
 
-  /** A peer as it was last heard, live or not. */
-  public @Nullable Peer lastHeard(String name) {
-    return heard.get(name);
-  }
-
   /** The most that any of these peers has settled of a node's batches. */
   public static long furthest(List<Peer> peers, int node) {
     long furthest = 0;
