@@ -61,3 +61,32 @@ One needless gap was the generator's fault: a declared kind fitted two actors wi
 
 The verifier cannot see `checkedThrough`, so the harness later gained a check of its own for it. That failed 1% of all
 cases at once, faultless ones included, which tens of thousands of cases had not shown.
+
+Later rounds found two false reports, silent misses where the event that closes a window was itself lost, and a search
+that never ended. That last one was first blamed on sequences trying too many combinations, and a budget for them did
+not cure it. Stack samples showed one loop in a single search, in cases with a short step log.
+
+The test missed one fault that a run on separate machines found: false reports after half the nodes were paused for 6 s.
+A twist that freezes several nodes was added. With that fix taken out again, 30,000 cases gave one false report, and not
+in a case with the new twist, so the test is still weak there.
+
+## The million
+
+`lab/conformance/run 1000000` at commit 4e16ec1 took 6.5 minutes on 16 threads, and judged 16.8 million triggers. It
+did not pass: 95 cases failed, where the first 30,000 had shown one.
+
+| Fault | Cases | What the shrunk cases have in common |
+|---|---|---|
+| False report | 1 | Skewed clocks, and a pair that only an entity's hand-over seems to order |
+| False link | 1 | A step window over two actors with one name |
+| Silent miss | 4 | Three: a window of steps alone that outlives a shortened step log. One: rules installed in mid-run, with an untrue history |
+| Late | 5 | One as the three misses. In the three others examined, a node froze and then fell silent again, which may be the harness's fault |
+| Needless gap | 9 | Not explained |
+| Short chain | 75 | Of ten examined, most lack a match that should have grown the report; the rest lie around hand-overs |
+
+Each of the five patches in `lab/conformance/mutants` makes the 3,000 cases of the build fail.
+
+## A slow verify
+
+With a rule that every shipment breaks, `verify` ran for over 7 minutes on 160,000 violations. Gaps listed thousands of
+keys, and each trigger was compared with each. With the keys hashed, a like run of 34,000 violations takes 12 s.

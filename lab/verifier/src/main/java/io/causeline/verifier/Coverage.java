@@ -7,8 +7,11 @@ import io.causeline.rules.Rule;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Says which of one rule's triggers a set of gaps leaves unchecked. */
@@ -16,6 +19,7 @@ final class Coverage {
   private final Run run;
   private final Rule rule;
   private final List<Span> spans;
+  private final List<Map<List<Integer>, Set<List<@Nullable Object>>>> keys;
 
   /** The latest end of any span up to this one, which tells a look back when to stop. */
   private final long[] reach;
@@ -36,6 +40,7 @@ final class Coverage {
             .filter(span -> span.gap.rules().contains(rule.name()))
             .sorted(Comparator.comparingLong(Span::from))
             .toList();
+    keys = spans.stream().map(this::hashKeys).toList();
     reach = spans.stream().mapToLong(Span::to).toArray();
     for (int i = 1; i < reach.length; i++) {
       reach[i] = Math.max(reach[i], reach[i - 1]);
@@ -49,34 +54,41 @@ final class Coverage {
     int begun = Ranges.first(0, spans.size(), i -> spans.get(i).from > time + tolerance);
     for (int i = begun - 1; i >= 0 && reach[i] >= time - tolerance; i--) {
       Span span = spans.get(i);
-      if (span.to >= time - tolerance && span.seenAt < seenAt && fits(span.gap, clause, trigger)) {
+      if (span.to >= time - tolerance && span.seenAt < seenAt && fits(i, clause, trigger)) {
         seenAt = span.seenAt;
       }
     }
     return seenAt;
   }
 
-  /** Whether each of these variables has this value in the trigger. */
-  static boolean agrees(Rule rule, Map<String, Object> values, Trigger trigger) {
-    return values.entrySet().stream()
-        .allMatch(
-            entry -> {
-              int variable = rule.variables().indexOf(entry.getKey());
-              return variable >= 0
-                  && entry.getValue() != null
-                  && Fields.normal(entry.getValue()).equals(trigger.bindings()[variable]);
-            });
+  /** A gap can list thousands of keys, so they are hashed, by the variables that they name. */
+  private Map<List<Integer>, Set<List<@Nullable Object>>> hashKeys(Span span) {
+    Map<List<Integer>, Set<List<@Nullable Object>>> hashed = new HashMap<>();
+    List<Map<String, Object>> listed = span.gap.keys();
+    for (Map<String, Object> key : listed == null ? List.of(Map.<String, Object>of()) : listed) {
+      List<Integer> variables = key.keySet().stream().map(rule.variables()::indexOf).toList();
+      if (!variables.contains(-1)) {
+        List<@Nullable Object> values = new ArrayList<>();
+        key.values().forEach(value -> values.add(value == null ? null : Fields.normal(value)));
+        hashed.computeIfAbsent(variables, first -> new HashSet<>()).add(values);
+      }
+    }
+    return hashed;
   }
 
-  private boolean fits(Gap gap, Clause clause, Trigger trigger) {
+  private boolean fits(int span, Clause clause, Trigger trigger) {
+    Gap gap = spans.get(span).gap;
     return (gap.nodes() == null || gap.nodes().contains(run.nodeName(trigger.event())))
-        && (gap.keys() == null || gap.keys().stream().anyMatch(key -> agrees(rule, key, trigger)))
-        && (gap.keyRanges() == null || gap.keyRanges().contains(partition(clause, trigger)));
+        && (gap.keyRanges() == null
+            || gap.keyRanges()
+                .contains(Keys.partition(rule.name(), values(clause.indexKey(), trigger))))
+        && keys.get(span).entrySet().stream()
+            .anyMatch(group -> group.getValue().contains(values(group.getKey(), trigger)));
   }
 
-  private int partition(Clause clause, Trigger trigger) {
-    List<@Nullable Object> key = new ArrayList<>();
-    clause.indexKey().forEach(variable -> key.add(trigger.bindings()[variable]));
-    return Keys.partition(rule.name(), key);
+  private static List<@Nullable Object> values(List<Integer> variables, Trigger trigger) {
+    List<@Nullable Object> values = new ArrayList<>(variables.size());
+    variables.forEach(variable -> values.add(trigger.bindings()[variable]));
+    return values;
   }
 }
