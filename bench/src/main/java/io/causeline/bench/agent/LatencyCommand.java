@@ -46,7 +46,7 @@ public final class LatencyCommand implements Callable<Integer> {
   @Option(names = "--results", description = "Add to this file's runs, and report on them all.")
   @Nullable Path results;
 
-  @Option(names = "--jvm", description = "A flag for every JVM, such as -XX:+UseParallelGC.")
+  @Option(names = "--jvm", description = "A flag for every JVM, such as -DwarmUpSeconds=20.")
   List<String> jvmFlags = new ArrayList<>();
 
   @Mixin Lanes lanes;

@@ -110,7 +110,8 @@ final class OpenLoop {
   private void measure(int rate, long nanos, boolean inject) {
     // At the low rate alone, the compiler would still be at work minutes later.
     generate(WARM_UP_RATE / 10, SECOND);
-    generate(WARM_UP_RATE, (remote ? 8 : 3) * SECOND * arms.length);
+    generate(
+        WARM_UP_RATE, Integer.getInteger("warmUpSeconds", remote ? 8 : 3) * SECOND * arms.length);
     System.gc();
     System.out.println("warm");
     long settleFrom = generate(rate, WINDOW_NANOS);
