@@ -1,0 +1,75 @@
+# How monitors cover for each other
+
+## The problem
+
+Any two monitors may vanish with their disks, and there must be no gap and no report later than 10 s. A gap is always
+an honest way out, so the danger is a design that reaches for one whenever something is merely late.
+
+## The log stands between the network and the engine
+
+The first idea was a bounded queue from the network thread to the engine. It was dropped on paper: a lagging engine
+would then make its monitor a bad intake and a bad third copy, and replay, catching up and live checking would be three
+paths. Instead every batch goes into one log, in any order, and the engine reads it by time at its own pace. A
+restart, a long pause and a failure of the engine all recover the same way.
+
+A batch is given up only when a peer that is past it says outright that it lacks it. In the first draft an answer
+ended with "I have sent all I have up to N", which turns one dropped message into a loss. It now names the first batch
+that it sent.
+
+## No agreement on who acts
+
+Leases in the ledger would have put an election in the path of every takeover, since the leader may be among the dead.
+They were not built. Report ids are deterministic, so two monitors acting at once cost only work and slightly high
+counts. Each monitor decides from heartbeats, and stops only when it sees a better one begin. A peer counts as live only
+if it echoes a recent heartbeat, so a one-way cut looks the same from both ends.
+
+I assumed that a needless takeover is cheap. It is not: it judges every open match again. The first version took over
+whenever the ledger was 2.5 s behind a holder's own progress. A silent node causes just that on all monitors at once. Even
+at 7 s, a run with one node of 40 killed had 68 partitions' worth of acting for 60 partitions, at the worst moment. The
+rule now waits 10.5 s if another holder is visibly at work, and a returning monitor waits 4 s.
+
+Placement is rendezvous hashing with a quota for each rank. With five monitors the 60 partitions get the 60 ordered
+triples, so one or two deaths leave exactly 15 or 20 to each survivor. Plain rendezvous hashing was not measured.
+
+## What the seeded simulation found
+
+It was first run against a stand-in engine that only tracked holes, then against the real one. Nothing below had been
+noticed in a run on real processes.
+
+| Fault | Seen as | Fix |
+|---|---|---|
+| A cut-off monitor's feed ran on through an empty log, and then took what it had missed for too old to fetch | Most of 37 failures in the first 200 seeds | Out of touch, the feed stands still. Only a replay's start or a skip makes a batch too old |
+| Fetched batches pushed unwritten ones out of memory, and the index still said "held" | 33 of 1,000 seeds had a gap | An unreadable batch becomes missing again |
+| Snapshots were asked of a stuck monitor, because it still said that it acted | A monitor stayed at 25 of 36 partitions | The source must also be current |
+| During replay, a node that had just joined moved the engine's time to the present | Every other node "fell silent" | The engine's roster time stays with the feed |
+| Adopting one partition skipped an unread node's past for those already held | **False report**, 2 of 240 seeds | The engine is told where its input starts, once |
+| The first monitor to get a node's backlog closed its silence gap, while another still vouched on the strength of it | **Silent miss**, 1 of 400 | The gap closes at the ledger entry that ends the silence |
+| A copy that stood by let a late event pass unjudged, and trusted "no match so far" after taking over | **False report**, 1 of 200 | That note is void after standing by |
+
+I had guessed that 16 s of replay would do, as chains need only 10 s. But a snapshot leans on its maker's step log for
+every event too young to have an excerpt, so the taker replays a whole step log.
+
+Three of the test's own faults were mended too. It demanded proof that an ack older than the step log was missing,
+which the engine rightly leaves unchecked. It struck a second pair of monitors while one of the first was still
+recovering, which is three failures. And it charged a slow monitor for work after the slowness had ended.
+
+## On real processes
+
+Five monitors on one shared 32-core machine, 40 simulated nodes, 150,000 messages a second, the 20 reference rules, one
+run each, all checked by `verify`:
+
+| Fault | Violations reported | Gaps | Slowest report |
+|---|---|---|---|
+| Two killed and wiped, the leader among them, and restarted | 468 of 468 | 0 | 1.3 s |
+| Two paused for 15 s, the leader among them | 346 of 346 | 0 | 2.5 s |
+| All five killed for 3 s, first version | 298 of 422 | 417 | 38% of triggers unchecked |
+| The same, after the changes below | 387 of 387 | 0 | 15.3 s, so 37 were late |
+
+The first version blamed all 40 nodes for the monitors' own outage, and skipped a 25 s backlog because it would have
+taken over 4 s to work off. That backlog is late either way, and skipping it costs every open match, so it is now
+checked if that takes under 30 s. It also saved checkpoints that were ahead of the stored findings; they now wait.
+
+## Left as it is
+
+Only the acting monitor checkpoints a partition, to export each once and not three times. If all monitors stop and
+that disk is lost too, keys older than the log become a gap.
