@@ -144,7 +144,8 @@ public final class Checker {
       live.forEach(peer -> standings.put(peer.name(), peer.standing()));
       long firstJoin = view.roster().isEmpty() ? now : view.roster().get(0).joinedAt();
       boolean logHasAll = firstJoin >= Math.max(current.feed.from(), now - own.stepLogMicros() / 2);
-      var situation = new Holdings.Situation(current.overload.lightened(), logHasAll);
+      boolean behind = own.acting() != 0 && now - own.position() > ROUND_MICROS_MAX;
+      var situation = new Holdings.Situation(current.overload.lightened(), behind, logHasAll);
       current.partitions.arrange(peers.members(), own, standings, situation, view, now);
       current.partitions.shedShare(current.overload.shedShare());
     }
@@ -155,9 +156,7 @@ public final class Checker {
     tellRoster(current, view);
     outbox.add(engine.advance(), around.monotonic().getAsLong());
 
-    for (Letter letter = mail.poll(); letter != null; letter = mail.poll()) {
-      current.partitions.received(letter.peer(), letter.message(), view, now);
-    }
+    readMail(current, view, now);
     current.partitions.checkpoint(view, current.feed.position(), now);
     publish(current, ready);
     long behindOthers = view.overallCheckedThrough() - current.feed.position();
@@ -166,6 +165,15 @@ public final class Checker {
       abandon("it fell too far behind the other monitors");
     }
     return more;
+  }
+
+  /** Snapshots take time to write and to read, so checking gets its turn between them. */
+  private void readMail(Run current, View view, long now) {
+    long deadline = around.monotonic().getAsLong() + TICK_MICROS;
+    while (!mail.isEmpty() && around.monotonic().getAsLong() < deadline) {
+      Letter letter = mail.remove();
+      current.partitions.received(letter.peer(), letter.message(), view, now);
+    }
   }
 
   /** The engine's time stays with the feed's, or it would take a backlog for the nodes' silence. */

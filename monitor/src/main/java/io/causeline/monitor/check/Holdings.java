@@ -30,9 +30,10 @@ final class Holdings {
    * How this monitor's engine stands.
    *
    * @param lightened it is too busy to stand by
+   * @param behind it acts and lags, so that taking on a partition must wait
    * @param logHasAll it has every record since the cluster began, and so needs no snapshot
    */
-  record Situation(boolean lightened, boolean logHasAll) {}
+  record Situation(boolean lightened, boolean behind, boolean logHasAll) {}
 
   /** The choices. Those that adopt are in order of preference. */
   enum Kind {
@@ -93,7 +94,7 @@ final class Holdings {
     }
     if (!others.isEmpty()) {
       boolean near = own.position() >= sourcePosition - NEAR_MICROS;
-      return placed && near && !situation.lightened()
+      return placed && near && !situation.lightened() && !situation.behind()
           ? new Move(Kind.FETCH, source)
           : Move.of(Kind.NONE);
     }

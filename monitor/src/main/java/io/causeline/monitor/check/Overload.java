@@ -14,6 +14,7 @@ final class Overload {
   private static final long WINDOW_MICROS = 1_000_000;
   private static final long LIGHTEN_LAG_MICROS = 3_500_000;
   private static final long SHED_LAG_MICROS = 4_500_000;
+  private static final long EARLY_SKIP_LAG_MICROS = 5_000_000;
   private static final long SKIP_LAG_MICROS = 6_000_000;
   private static final long CALM_LAG_MICROS = 1_000_000;
   private static final long CALM_MICROS = 3_000_000;
@@ -85,7 +86,9 @@ final class Overload {
     if (measured && lag > SHED_LAG_MICROS && pace < 1 && pace >= SHEDDING_HELPS_PACE) {
       shedShare = Math.min(SHED_SHARE_MAX, shedShare + SHED_STEP);
     }
-    return lag > SKIP_LAG_MICROS && pace <= 1 ? skipTo(latestEpoch) : 0;
+    // With no shedding to wait for, the time is better spent on flagging the open matches.
+    long lagMax = pace < SHEDDING_HELPS_PACE ? EARLY_SKIP_LAG_MICROS : SKIP_LAG_MICROS;
+    return lag > lagMax && pace <= 1 ? skipTo(latestEpoch) : 0;
   }
 
   /** Forgets the pace, after a time in which this monitor could not work. */
