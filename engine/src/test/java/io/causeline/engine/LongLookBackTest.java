@@ -61,6 +61,25 @@ class LongLookBackTest {
     assertThat(scene.gaps()).isEmpty();
   }
 
+  /** Records expire by the page, so a busier node can keep a send for longer than its receive. */
+  @Test
+  void anAckThatOutlastsItsReceiveInTheStepLogStillCounts() throws RuleException {
+    Scene scene = new Scene(PAID);
+    Entity dock = scene.east.start("Dock", 1);
+    Entity shipment = scene.west.start("Shipment", 7);
+    shipment.receives(scene.east.start("Payment", 7).wakes().sends(new Ack(7)));
+    shipment.wakes();
+    scene.pass(ofSeconds(30));
+    dock.wakes();
+    scene.pass(ofSeconds(40));
+
+    dock.receives(shipment.wakes().sends("go")).sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.counts("paid").held()).isEqualTo(1);
+  }
+
   @Test
   void anOldAckWhosePathHasExpiredIsNeverAViolation() throws RuleException {
     Scene scene = new Scene(PAID);

@@ -36,7 +36,8 @@ public final class Graph {
     return sender.kept ? loadKept(id, into) : log.load(id, into);
   }
 
-  private boolean loadKept(long id, Vertex into) {
+  /** Loads an excerpt's copy, even if the step log still has the record. */
+  public boolean loadKept(long id, Vertex into) {
     Fact fact = kept.get(id);
     if (fact != null) {
       into.set(fact.vertex());

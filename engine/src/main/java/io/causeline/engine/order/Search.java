@@ -39,6 +39,7 @@ public final class Search {
   private final Vertex expanding = new Vertex();
   private final Vertex offered = new Vertex();
   private final Vertex opposite = new Vertex();
+  private final Vertex keptSender = new Vertex();
   private @Nullable Predicate<Vertex> allowed;
   private boolean pastIsWhole;
   private boolean edgeInDoubt;
@@ -141,18 +142,25 @@ public final class Search {
   }
 
   private boolean expandForward(int visit) {
-    for (long child = expanding.firstChild; child != Stamp.NONE; child = offered.nextSibling) {
-      if (!graph.loadChild(expanding, child, offered)) {
-        // The rest of the list is out of reach.
+    return offerReceives(expanding, visit)
+        || offer(forward, expanding.next, visit)
+        || (expanding.kind == RecordKind.STOP && offerHandOff(forward, visit));
+  }
+
+  private boolean offerReceives(Vertex sender, int visit) {
+    for (long child = sender.firstChild; child != Stamp.NONE; child = offered.nextSibling) {
+      if (!graph.loadChild(sender, child, offered)) {
+        // The rest of the list is out of reach, though an excerpt may have kept some of it.
         edgeInDoubt |= from.clock > graph.log().horizon();
-        break;
+        return !sender.kept
+            && graph.loadKept(sender.id, keptSender)
+            && offerReceives(keptSender, visit);
       }
       if (accept(forward, visit)) {
         return true;
       }
     }
-    return offer(forward, expanding.next, visit)
-        || (expanding.kind == RecordKind.STOP && offerHandOff(forward, visit));
+    return false;
   }
 
   private boolean expandBackward(int visit) {
