@@ -2,7 +2,7 @@ package io.causeline.engine.log;
 
 import io.causeline.wire.WireException;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -10,7 +10,7 @@ import java.util.Map;
 public final class Names<T> {
   static final int BITS = 20;
 
-  private final Map<T, Integer> numbers = new HashMap<>();
+  private final Map<T, Integer> numbers = new ConcurrentHashMap<>();
 
   @SuppressWarnings("VolatileArray") // Replaced whole, never changed in place.
   private volatile Object[] byNumber = new Object[0];
@@ -19,11 +19,9 @@ public final class Names<T> {
     numberOf(first);
   }
 
-  public synchronized int numberOf(T name) {
-    Integer known = numbers.get(name);
-    if (known != null) {
-      return known;
-    }
+  public int numberOf(T name) { Integer known = numbers.get(name); return known != null ? known : add(name); }
+
+private synchronized int add(T name) { Integer known = numbers.get(name); if (known != null) { return known; }
     int number = numbers.size();
     if (number == 1 << BITS) {
       throw new WireException("there are too many kinds of actor or message");

@@ -65,7 +65,10 @@ final class Page {
     latestClock = 0;
   }
 
-  boolean has(long id) {
+  /** Reads both ends of a record, which usually lie in two cache lines. */
+long touch(long id) { return words[base(id)] + words[base(id) + WORDS - 1]; }
+
+boolean has(long id) {
     return words[base(id)] != 0;
   }
 

@@ -77,7 +77,7 @@ final class Triggers {
     }
     if (!check.earlier.isEmpty()
         && (found.isEmpty()
-            || check.trigger.selector.alwaysBound().size() < check.rule.whenVariableCount())) {
+            || check.hasEarlierVariables)) {
       doubtUnseenBeginnings(check, cell, clock);
     }
     return found;

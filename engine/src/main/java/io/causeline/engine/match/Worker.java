@@ -24,7 +24,7 @@ final class Worker {
   final Routes routes;
   final Router router;
   final Output output = new Output();
-  private final Visit visit;
+  private final Graph graph; private final Visit visit;
   private final Coverage coverage;
 
   Worker(
@@ -35,7 +35,7 @@ final class Worker {
       Partition[] partitions,
       int searchBudget) {
     this.coverage = coverage;
-    Graph graph = new Graph(log);
+    graph = new Graph(log);
     HandOffs handOffs = new HandOffs(graph, index, coverage);
     Search search = new Search(graph, handOffs, coverage, searchBudget);
     Orders orders = new Orders(graph, search, new Causes(graph, searchBudget), new Effects(graph));
@@ -76,7 +76,7 @@ final class Worker {
       partition.sweptAt = frontier;
       partition.cells.forEachWithTrigger(key -> visit.visit(partition, key, Reason.SWEEP));
     }
-    partition.cells.forEachDue(visit.now, key -> visit.visit(partition, key, Reason.DUE));
+    partition.cells.forEachDue(visit.now, graph::warm, key -> visit.visit(partition, key, Reason.DUE));
     partition.cells.forEachAgeing(agedThrough, key -> visit.visit(partition, key, Reason.DUE));
     if (partition.outOfMemory) {
       forgetOlderHalf(partition);
