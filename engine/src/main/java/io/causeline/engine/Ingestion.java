@@ -104,7 +104,9 @@ final class Ingestion {
     }
     for (Reading reading : readings) {
       linker.link(reading.children[stripe]);
-      index.incarnations(stripe).add(reading.lifecycles[stripe]);
+      index
+          .incarnations(stripe)
+          .add(reading.lifecycles[stripe], coverage.clocks.skewSince(coverage.complete()));
       index.latestSteps(stripe).add(reading.steps[stripe]);
       reading.children[stripe].clear();
       reading.lifecycles[stripe].clear();
@@ -112,6 +114,10 @@ final class Ingestion {
   }
 
   private void noteTrouble() {
+    for (int stripe = 0; stripe < team.size(); stripe++) {
+      index.incarnations(stripe).closeCalls.forEach(coverage::noteCloseHandOff);
+      index.incarnations(stripe).closeCalls.clear();
+    }
     List<Reading.Hole> holes = new ArrayList<>();
     for (Reading reading : readings) {
       for (LongArrayList steps : reading.steps) {

@@ -148,10 +148,14 @@ public final class Chain {
 
   /** Adds steps of one actor, in their order. */
   public void addSteps(LongArrayList steps) {
-    Event last = null;
+    Vertex last = null;
     for (long step : steps) {
-      Event next = event(step);
-      link(last, next, Link.Kind.SAME_ACTOR);
+      Vertex next = graph.vertex(step);
+      Event shown = event(step);
+      // Two actors may have had the same name.
+      if (last != null && next != null && last.actor == next.actor) {
+        link(event(last.id), shown, Link.Kind.SAME_ACTOR);
+      }
       last = next;
     }
   }

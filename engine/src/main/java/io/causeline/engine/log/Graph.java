@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Graph {
   /** Keeps the compiler from dropping the reads that warm the cache. */
-long warmth;
+  long warmth;
 
-private @Nullable Page[] warming = new Page[0];
-private final StepLog log;
+  private @Nullable Page[] warming = new Page[0];
+  private final StepLog log;
   private final ByteReader in = new ByteReader(new byte[0]);
   private Long2ObjectOpenHashMap<Fact> kept = new Long2ObjectOpenHashMap<>();
 
@@ -33,7 +33,9 @@ private final StepLog log;
   }
 
   public boolean load(long id, Vertex into) {
-    return log.load(id, into) || loadKept(id, into);
+    boolean inLog = log.load(id, into);
+    // Past the horizon a record can outlast its receives, which its excerpt still has.
+    return (inLog && into.clock > log.horizon()) || loadKept(id, into) || inLog;
   }
 
   /** Loads a receive from its sender's list. A list stays in the log or in the excerpts. */
@@ -51,23 +53,26 @@ private final StepLog log;
   }
 
   /** Brings records and then their values into the cache, in loops whose misses overlap. */
-public void warm(LongArrayList ids) {
-warming = warming.length < ids.size() ? new Page[2 * ids.size()] : warming;
-long sum = 0;
-for (int at = 0; at < ids.size(); at++) {
-NodeLog node = log.find(Stamp.node(ids.getLong(at)));
-Page page = node == null ? null : node.page(ids.getLong(at));
-warming[at] = page;
-sum += page == null ? 0 : page.touch(ids.getLong(at));
-}
-for (int at = 0; at < ids.size(); at++) {
-Page page = warming[at];
-sum += page == null ? 0 : page.detail[Math.min(page.detailOffset(ids.getLong(at)), page.detail.length - 1)];
-}
-warmth = sum;
-}
+  public void warm(LongArrayList ids) {
+    warming = warming.length < ids.size() ? new Page[2 * ids.size()] : warming;
+    long sum = 0;
+    for (int at = 0; at < ids.size(); at++) {
+      NodeLog node = log.find(Stamp.node(ids.getLong(at)));
+      Page page = node == null ? null : node.page(ids.getLong(at));
+      warming[at] = page;
+      sum += page == null ? 0 : page.touch(ids.getLong(at));
+    }
+    for (int at = 0; at < ids.size(); at++) {
+      Page page = warming[at];
+      sum +=
+          page == null
+              ? 0
+              : page.detail[Math.min(page.detailOffset(ids.getLong(at)), page.detail.length - 1)];
+    }
+    warmth = sum;
+  }
 
-public @Nullable Vertex vertex(long id) {
+  public @Nullable Vertex vertex(long id) {
     Vertex vertex = new Vertex();
     return load(id, vertex) ? vertex : null;
   }

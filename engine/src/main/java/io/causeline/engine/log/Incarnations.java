@@ -17,6 +17,9 @@ import java.util.List;
 public final class Incarnations {
   private static final int OVERLAPS_MAX = 100_000;
 
+  /** The times, not yet taken, at which an entity moved faster than the clocks can order. */
+  public final LongArrayList closeCalls = new LongArrayList();
+
   private final StepLog log;
   private final Long2LongOpenHashMap latest = new Long2LongOpenHashMap();
   private final Long2ObjectOpenHashMap<LongArrayList> several = new Long2ObjectOpenHashMap<>();
@@ -29,7 +32,7 @@ public final class Incarnations {
   }
 
   /** Takes pairs of an entity and the record of its start, or the negated record of its stop. */
-  public void add(LongArrayList pairs) {
+  public void add(LongArrayList pairs, long skew) {
     long[] words = pairs.elements();
     for (int at = 0; at < pairs.size(); at += 2) {
       long entity = words[at];
@@ -37,13 +40,30 @@ public final class Incarnations {
       long known = latest.put(entity, record);
       LongArrayList records = several.isEmpty() ? null : several.get(entity);
       if (records != null) {
+        noteCloseCall(records, Math.abs(record), skew);
         records.add(Math.abs(record));
       } else if (known != Stamp.NONE && !isStopOf(known, record)) {
-        LongArrayList both = LongArrayList.of(Math.abs(known), Math.abs(record));
+        LongArrayList both = LongArrayList.of(Math.abs(known));
         if (known < 0) {
           addStartOf(-known, both);
         }
+        noteCloseCall(both, Math.abs(record), skew);
+        both.add(Math.abs(record));
         several.put(entity, both);
+      }
+    }
+  }
+
+  private void noteCloseCall(LongArrayList known, long record, long skew) {
+    Vertex added = new Vertex();
+    Vertex other = new Vertex();
+    for (long id : known) {
+      if (Stamp.node(id) != Stamp.node(record)
+          && log.load(record, added)
+          && log.load(id, other)
+          && added.kind != other.kind
+          && Math.abs(added.clock - other.clock) <= skew) {
+        closeCalls.add(added.clock);
       }
     }
   }

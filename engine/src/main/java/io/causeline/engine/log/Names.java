@@ -2,9 +2,9 @@ package io.causeline.engine.log;
 
 import io.causeline.wire.WireException;
 import java.util.Arrays;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Numbers the distinct roles or shapes of all nodes. Any thread may use it. */
 public final class Names<T> {
@@ -19,9 +19,16 @@ public final class Names<T> {
     numberOf(first);
   }
 
-  public int numberOf(T name) { Integer known = numbers.get(name); return known != null ? known : add(name); }
+  public int numberOf(T name) {
+    Integer known = numbers.get(name);
+    return known != null ? known : add(name);
+  }
 
-private synchronized int add(T name) { Integer known = numbers.get(name); if (known != null) { return known; }
+  private synchronized int add(T name) {
+    Integer known = numbers.get(name);
+    if (known != null) {
+      return known;
+    }
     int number = numbers.size();
     if (number == 1 << BITS) {
       throw new WireException("there are too many kinds of actor or message");

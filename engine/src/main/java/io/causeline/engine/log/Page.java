@@ -66,9 +66,11 @@ final class Page {
   }
 
   /** Reads both ends of a record, which usually lie in two cache lines. */
-long touch(long id) { return words[base(id)] + words[base(id) + WORDS - 1]; }
+  long touch(long id) {
+    return words[base(id)] + words[base(id) + WORDS - 1];
+  }
 
-boolean has(long id) {
+  boolean has(long id) {
     return words[base(id)] != 0;
   }
 

@@ -10,6 +10,7 @@ public final class Coverage {
   final Intervals lostEvents = new Intervals();
 
   private final Intervals lostLinks = new Intervals();
+  private final Intervals closeHandOffs = new Intervals();
   private final Intervals abandonedEntities = new Intervals();
 
   /** The unread times of nodes that are no longer waited for. They may still arrive. */
@@ -43,6 +44,19 @@ public final class Coverage {
   /** Whether an entity may have moved on in this time with no record of its stop. */
   public boolean hidesHandOff(long from, long to) {
     return abandonedEntities.overlaps(from, to - 1);
+  }
+
+  public void noteCloseHandOff(long clock) {
+    closeHandOffs.add(clock, clock);
+  }
+
+  /**
+   * Whether a path between two clocks could run through a hand-off within the clocks' error. No
+   * message carries the clock across one, so along such a path it can even fall.
+   */
+  public boolean mayCrossCloseHandOff(long from, long to) {
+    long skew = clocks.skewSince(Math.min(from, to));
+    return from - skew <= to && closeHandOffs.overlaps(from - skew, to + skew);
   }
 
   public boolean awaitsSilentNode(long from, long to) {

@@ -31,8 +31,8 @@ final class Check {
   /** False where sharing a key is all that makes two events match, so no values need be read. */
   final boolean needsValues;
 
-/** Whether an unseen event of the sequence could give the trigger other values. */
-final boolean hasEarlierVariables;
+  /** Whether an unseen event of the sequence could give the trigger other values. */
+  final boolean hasEarlierVariables;
 
   /** Events in chains. A rule that is broken all the time must not crowd out the others. */
   final Budget chainBudget = new Budget(5_000, 10);
@@ -69,7 +69,8 @@ final boolean hasEarlierVariables;
             .filter(actor -> actor.id() != null)
             .distinct()
             .toList();
-    this.needsValues = needsValues(); this.hasEarlierVariables = trigger.selector.alwaysBound().size() < rule.whenVariableCount();
+    this.needsValues = needsValues();
+    this.hasEarlierVariables = trigger.selector.alwaysBound().size() < rule.whenVariableCount();
   }
 
   boolean hasTime() {

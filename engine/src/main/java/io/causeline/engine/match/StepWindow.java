@@ -107,9 +107,16 @@ final class StepWindow {
     }
     ruling.steps = Math.min(before + after, trial.check.clause.withinSteps() + 1);
     ruling.lastStep = after == 0 ? Stamp.NONE : steps.getLong(before + after - ruling.steps);
+    long sureThrough = Math.max(Math.min(until, coverage.complete()), from - 1);
     if (ruling.steps <= trial.check.clause.withinSteps()
-        && coverage.links(from, until) == Doubt.NONE) {
-      ruling.state = Stamp.tick(Math.max(until, from - 1), ruling.steps);
+        && coverage.links(from, sureThrough) == Doubt.NONE) {
+      int sure = ruling.steps;
+      for (int step = 0;
+          step < after && graph.load(steps.getLong(step), at) && at.clock > sureThrough;
+          step++) {
+        sure--;
+      }
+      ruling.state = Stamp.tick(sureThrough, sure);
     }
     return Doubt.NONE;
   }

@@ -75,9 +75,7 @@ final class Triggers {
         extend(bare, fact, bindings, new ArrayList<>(), Answer.YES);
       }
     }
-    if (!check.earlier.isEmpty()
-        && (found.isEmpty()
-            || check.hasEarlierVariables)) {
+    if (!check.earlier.isEmpty() && (found.isEmpty() || check.hasEarlierVariables)) {
       doubtUnseenBeginnings(check, cell, clock);
     }
     return found;

@@ -24,7 +24,8 @@ final class Worker {
   final Routes routes;
   final Router router;
   final Output output = new Output();
-  private final Graph graph; private final Visit visit;
+  private final Graph graph;
+  private final Visit visit;
   private final Coverage coverage;
 
   Worker(
@@ -76,7 +77,8 @@ final class Worker {
       partition.sweptAt = frontier;
       partition.cells.forEachWithTrigger(key -> visit.visit(partition, key, Reason.SWEEP));
     }
-    partition.cells.forEachDue(visit.now, graph::warm, key -> visit.visit(partition, key, Reason.DUE));
+    partition.cells.forEachDue(
+        visit.now, graph::warm, key -> visit.visit(partition, key, Reason.DUE));
     partition.cells.forEachAgeing(agedThrough, key -> visit.visit(partition, key, Reason.DUE));
     if (partition.outOfMemory) {
       forgetOlderHalf(partition);

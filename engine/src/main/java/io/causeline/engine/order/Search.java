@@ -69,7 +69,7 @@ public final class Search {
       return Answer.UNKNOWN;
     }
     if (from.clock > to.clock) {
-      return Answer.NO;
+      return no();
     }
     begin(through);
     Answer answer =
@@ -132,7 +132,11 @@ public final class Search {
         return Answer.YES;
       }
     }
-    return (nothingLost || pastIsWhole) && !edgeInDoubt ? Answer.NO : Answer.UNKNOWN;
+    return (nothingLost || pastIsWhole) && !edgeInDoubt ? no() : Answer.UNKNOWN;
+  }
+
+  private Answer no() {
+    return coverage.mayCrossCloseHandOff(from.clock, to.clock) ? Answer.UNKNOWN : Answer.NO;
   }
 
   private boolean expand(Side side) {

@@ -20,7 +20,7 @@ public final class KeyedCells {
   public static final int CELLS_MAX = (1 << 17) - 1;
 
   private static final int CELLS_WARMED = 12;
-private static final long AGEING_TICK_MICROS = 1 << 17;
+  private static final long AGEING_TICK_MICROS = 1 << 17;
   private static final long NO_TICK = (1L << 39) - 1;
   private static final int TICK_SHIFT = 25;
   private static final int COUNT_SHIFT = 8;
@@ -40,7 +40,7 @@ private static final long AGEING_TICK_MICROS = 1 << 17;
   long warmth;
 
   private final LongArrayList records = new LongArrayList();
-private int loaded;
+  private int loaded;
   private long visitedThrough;
 
   public KeyedCells(Arena arena) {
@@ -206,7 +206,12 @@ private int loaded;
   public void forEachDue(long now, Consumer<LongArrayList> warmRecords, LongConsumer visit) {
     long tick = now / TICK_MICROS;
     visitedThrough = Math.max(visitedThrough, tick);
-    for (LongArrayList keys = due.poll(tick); keys != null; keys = due.poll(tick)) { for (int at = 0; at < keys.size(); at++) { if (at % WARMED_AT_ONCE == 0) { warm(keys.elements(), at, keys.size(), 1); warmRecords.accept(recordsToJudge(Math.min(WARMED_AT_ONCE, keys.size() - at), tick)); }
+    for (LongArrayList keys = due.poll(tick); keys != null; keys = due.poll(tick)) {
+      for (int at = 0; at < keys.size(); at++) {
+        if (at % WARMED_AT_ONCE == 0) {
+          warm(keys.elements(), at, keys.size(), 1);
+          warmRecords.accept(recordsToJudge(Math.min(WARMED_AT_ONCE, keys.size() - at), tick));
+        }
         int block = blocks.get(keys.getLong(at));
         if (block != Arena.NONE && arena.get(block) >>> TICK_SHIFT <= tick) {
           visit.accept(keys.getLong(at));
@@ -216,21 +221,23 @@ private int loaded;
   }
 
   /** The latest records of the keys just warmed that are due and have a trigger. */
-private LongArrayList recordsToJudge(int keys, long tick) {
-records.clear();
-for (int at = 0; at < keys; at++) {
-long header = warming[at] == Arena.NONE ? 0 : arena.get(warming[at]);
-if ((header & HAS_TRIGGER) != 0 && header >>> TICK_SHIFT <= tick) {
-for (int cell = Math.max(0, count(header) - CELLS_WARMED); cell < count(header); cell++) {
-long record = arena.get(warming[at] + 1 + cell * Cells.WORDS + 1);
-if (records.isEmpty() || records.topLong() != record) { records.add(record); }
-}
-}
-}
-return records;
-}
+  private LongArrayList recordsToJudge(int keys, long tick) {
+    records.clear();
+    for (int at = 0; at < keys; at++) {
+      long header = warming[at] == Arena.NONE ? 0 : arena.get(warming[at]);
+      if ((header & HAS_TRIGGER) != 0 && header >>> TICK_SHIFT <= tick) {
+        for (int cell = Math.max(0, count(header) - CELLS_WARMED); cell < count(header); cell++) {
+          long record = arena.get(warming[at] + 1 + cell * Cells.WORDS + 1);
+          if (records.isEmpty() || records.topLong() != record) {
+            records.add(record);
+          }
+        }
+      }
+    }
+    return records;
+  }
 
-/** Visits each key with an event this old. A visit must age all such events. */
+  /** Visits each key with an event this old. A visit must age all such events. */
   public void forEachAgeing(long clock, LongConsumer visit) {
     long tick = clock / AGEING_TICK_MICROS;
     for (LongArrayList keys = ageing.poll(tick); keys != null; keys = ageing.poll(tick)) {
