@@ -44,7 +44,7 @@ public final class Graph {
   }
 
   /** Loads an excerpt's copy, even if the step log still has the record. */
-  public boolean loadKept(long id, Vertex into) {
+  private boolean loadKept(long id, Vertex into) {
     Fact fact = kept.get(id);
     if (fact != null) {
       into.set(fact.vertex());

@@ -172,6 +172,10 @@ final class Partition {
     return reported.containsKey(reportId) && reported.getInt(reportId) == matches.hashCode();
   }
 
+  boolean hasReported(String reportId) {
+    return reported.containsKey(reportId);
+  }
+
   void said(String reportId, LongArrayList matches) {
     reported.put(reportId, matches.hashCode());
     if (reported.size() > REPORTS_REMEMBERED) {

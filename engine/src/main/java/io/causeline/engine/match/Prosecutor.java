@@ -267,7 +267,7 @@ final class Prosecutor {
       if (view.partition.hasSaid(id, content)) {
         return;
       }
-      if (trial.check.chainBudget.isSpent(coverage.frontier())) {
+      if (!view.partition.hasReported(id) && trial.check.chainBudget.isSpent(coverage.frontier())) {
         flag(bare.check, bare.cell, Cause.FLOOD, trial, null);
         return;
       }

@@ -39,7 +39,7 @@ public final class Search {
   private final Vertex expanding = new Vertex();
   private final Vertex offered = new Vertex();
   private final Vertex opposite = new Vertex();
-  private final Vertex keptSender = new Vertex();
+
   private @Nullable Predicate<Vertex> allowed;
   private boolean pastIsWhole;
   private boolean edgeInDoubt;
@@ -154,11 +154,9 @@ public final class Search {
   private boolean offerReceives(Vertex sender, int visit) {
     for (long child = sender.firstChild; child != Stamp.NONE; child = offered.nextSibling) {
       if (!graph.loadChild(sender, child, offered)) {
-        // The rest of the list is out of reach, though an excerpt may have kept some of it.
+        // The rest of the list is out of reach.
         edgeInDoubt |= from.clock > graph.log().horizon();
-        return !sender.kept
-            && graph.loadKept(sender.id, keptSender)
-            && offerReceives(keptSender, visit);
+        return false;
       }
       if (accept(forward, visit)) {
         return true;
