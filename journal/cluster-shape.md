@@ -1,0 +1,75 @@
+# Every monitor holds the whole step log
+
+## The problem
+
+The plan gave each monitor its own nodes' step log, and had searches cross between monitors in rounds. But the step log
+must also survive any two monitors, so it needs three copies. With five monitors, three copies already cost 60% of
+keeping everything everywhere.
+
+## The choice
+
+Each monitor gets every batch, as raw bytes from the one that the agent talks to. Only matching is divided: 60
+partitions by key, each on three monitors, of which one acts.
+
+What that buys:
+
+- A search is a loop over arrays in one process. There is no protocol for it, and no way for it to half fail.
+- Any monitor can take any partition. A returning one replays recent batches and adopts a peer's snapshot, which names
+  the record that each node had reached.
+- A takeover needs no election. A standby starts to act when the ledger's time for its partition stalls, and two acting
+  at once is harmless, since ids are deterministic.
+
+What it costs: reading and indexing is paid five times, and does not get cheaper with more monitors. The fleet's rate is
+limited by what one monitor can take in.
+
+The plan's design was not built, so the two were never measured against each other. The choice was made for
+correctness and simplicity, on an estimate.
+
+## The estimate was wrong
+
+The guess was 50 ns a record for indexing and about 1 µs a message for the whole cluster. The reference load measures
+6.5 µs a message: about 1.3 µs on each monitor. One monitor's engine alone, replaying the reference load on a busy
+machine, in ns a message:
+
+| Version | Reading | Judging, before ageing sets in | Judging, after |
+|---|---|---|---|
+| Standby 11 s behind, judging nothing (16 s of step log) | 460–520 | 90–110 | 850–890 |
+| Standby judges as it goes (23 s of step log) | 460–530 | 230–270 | 480–540 |
+| Pages in shared slabs; senders and keys read ahead in batches | 490–550 | 230–280 | 510–540 |
+| Most footholds without names; due records read ahead | 440–560 | 210–280 | 430–480 |
+
+The machine's load moved between runs, so only the second row is a clear gain. The profile is flat and is nearly all
+cache misses: a cold record, its values, its predecessor's `next`, the sender's list of receives, a key's block. Two
+guesses did nothing measurable: that array headers were a large share of the misses, and that overlapping the misses
+would hide them.
+
+**The lazy standby lost.** It seemed free to let a standby store events and judge nothing. But it had to keep every
+trigger until its window closed, plus ten seconds in case a report had to grow after a takeover. So nearly every flow
+outlived the step log there and needed an excerpt, which costs more than the verdict that would have freed it. See also
+[replicas-or-checkpoints.md](replicas-or-checkpoints.md).
+
+## Five monitors of two cores
+
+The goal was the reference load on five 2-core monitors. On 2-core virtual machines, whose network tunnels run on the
+same cores, a monitor's process got about 1.35 cores:
+
+1. A cold start at the full rate collapsed at once. The compiler took 27 core-seconds of the first 70 s, the network
+   thread starved, and agents failed over from one busy monitor to the next, each time with a TLS handshake. 380 idle
+   nodes alone cost a cold monitor 0.7 of a core. Batches now go every 100 ms and not every 50, and runs begin with a
+   ramp.
+2. With a ramp they held about 800,000 messages a second, and began to skip at about a million.
+3. After a skip they never recovered. Each loss made every open match be judged again, reading its cold records and
+   naming its key in a gap: 37% of the CPU, and the ledger's share on top. A sweep now reads no record, passes over what
+   is already flagged, and names keys only within a budget.
+
+With four cores each they keep up, at just under two cores' worth of CPU apiece. The current figures are in
+[docs/performance.md](../docs/performance.md).
+
+## What is left to try
+
+- **Index on three monitors, not five.** The other two would only store bytes. That saves up to 40% of reading, at the
+  price of a replay at some takeovers.
+- **Let agents mark a record's partitions,** so that a monitor need not bind patterns for keys that it does not hold.
+- **Keep joined values in the cell,** so that a verdict never reads a cold record.
+- **Divide the step log,** as first planned. Only that lifts the limit of one monitor's intake, which is what a tenfold
+  burst runs into.
