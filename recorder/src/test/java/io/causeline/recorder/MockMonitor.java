@@ -74,9 +74,14 @@ final class MockMonitor implements AutoCloseable {
     inBackground(this::accept);
   }
 
-  void sendToAll(Frame frame) throws IOException {
+  /** Passes over a node that has just died, as a real monitor does. */
+  synchronized void sendToAll(Frame frame) {
     for (Socket socket : connectedNodes.keySet()) {
-      send(socket, frame);
+      try {
+        send(socket, frame);
+      } catch (IOException closed) {
+        connectedNodes.remove(socket);
+      }
     }
   }
 
@@ -115,12 +120,14 @@ final class MockMonitor implements AutoCloseable {
             hello.token(), unused -> cluster.lastNode.incrementAndGet());
     var held = cluster.batchesOf(node);
     long wanted = held.isEmpty() ? 0 : held.lastKey() + 1;
-    send(socket, new Frame.Welcome(cluster.id, node, cluster.now(), wanted, cluster.members));
-    send(socket, cluster.plan);
-    if (wanted > 0) {
-      send(socket, new Frame.Ack(wanted - 1));
+    synchronized (this) {
+      send(socket, new Frame.Welcome(cluster.id, node, cluster.now(), wanted, cluster.members));
+      send(socket, cluster.plan);
+      if (wanted > 0) {
+        send(socket, new Frame.Ack(wanted - 1));
+      }
+      connectedNodes.put(socket, node);
     }
-    connectedNodes.put(socket, node);
     while (true) {
       Frame frame = next(socket, in);
       if (frame instanceof Frame.Ping ping) {

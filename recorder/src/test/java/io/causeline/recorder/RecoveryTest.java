@@ -108,7 +108,7 @@ class RecoveryTest {
     assertThat(cluster.transcriptOf(1).entries()).hasSize(STEPS);
   }
 
-  private void heal() throws IOException {
+  private void heal() {
     monitor.fault = Fault.NONE;
     monitor.sendToAll(new Frame.Resend(0));
   }
