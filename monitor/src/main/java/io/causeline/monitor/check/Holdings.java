@@ -16,7 +16,10 @@ final class Holdings {
 
   private static final long STUCK_MICROS = 3_000_000;
 
+  private static final long STAND_IN_MICROS = 500_000;
+
   private final String self;
+  private final Timer[] unattended = Timer.array(Keys.PARTITIONS);
   private final Timer[] unheld = Timer.array(Keys.PARTITIONS);
 
   /** What to do about one partition now. {@code peer} is set for {@link Kind#FETCH}. */
@@ -64,21 +67,23 @@ final class Holdings {
     List<String> holders = placement.holders(partition);
     List<String> others = new ArrayList<>();
     String source = "";
-    long sourcePosition = 0;
+    Standing best = null;
     boolean covered = false;
+    boolean attended = false;
     for (String name : placement.order(partition)) {
       Standing other = live.get(name);
       if (other != null && other.holds(partition) && !name.equals(self)) {
         others.add(name);
-        // One that acts has the fresher snapshot, unless it is stuck and only says that it acts.
-        boolean works = other.acts(partition) && other.position() > own.position() - STUCK_MICROS;
-        if (!covered && (works || other.position() > sourcePosition)) {
+        boolean fit = other.able() && other.position() > own.position() - STUCK_MICROS;
+        attended |= fit;
+        covered |= fit && other.acts(partition);
+        if (best == null || worth(other, partition, own) > worth(best, partition, own)) {
           source = name;
-          sourcePosition = other.position();
-          covered = works;
+          best = other;
         }
       }
     }
+    long unattendedFor = unattended[partition].heldFor(!attended && !own.holds(partition), now);
     long unheldFor = unheld[partition].heldFor(others.isEmpty() && !own.holds(partition), now);
     boolean placed = holders.contains(self);
     if (own.holds(partition)) {
@@ -92,9 +97,12 @@ final class Holdings {
         && own.position() >= checkedThrough - NEAR_MICROS) {
       return Move.of(Kind.START_FROM_LOG);
     }
-    if (!others.isEmpty()) {
-      boolean near = own.position() >= sourcePosition - NEAR_MICROS;
-      return placed && near && !situation.lightened() && !situation.behind()
+    if (best != null) {
+      boolean near = own.position() >= best.position() - NEAR_MICROS;
+      boolean free = !situation.lightened() && !situation.behind();
+      boolean standsIn =
+          unattendedFor >= STAND_IN_MICROS && self.equals(standIn(partition, placement, live, now));
+      return (placed || standsIn) && near && free
           ? new Move(Kind.FETCH, source)
           : Move.of(Kind.NONE);
     }
@@ -107,6 +115,28 @@ final class Holdings {
       return Move.of(Kind.NONE);
     }
     return Move.of(checkpoint > 0 ? Kind.RESTORE_CHECKPOINT : Kind.START_FROM_LOG);
+  }
+
+  /**
+   * How good a source of a snapshot a holder is. It should be current, or it may be stuck and never
+   * answer. If it acts and cannot reach the ledger, its snapshot lacks what it could not store.
+   */
+  private static int worth(Standing holder, int partition, Standing own) {
+    int current = holder.position() > own.position() - STUCK_MICROS ? 1 : 0;
+    int whole = holder.able() || !holder.acts(partition) ? 2 : 0;
+    return whole + current;
+  }
+
+  /** Who takes on a partition whose holders are all slow, or cut off from the ledger. */
+  private static String standIn(
+      int partition, Placement placement, Map<String, Standing> live, long now) {
+    for (String name : placement.order(partition)) {
+      Standing standing = live.get(name);
+      if (standing != null && standing.able() && now - standing.position() < NEAR_MICROS) {
+        return name;
+      }
+    }
+    return "";
   }
 
   /** Who brings back a partition that no live monitor holds: the one with the latest checkpoint. */

@@ -28,6 +28,10 @@ final class Partitions {
   private long held;
   private long acting;
   private long shed;
+
+  /** Those that it has acted for since it adopted them: what was judged in them, it has said. */
+  private long acted;
+
   private long checkpointTurn;
   private final ArrayDeque<Checkpoint> unsaved = new ArrayDeque<>();
 
@@ -48,7 +52,7 @@ final class Partitions {
   }
 
   long ready() {
-    long ready = acting;
+    long ready = acted;
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       ready |= engine.ready(partition) ? 1L << partition : 0;
     }
@@ -90,6 +94,7 @@ final class Partitions {
         case RELEASE -> {
           engine.release(partition);
           held &= ~(1L << partition);
+          acted &= held;
         }
         case NONE -> {
           if (own.holds(partition)) {
@@ -167,6 +172,7 @@ final class Partitions {
       return;
     }
     acting ^= 1L << partition;
+    acted |= acting;
     engine.standBy(partition, checkedThrough);
     if (acts) {
       engine.act(partition);

@@ -16,7 +16,7 @@ final class Takeover {
   private static final long KEEPS_WITHIN_MICROS = 2_500_000;
 
   /** One that stands by must come this near to the best holder before it is chosen. */
-  private static final long TAKES_WITHIN_MICROS = 500_000;
+  private static final long TAKES_WITHIN_MICROS = 1_000_000;
 
   /** Heartbeats are a little old, so a live monitor is not displaced on one glance. */
   private static final long CONFIRM_MICROS = 400_000;
@@ -32,6 +32,9 @@ final class Takeover {
    * another at work.
    */
   private static final long STALL_MICROS = 3_500_000;
+
+  /** The time that a snapshot's maker gets to store its findings, before a gap stands for them. */
+  private static final long UNREADY_MICROS = 3_000_000;
 
   private static final long STALL_HOLD_MICROS = 5_000_000;
 
@@ -79,7 +82,8 @@ final class Takeover {
     long patience = inGoodHands ? 3 * STALL_MICROS : STALL_MICROS;
     boolean stalls =
         own.able() && !own.acts(partition) && own.progress() - checkedThrough > patience;
-    if (stalled[partition].heldFor(stalls, now) >= CONFIRM_MICROS) {
+    boolean ready = Standing.has(own.ready(), partition);
+    if (stalled[partition].heldFor(stalls, now) >= (ready ? CONFIRM_MICROS : UNREADY_MICROS)) {
       forcedUntil[partition] = now + STALL_HOLD_MICROS;
     }
     if (now < forcedUntil[partition]) {
@@ -88,9 +92,10 @@ final class Takeover {
     if (chosenFor < 0) {
       return own.acts(partition) && !best.standing().acts(partition);
     }
-    return own.acts(partition)
-        || !anyActs
-        || chosenFor >= (inGoodHands ? HAND_BACK_MICROS : CONFIRM_MICROS);
+    // Beginning unready makes a gap, and so may beginning with no way to the ledger.
+    boolean mayBegin = own.able() && ready;
+    boolean due = !anyActs || chosenFor >= (inGoodHands ? HAND_BACK_MICROS : CONFIRM_MICROS);
+    return own.acts(partition) || (mayBegin && due);
   }
 
   private record Holder(String name, Standing standing) {
