@@ -15,6 +15,7 @@ import io.causeline.monitor.peer.Standing;
 import io.causeline.report.NodeState;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
+import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,11 +23,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts together this monitor's view of the cluster, without waiting for anything. */
 final class StatusPage {
   private static final long BEHIND_MICROS = 2_000_000;
+  private static final long USELESS_LAG_MICROS = 8_000_000;
   private static final long OVERLOADED_SHOWN_MICROS = 10_000_000;
 
   private final Surroundings around;
@@ -51,7 +55,7 @@ final class StatusPage {
         Times.instant(now),
         view.clusterId() == 0 ? null : Times.instant(view.overallCheckedThrough()),
         problem(view),
-        view.health().warning(),
+        view.health().warning() != null ? view.health().warning() : tooFewCopies(now),
         view.reports(),
         view.gaps(),
         view.openGaps(),
@@ -71,6 +75,24 @@ final class StatusPage {
           .formatted(peers.live().size(), peers.members().size() - 1, peers.majority() - 1);
     }
     return null;
+  }
+
+  /** A monitor votes again well before it has replayed the log and holds its partitions. */
+  private @Nullable String tooFewCopies(long now) {
+    List<Standing> current =
+        Stream.concat(
+                Stream.of(checker.standing()), peers.live().stream().map(Peers.Peer::standing))
+            .filter(standing -> now - standing.position() < USELESS_LAG_MICROS)
+            .toList();
+    int wanted = Math.min(Standing.COPIES, peers.members().size());
+    long lacking =
+        IntStream.range(0, Keys.PARTITIONS)
+            .filter(at -> current.stream().filter(it -> it.holds(at)).count() < wanted)
+            .count();
+    return lacking == 0
+        ? null
+        : "%d of %d partitions have fewer than %d current copies: stop no further monitor"
+            .formatted(lacking, Keys.PARTITIONS, wanted);
   }
 
   private Status.Rule rule(RuleSet.Installed installed, View view) {

@@ -194,7 +194,9 @@ public final class Checker {
         return false;
       }
       current.engine.ingest(batches);
-    } while (around.monotonic().getAsLong() < deadline && current.feed.position() < farEnough);
+    } while (around.monotonic().getAsLong() < deadline
+        && current.feed.position() < farEnough
+        && !current.feed.fedBacklog());
     return true;
   }
 
@@ -204,7 +206,13 @@ public final class Checker {
       return;
     }
     long position = current.feed.position();
-    boolean needed = position >= current.partitions.checkedThrough(view);
+    long aboutToBeTaken = 0;
+    for (Peer peer : live) {
+      boolean isCurrent =
+          peer.standing().able() && now - peer.standing().position() < STEADY_MICROS;
+      aboutToBeTaken |= isCurrent ? peer.standing().held() : 0;
+    }
+    boolean needed = position >= current.partitions.checkedThrough(view, aboutToBeTaken);
     long peersSkippedTo =
         live.stream().mapToLong(peer -> peer.standing().skippedTo()).max().orElse(0);
     long skipTo = current.overload.review(now, position, needed, peersSkippedTo);

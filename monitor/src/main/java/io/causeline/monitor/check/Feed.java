@@ -20,6 +20,9 @@ final class Feed {
   private static final long SLICE_MICROS = 100_000;
   private static final int SLICE_BYTES = 1 << 20;
 
+  /** Late records cost far more to judge than to read, and that cost shows only afterwards. */
+  private static final int BACKLOG_SLICE_BYTES = 64 << 10;
+
   /** How far the other nodes may run ahead of one whose batches are being fetched. */
   private static final long LEAD_MICROS = 1_000_000;
 
@@ -33,6 +36,7 @@ final class Feed {
   private boolean missedSome;
   private boolean waitsForRepair;
   private boolean passedOver;
+  private boolean fedBacklog;
   private int resumeAt;
 
   private static final class Cursor {
@@ -63,6 +67,11 @@ final class Feed {
     boolean missed = missedSome;
     missedSome = false;
     return missed;
+  }
+
+  /** Whether the last batches were from a backlog. They should be judged before more are fed. */
+  boolean fedBacklog() {
+    return fedBacklog;
   }
 
   /** Leaves out everything before a time at which epochs start. */
@@ -96,10 +105,12 @@ final class Feed {
    */
   List<byte[]> next(long horizon, long passedTime, int nodeCount, int rulesVersion) {
     List<byte[]> batches = slice(horizon, passedTime, nodeCount, rulesVersion);
-    return batches.isEmpty() && passedOver ? slice(horizon, 0, nodeCount, rulesVersion) : batches;
+    fedBacklog = batches.isEmpty() && passedOver;
+    return fedBacklog ? slice(horizon, 0, nodeCount, rulesVersion) : batches;
   }
 
   private List<byte[]> slice(long horizon, long notBefore, int nodeCount, int rulesVersion) {
+    int bytesMax = passedOver && notBefore == 0 ? BACKLOG_SLICE_BYTES : SLICE_BYTES;
     passedOver = false;
     List<NodeLog> nodes = List.copyOf(log.nodes());
     List<byte[]> batches = new ArrayList<>();
@@ -119,7 +130,7 @@ final class Feed {
           continue;
         }
         for (; entry != null && entry.watermark() <= end; entry = peek(node, cursor)) {
-          if (bytes >= SLICE_BYTES) {
+          if (bytes >= bytesMax) {
             resumeAt = (resumeAt + turn) % nodes.size();
             return batches;
           }

@@ -7,8 +7,10 @@ import io.causeline.report.Report;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Keeps a rule that is broken all the time from filling the ledger and crowding out the others.
@@ -27,13 +29,24 @@ final class Flood {
   private static final Duration MARGIN = Duration.ofMillis(250);
 
   private static final long GAP_SECONDS = 10;
+  private static final int ADMITTED_REMEMBERED = 20_000;
+
+  private final Set<String> admitted = new LinkedHashSet<>();
 
   private final Map<String, Long> reportsSpentUntil = new HashMap<>();
   private final Map<String, Long> suspectsSpentUntil = new HashMap<>();
 
   /** Whether the report's rule may still store it. If so, it is charged. */
   boolean admits(Report report, long now) {
-    return charge(reportsSpentUntil, report, MICROS_PER_REPORT, now);
+    // A report that was stored must be let grow, or it would lack the other half of its race.
+    if (!admitted.contains(report.id())
+        && !charge(reportsSpentUntil, report, MICROS_PER_REPORT, now)) {
+      return false;
+    }
+    if (admitted.add(report.id()) && admitted.size() > ADMITTED_REMEMBERED) {
+      admitted.remove(admitted.iterator().next());
+    }
+    return true;
   }
 
   /** Suspects have a small allowance of their own. Their gap stands with or without them. */

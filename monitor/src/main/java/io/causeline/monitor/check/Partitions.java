@@ -115,11 +115,11 @@ final class Partitions {
     }
   }
 
-  /** The least that the ledger has as checked of the partitions that this monitor acts for. */
-  long checkedThrough(View view) {
+  /** The least that the ledger has as checked of those that it acts for, with some left out. */
+  long checkedThrough(View view, long leftOut) {
     long least = Long.MAX_VALUE;
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      if (Standing.has(acting, partition)) {
+      if (Standing.has(acting & ~leftOut, partition)) {
         least = Math.min(least, view.checkedThrough().get(partition));
       }
     }

@@ -1,5 +1,6 @@
 package io.causeline.monitor.check;
 
+import io.causeline.monitor.peer.Standing;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,7 +20,6 @@ import java.util.SplittableRandom;
  * so that most partitions stay where they are when the members change.
  */
 final class Placement {
-  static final int HOLDERS = 3;
 
   private final List<String> members;
   private final List<List<String>> orders = new ArrayList<>();
@@ -52,7 +52,7 @@ final class Placement {
   }
 
   List<String> holders(int partition) {
-    return order(partition).subList(0, Math.min(HOLDERS, members.size()));
+    return order(partition).subList(0, Math.min(Standing.COPIES, members.size()));
   }
 
   /** Gives each partition its next monitor. {@code load} counts them for the whole rank. */

@@ -9,6 +9,7 @@ import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters.Count;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Peers.Peer;
+import io.causeline.monitor.peer.Standing;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.wire.BatchHeader;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the agents that are connected to this monitor. One thread runs it. */
 public final class Intake implements Repair.Spools {
-  private static final int COPIES = 3;
+
   private static final long ACK_MICROS = 350_000;
   private static final int NAME_LENGTH_MAX = 256;
 
@@ -292,7 +293,7 @@ public final class Intake implements Repair.Spools {
     }
     nexts[live.size()] = own.next();
     Arrays.sort(nexts);
-    int copies = Math.min(COPIES, around.peers().majority());
+    int copies = Math.min(Standing.COPIES, around.peers().majority());
     return nexts.length < copies ? -1 : nexts[nexts.length - copies] - 1;
   }
 

@@ -26,6 +26,9 @@ public record Standing(
     long stepLogMicros,
     long messages) {
 
+  /** How many monitors hold each partition, and each acknowledged batch. */
+  public static final int COPIES = 3;
+
   /** Before the engine starts. */
   public static Standing starting(long[] checkpoints, long messages) {
     return new Standing(0, 0, false, 0, 0, 0, 0, 0, checkpoints, 0, messages);

@@ -18,12 +18,12 @@ class FloodTest {
 
   @Test
   void aNoisyRuleUsesUpOnlyItsOwnAllowanceAndGetsItBack() {
-    Report noisy = report("noisy", TIME);
-
-    assertThat(IntStream.range(0, 100).filter(unused -> flood.admits(noisy, 0))).hasSize(50);
+    assertThat(IntStream.range(0, 100).filter(at -> flood.admits(noisy(at), 0))).hasSize(50);
+    assertThat(flood.admits(noisy(0), 0)).as("a stored report that has grown").isTrue();
     assertThat(flood.admits(report("quiet", TIME), 0)).isTrue();
-    assertThat(flood.admitsSuspect(noisy, 0)).isTrue();
-    assertThat(IntStream.range(0, 100).filter(unused -> flood.admits(noisy, 1_000_000))).hasSize(2);
+    assertThat(flood.admitsSuspect(noisy(100), 0)).isTrue();
+    assertThat(IntStream.range(100, 200).filter(at -> flood.admits(noisy(at), 1_000_000)))
+        .hasSize(2);
   }
 
   @Test
@@ -38,12 +38,29 @@ class FloodTest {
     assertThat(merged.to()).isBetween(TIME.plusSeconds(3), TIME.plusSeconds(4));
   }
 
+  private static Report noisy(int number) {
+    return report("noisy", TIME.plusMillis(number));
+  }
+
   /** A chain of a thousand events, one a second, of which the last is the trigger. */
   private static Report report(String rule, Instant triggered) {
     List<Event> chain =
         IntStream.rangeClosed(-999, 0).mapToObj(at -> event(at, triggered)).toList();
     return new Report(
-        "id", rule, 1, "", "", Map.of(), "0", List.of(), null, false, null, triggered, null, chain,
+        rule + triggered,
+        rule,
+        1,
+        "",
+        "",
+        Map.of(),
+        "0",
+        List.of(),
+        null,
+        false,
+        null,
+        triggered,
+        null,
+        chain,
         List.of());
   }
 

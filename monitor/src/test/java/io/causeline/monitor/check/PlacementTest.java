@@ -2,6 +2,7 @@ package io.causeline.monitor.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.monitor.peer.Standing;
 import io.causeline.wire.Keys;
 import java.util.Collection;
 import java.util.List;
@@ -35,7 +36,7 @@ class PlacementTest {
   void otherSizesShareActingAndHoldingNearlyEvenly(int size) {
     Placement placement = new Placement(members(size));
     long share = Keys.PARTITIONS / size;
-    long held = Math.min(size, Placement.HOLDERS) * share;
+    long held = Math.min(size, Standing.COPIES) * share;
 
     assertThat(loads(at -> placement.holders(at).stream().limit(1)))
         .hasSize(size)
