@@ -76,7 +76,7 @@ final class MockMonitor implements AutoCloseable {
 
   /** Passes over a node that has just died, as a real monitor does. */
   synchronized void sendToAll(Frame frame) {
-    for (Socket socket : connectedNodes.keySet()) {
+    for (Socket socket : List.copyOf(connectedNodes.keySet())) {
       try {
         send(socket, frame);
       } catch (IOException closed) {
