@@ -183,7 +183,12 @@ public final class Checker {
 
   private boolean feed(Run current, List<Peer> live, View view, long now) {
     long limit = Math.min(now, view.rosterTime() + PAST_ROSTER_MICROS);
-    long horizon = current.feed.horizon(view.roster(), live, limit);
+    long awaited = current.feed.awaited(view.roster());
+    if (current.feed.position() >= awaited) {
+      // Waiting for a node is no sign of overload.
+      current.overload.interrupted();
+    }
+    long horizon = current.feed.horizon(view.roster(), live, Math.min(limit, awaited));
     long deadline = around.monotonic().getAsLong() + TICK_MICROS;
     long farEnough = current.feed.position() + ROUND_MICROS_MAX;
     do {

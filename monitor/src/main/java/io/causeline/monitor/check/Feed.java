@@ -21,12 +21,17 @@ final class Feed {
   private static final int SLICE_BYTES = 1 << 20;
 
   /** Late records cost far more to judge than to read, and that cost shows only afterwards. */
-  private static final int BACKLOG_SLICE_BYTES = 64 << 10;
+  private static final int BACKLOG_SLICE_BYTES = 128 << 10;
+
+  private static final long BACKLOG_SLICE_MICROS = 1_000_000;
 
   /** How far the other nodes may run ahead of one whose batches are being fetched. */
   private static final long LEAD_MICROS = 1_000_000;
 
-  private static final long PASSED_MICROS = 2_000_000;
+  /** A little more than the ledger waits before it calls a node silent. */
+  private static final long LIVE_LEAD_MICROS = 5_500_000;
+
+  private static final long PASSED_MICROS = LIVE_LEAD_MICROS + 500_000;
 
   private final BatchLog log;
   private final Map<Integer, Cursor> cursors = new TreeMap<>();
@@ -35,7 +40,7 @@ final class Feed {
   private long position;
   private boolean missedSome;
   private boolean waitsForRepair;
-  private boolean passedOver;
+  private long earliestPassedOver;
   private boolean fedBacklog;
   private int resumeAt;
 
@@ -81,19 +86,37 @@ final class Feed {
     cursors.values().forEach(cursor -> cursor.seeking |= cursor.watermark < time);
   }
 
+  /**
+   * The time that may be fed without leaving behind a node that the ledger still waits for. After
+   * an outage the log is empty because the nodes' backlogs are yet to come, not because all is
+   * quiet.
+   */
+  long awaited(List<NodeState> roster) {
+    long horizon = Long.MAX_VALUE;
+    for (NodeState state : roster) {
+      if (state.status() == NodeState.Status.LIVE) {
+        horizon = waitFor(log.node(state.id()), state, LIVE_LEAD_MICROS, horizon);
+      }
+    }
+    return horizon;
+  }
+
   /** The time that may be fed without leaving behind a node that peers have more of. */
   long horizon(List<NodeState> roster, List<Peer> live, long limit) {
     long horizon = limit;
     waitsForRepair = false;
     for (NodeLog node : log.nodes()) {
       if (node.node() <= roster.size() && Peers.furthest(live, node.node()) > node.next()) {
-        long joinedAt = roster.get(node.node() - 1).joinedAt();
-        long wait = Math.max(node.watermark(), Math.max(from, joinedAt)) + LEAD_MICROS;
-        // A node that the feed has long passed, such as a silent one, holds nobody up.
-        horizon = wait + PASSED_MICROS >= position ? Math.min(horizon, wait) : horizon;
+        horizon = waitFor(node, roster.get(node.node() - 1), LEAD_MICROS, horizon);
       }
     }
     return horizon;
+  }
+
+  private long waitFor(NodeLog node, NodeState state, long lead, long horizon) {
+    long reached = Math.max(node.watermark(), Math.max(from, state.joinedAt()));
+    // A node that the feed has long passed, such as a silent one, holds nobody up.
+    return reached + PASSED_MICROS >= position ? Math.min(horizon, reached + lead) : horizon;
   }
 
   /**
@@ -105,13 +128,16 @@ final class Feed {
    */
   List<byte[]> next(long horizon, long passedTime, int nodeCount, int rulesVersion) {
     List<byte[]> batches = slice(horizon, passedTime, nodeCount, rulesVersion);
-    fedBacklog = batches.isEmpty() && passedOver;
-    return fedBacklog ? slice(horizon, 0, nodeCount, rulesVersion) : batches;
+    fedBacklog = batches.isEmpty() && earliestPassedOver != Long.MAX_VALUE;
+    // A backlog too goes in time order, or one node's would push the others' out of the step log.
+    long backlogEnd =
+        Math.min(horizon - BACKLOG_SLICE_MICROS, earliestPassedOver) + BACKLOG_SLICE_MICROS;
+    return fedBacklog ? slice(backlogEnd, 0, nodeCount, rulesVersion) : batches;
   }
 
   private List<byte[]> slice(long horizon, long notBefore, int nodeCount, int rulesVersion) {
-    int bytesMax = passedOver && notBefore == 0 ? BACKLOG_SLICE_BYTES : SLICE_BYTES;
-    passedOver = false;
+    int bytesMax = horizon < position ? BACKLOG_SLICE_BYTES : SLICE_BYTES;
+    earliestPassedOver = Long.MAX_VALUE;
     List<NodeLog> nodes = List.copyOf(log.nodes());
     List<byte[]> batches = new ArrayList<>();
     while (!waitsForRepair) {
@@ -126,7 +152,7 @@ final class Feed {
         Cursor cursor = cursors.computeIfAbsent(node.node(), unused -> new Cursor());
         NodeLog.Entry entry = peek(node, cursor);
         if (entry != null && entry.watermark() < notBefore) {
-          passedOver = true;
+          earliestPassedOver = Math.min(earliestPassedOver, entry.watermark());
           continue;
         }
         for (; entry != null && entry.watermark() <= end; entry = peek(node, cursor)) {

@@ -31,7 +31,7 @@ public final class Exchange {
   public static final long TICK_MICROS = 100_000;
 
   private static final int SERVE_BYTES = 256 << 10;
-  private static final long OUTAGE_LAG_MICROS = 10_000_000;
+
   private static final long LOSS_SHOWN_MICROS = 10_000_000;
 
   private final Surroundings around;
@@ -42,6 +42,7 @@ public final class Exchange {
   private final Intake intake;
   private final Repair repair;
   private final Silence silence;
+  private final Watchdog watchdog;
   private final Map<Integer, Notice.Loss> latestLosses = new ConcurrentHashMap<>();
   private volatile List<Integer> agents = List.of();
 
@@ -67,6 +68,7 @@ public final class Exchange {
     this.host = host;
     intake = new Intake(around, host.thread(), this::relay);
     repair = new Repair(around.log(), peers, around.links(), intake, around.counters());
+    watchdog = new Watchdog(around.ledger());
     silence = new Silence(around.ledger(), around.log(), peers);
   }
 
@@ -101,11 +103,12 @@ public final class Exchange {
     if (peers.inTouchFor(0) && checker.needsFrom() > 0) {
       repair.tick(around.monotonic().getAsLong(), checker.needsFrom());
     }
-    if (!intake.hasStarted(view) || !peers.inTouchFor(0) || isWorkingOffOutage()) {
+    if (!intake.hasStarted(view) || !peers.inTouchFor(0)) {
       silence.couldNotListen(around.monotonic().getAsLong());
     }
     if (leads && view.health().ready() && clock.known()) {
       silence.judge(view, clock.now(), around.monotonic().getAsLong());
+      watchdog.watch(view, around.rulebook().current().rules(), clock.now());
     }
     latestLosses.values().removeIf(loss -> loss.to() < clock.now() - LOSS_SHOWN_MICROS);
     sendHeartbeats();
@@ -124,15 +127,6 @@ public final class Exchange {
     } else {
       checker.post(peer, message);
     }
-  }
-
-  /** If every monitor is this far behind, nodes that are sending their backlog hold nobody up. */
-  private boolean isWorkingOffOutage() {
-    long furthest = checker.standing().position();
-    for (Peers.Peer peer : peers.live()) {
-      furthest = Math.max(furthest, peer.standing().position());
-    }
-    return clock.now() - furthest > OUTAGE_LAG_MICROS;
   }
 
   private void relay(BatchHeader header, byte[] batch) {

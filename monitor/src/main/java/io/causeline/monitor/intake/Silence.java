@@ -35,6 +35,8 @@ final class Silence {
   /** A peer that is ahead excuses a node only so long: its batches may be just as old. */
   private static final long EXCUSED_MICROS = 7_000_000;
 
+  private static final long OUTAGE_MICROS = 9_000_000;
+
   private final Ledger ledger;
   private final BatchLog log;
   private final Peers peers;
@@ -42,6 +44,9 @@ final class Silence {
   private final Set<Integer> beingWritten = ConcurrentHashMap.newKeySet();
   private long deafUntil;
   private boolean mayBlame;
+  private final Map<Integer, Advance> advances = new HashMap<>();
+
+  private record Advance(long watermark, long at) {}
 
   Silence(Ledger ledger, BatchLog log, Peers peers) {
     this.ledger = ledger;
@@ -74,6 +79,11 @@ final class Silence {
 
   private void judge(NodeState node, NodeLog batches, List<Peer> live, long checked, long now) {
     long heard = Math.max(batches.watermark(), node.joinedAt());
+    Advance advance = advances.get(node.id());
+    if (advance == null || advance.watermark() != heard) {
+      advance = new Advance(heard, now);
+      advances.put(node.id(), advance);
+    }
     if (batches.finished()) {
       declare(node, Status.EXITED, batches.watermark());
     } else if (node.status() == Status.SILENT && now - heard < BACK_MICROS) {
@@ -86,11 +96,19 @@ final class Silence {
         declare(node, Status.GONE, removed > heard ? removed : now);
       } else if (silent
           && node.status() == Status.LIVE
-          && (!behind || now - checked > EXCUSED_MICROS)) {
+          && !isExcused(behind, advance, checked, now)) {
         // The node was waited for until now, so it was heard through what has been checked.
         declare(node, Status.SILENT, batches.watermark() > 0 ? heard : Math.max(heard, checked));
       }
     }
+  }
+
+  /** After an outage, which no silence can undo, a node gets the time to send its backlog. */
+  private static boolean isExcused(boolean behind, Advance advance, long checked, long now) {
+    if (now - checked > OUTAGE_MICROS) {
+      return behind || now - advance.at() < BACK_MICROS;
+    }
+    return behind && now - checked <= EXCUSED_MICROS;
   }
 
   private void declare(NodeState node, Status status, long since) {

@@ -49,6 +49,13 @@ final class Faults {
     timeline.after(lasting, () -> world.monitors.forEach(it -> it.microsPerMessage = 0));
   }
 
+  /** Stops every engine, so that none can say that it is behind. */
+  void stallEngines(long lasting) {
+    tell("all engines stall", lasting);
+    world.monitors.forEach(it -> it.microsPerMessage = 60 * SECOND);
+    timeline.after(lasting, () -> world.monitors.forEach(it -> it.microsPerMessage = 0));
+  }
+
   void strikeNode(long lasting) {
     SimAgent node = world.agents.get(dice.below(world.agents.size()));
     if (dice.chance(0.3)) {

@@ -26,7 +26,7 @@ final class Simulation {
     TWO_MONITORS,
     /** Nodes die or are cut off, and monitors fail too: a report or a gap in time. */
     NODES,
-    /** All monitors are too slow: a report or a gap in time. */
+    /** All monitors are too slow, or their engines stall: a report or a gap in time. */
     OVERLOAD,
     /** The majority is lost, or all lose power: late, but never wrong. */
     DISASTER
@@ -116,7 +116,13 @@ final class Simulation {
         faults.strikeNode(lasting);
         faults.strikeMonitors(world.faultDice.below(3), lasting);
       }
-      case OVERLOAD -> faults.overload(lasting);
+      case OVERLOAD -> {
+        if (seed / 8 % 4 == 3) {
+          faults.stallEngines(lasting);
+        } else {
+          faults.overload(lasting);
+        }
+      }
       case DISASTER -> {
         if (world.faultDice.chance(0.5)) {
           faults.losePower(lasting);
