@@ -37,6 +37,8 @@ spec:
   serviceName: causeline
   replicas: 5
   podManagementPolicy: Parallel
+  # A monitor votes well before it has replayed the log and holds its partitions again.
+  minReadySeconds: 120
   selector:
     matchLabels: {app: causeline}
   template:
