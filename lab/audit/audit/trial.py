@@ -64,7 +64,9 @@ class Trial:
         self.outcome.breaches[name] = [] if holds else [otherwise]
 
     def expect_no_gap(self) -> None:
+        """Even a faultless run may leave a trigger unchecked that is too close to call."""
         reasons = {sightings[0].item["reason"] for sightings in self.history.gaps.values()}
+        reasons.discard("an event lies within the clocks' error of a deadline")
         self.expect("no-gap", not reasons, "; ".join(sorted(reasons)))
 
     def expect_gaps_end_by(self, second: float) -> None:
