@@ -47,6 +47,9 @@ final class BenchCommand implements Callable<Integer> {
       description = "Each monitor's heap.")
   long heapBytes;
 
+  @Option(names = "--tls", description = "Put every connection to a monitor under mutual TLS.")
+  boolean tls;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path dir = Files.createTempDirectory("causeline-bench");
@@ -55,7 +58,7 @@ final class BenchCommand implements Callable<Integer> {
         LocalCluster.save(
             dir,
             new LocalCluster.Layout(
-                LocalCluster.FORMAT, MONITORS, port, heapBytes >> 20, false, List.of()));
+                LocalCluster.FORMAT, MONITORS, port, heapBytes >> 20, tls, List.of()));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster)));
     cluster.start(List.of());
     RuleFile ruleFile = reference ? RuleFile.REFERENCE : RuleFile.PAID_RELEASE;
