@@ -146,14 +146,17 @@ public final class Chain {
     }
   }
 
-  /** Adds steps of one actor, in their order. */
-  public void addSteps(LongArrayList steps) {
+  /** Adds steps of one actor, in their order. Unless that is sure, no link joins two nodes. */
+  public void addSteps(LongArrayList steps, boolean orderIsSure) {
     Vertex last = null;
     for (long step : steps) {
       Vertex next = graph.vertex(step);
       Event shown = event(step);
       // Two actors may have had the same name.
-      if (last != null && next != null && last.actor == next.actor) {
+      if (last != null
+          && next != null
+          && last.actor == next.actor
+          && (orderIsSure || (Stamp.node(last.id) == Stamp.node(next.id) && last.id < next.id))) {
         link(event(last.id), shown, Link.Kind.SAME_ACTOR);
       }
       last = next;

@@ -91,12 +91,14 @@ final class Counter {
     return false;
   }
 
-  /** The events that match the clause's pattern, whatever their order and time. */
-  LongArrayList matching(Trial trial) {
+  /** The events that match the clause's pattern in any order, until a report stops growing. */
+  LongArrayList matching(Trial trial, long settledAt) {
     LongArrayList records = new LongArrayList();
     for (int cell = 0; cell < view.cells.size(); cell++) {
       Fact fact =
-          view.isOf(cell, trial.check.target) && view.cells.record(cell) != trial.record
+          view.isOf(cell, trial.check.target)
+                  && view.cells.record(cell) != trial.record
+                  && view.cells.clock(cell) - Partition.GROWTH_MICROS <= settledAt
               ? view.fact(cell)
               : null;
       if (fact != null) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Evidence {
   private static final int FOOTHOLDS = 14;
   private static final int STEPS_SHOWN_FOR_A_DEADLINE = 10;
+  private static final int CALLBACK_LOOK_AHEAD = 32;
 
   private final Orders orders;
   private final Graph graph;
@@ -97,9 +98,9 @@ final class Evidence {
     if (clause.negated() && (clause.relation().backward() || clause.relation().forward())) {
       ruling.paths.forEach(chain::addPath);
     } else if (clause.relation().forward()) {
-      Way way = wayToActor(trial, ruling);
+      Way way = wayToActor(trial, ruling, CALLBACK_LOOK_AHEAD);
       chain.addPath(way.path());
-      chain.addSteps(way.steps());
+      chain.addSteps(way.steps(), ruling.stepsKnown);
       chain.require(
           !check.hasSteps()
               || (ruling.stepsKnown
@@ -145,24 +146,26 @@ final class Evidence {
     }
   }
 
-  private Way wayToActor(Trial trial, Ruling ruling) {
+  private Way wayToActor(Trial trial, Ruling ruling, int lookAhead) {
     List<ActorPattern> actors = trial.check.namedActors;
     if (actors.isEmpty()) {
       return new Way(new LongArrayList(), new LongArrayList());
     }
     LongArrayList steps = new LongArrayList();
     if (trial.check.hasSteps()) {
+      long address = StepWindow.address(trial.check, trial.bindings());
+      long countedTo = ruling.lastStep != Stamp.NONE ? Long.MAX_VALUE : Stamp.clock(ruling.state);
       steps =
-          stepWindow.counted(
-              StepWindow.address(trial.check, trial.bindings()),
-              ruling,
-              trial.clock,
-              ruling.lastStep != Stamp.NONE ? Long.MAX_VALUE : Stamp.clock(ruling.state));
-      if (steps.size() == ruling.steps) {
+          ruling.stepsKnown
+              ? stepWindow.counted(address, ruling, trial.clock, countedTo)
+              : stepWindow.possible(address, trial, ruling.closesAt);
+      if (!ruling.stepsKnown || steps.size() == ruling.steps) {
         boolean found =
             !steps.isEmpty()
                 && orders.search().before(trial.record, steps.getLong(0), null) == Answer.YES;
-        return new Way(found ? orders.search().path() : new LongArrayList(), steps);
+        if (found || ruling.stepsKnown) {
+          return new Way(found ? orders.search().path() : new LongArrayList(), steps);
+        }
       }
     }
     LongArrayList path = new LongArrayList();
@@ -174,6 +177,7 @@ final class Evidence {
               .pathTo(
                   trial.record,
                   4 * Chain.EVENTS_MAX,
+                  lookAhead,
                   on ->
                       !on.onStrand
                           && on.clock <= ruling.closesAt
@@ -182,11 +186,12 @@ final class Evidence {
     if (path.isEmpty()) {
       return new Way(path, steps);
     }
+    int counted = ruling.stepsKnown ? ruling.steps : trial.check.clause.withinSteps();
     LongArrayList following =
         stepsFrom(
             path.topLong(),
             trial.record,
-            trial.check.hasSteps() ? ruling.steps : STEPS_SHOWN_FOR_A_DEADLINE,
+            trial.check.hasSteps() ? counted : STEPS_SHOWN_FOR_A_DEADLINE,
             ruling.closesAt);
     if (!following.isEmpty() && following.getLong(0) != path.topLong()) {
       path.add(following.getLong(0));
@@ -212,8 +217,10 @@ final class Evidence {
   /** Adds what the report on an open match would need. */
   void addChainOf(Trial trial, Ruling ruling, LongLinkedOpenHashSet into) {
     orders.causes().collect(trial.record, 2 * Chain.EVENTS_MAX, into);
-    if (trial.check.clause.relation().forward() && !trial.check.clause.negated()) {
-      Way way = wayToActor(trial, ruling);
+    if (trial.check.clause.relation().forward()
+        && !trial.check.clause.negated()
+        && ruling.stepsKnown) {
+      Way way = wayToActor(trial, ruling, 0);
       into.addAll(way.path());
       into.addAll(way.steps());
     }

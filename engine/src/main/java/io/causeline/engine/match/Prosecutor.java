@@ -122,7 +122,7 @@ final class Prosecutor {
       judge.judge(trial, keepsState ? cells.state(cell) : 0, ruling);
       if (!keepsState
           && check.hasSteps()
-          && cells.is(cell, Cells.AGED)
+          && stepWindow.hasExpired(trial.clock)
           && !cells.is(cell, Cells.SETTLED)) {
         ruling.verdict = Verdict.IN_DOUBT;
         ruling.doubt(Doubt.LOST, Cause.ORDER);
@@ -135,9 +135,19 @@ final class Prosecutor {
         cells.setState(cell, check.hasSteps() ? ruling.state : Stamp.tick(through, 0));
         cells.set(cell, Cells.UNMATCHED, certain || !check.hasSteps());
       }
+      if (cells.is(cell, Cells.SETTLED) && ruling.verdict != Verdict.VIOLATED) {
+        upholdIfReported(trial);
+      }
       act(trial);
     }
-    if (triggers.doubts.doubt != Doubt.NONE) {
+    if (cells.is(cell, Cells.SETTLED)) {
+      for (Trial trial : triggers.unproven) {
+        ruling.reset(0);
+        if (upholdIfReported(trial)) {
+          act(trial);
+        }
+      }
+    } else if (triggers.doubts.doubt != Doubt.NONE) {
       doubtTrigger(check, cell);
     }
     partition.workBudget(check).spend(work.getAsLong() - workBefore, coverage.frontier());
@@ -181,6 +191,20 @@ final class Prosecutor {
       flag(check, cell, cause, null, null);
     }
     return DONE;
+  }
+
+  /** A report goes on growing even if the records that proved it have expired since. */
+  private boolean upholdIfReported(Trial bare) {
+    Trial trial = triggers.withValues(bare);
+    boolean reported =
+        trial != null && view.partition.hasReported(Evidence.reportId(trial, Stamp.NONE));
+    if (reported) {
+      ruling.verdict = Verdict.VIOLATED;
+      ruling.closed = true;
+      ruling.settledAt = view.cells.state(bare.cell) - Partition.GROWTH_MICROS;
+      ruling.closesAt = Math.min(ruling.closesAt, ruling.settledAt);
+    }
+    return reported;
   }
 
   private void act(Trial trial) {
@@ -262,7 +286,7 @@ final class Prosecutor {
       LongArrayList matches =
           partner != Stamp.NONE
               ? LongArrayList.of(partner)
-              : trial.check.clause.negated() ? ruling.counted : counter.matching(trial);
+              : trial.check.clause.negated() ? ruling.counted : counter.matching(trial, at);
       LongArrayList content = partner == Stamp.NONE ? matches : LongArrayList.of();
       if (view.partition.hasSaid(id, content)) {
         return;
@@ -333,7 +357,8 @@ final class Prosecutor {
     }
     view.partition.said("suspect " + id, LongArrayList.of());
     trial.check.suspectBudget.spend(SUSPECT_CHARGE, coverage.frontier());
-    return evidence.report(id, trial, ruling, counter.matching(trial), ruling.settledAt);
+    return evidence.report(
+        id, trial, ruling, counter.matching(trial, ruling.settledAt), ruling.settledAt);
   }
 
   private void clearSuspect(Trial bare) {

@@ -15,7 +15,12 @@ import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * counted to, in one word: it can then outlive the step log.
  */
 final class StepWindow {
+  private static final int SEARCHES_FOR_A_CHAIN = 32;
+
   private final Graph graph;
   private final ActorIndex index;
   private final HandOffs handOffs;
@@ -64,7 +71,7 @@ final class StepWindow {
   /** Whether an event of the actor came before step N+1 began. */
   Answer admits(Trial trial, long record, long state) {
     lastWalk = Doubt.NONE;
-    if (!graph.load(record, event) || isUncountable(trial, state)) {
+    if (!graph.load(record, event) || isUncountable(trial, state, event.clock)) {
       return Answer.UNKNOWN;
     }
     int room = trial.check.clause.withinSteps() - Stamp.index(state);
@@ -90,7 +97,7 @@ final class StepWindow {
     int before = Stamp.index(ruling.state);
     long from = Math.max(trial.clock, Stamp.clock(ruling.state) + 1);
     Doubt doubt =
-        isUncountable(trial, ruling.state)
+        isUncountable(trial, ruling.state, until)
             ? Doubt.LOST
             : walk(
                 latest(trial.address).of(trial.address),
@@ -121,11 +128,21 @@ final class StepWindow {
     return Doubt.NONE;
   }
 
-  /** A count that was interrupted cannot be taken up again once the steps since have expired. */
-  private boolean isUncountable(Trial trial, long state) {
-    return latest(trial.address).isShared(trial.address, trial.clock)
-        || (trial.interrupted
-            && Math.max(trial.clock, Stamp.clock(state)) <= graph.log().horizon());
+  /**
+   * A count goes by the clock, which can fall across a close hand-off. And one that was interrupted
+   * cannot be taken up again once the steps since have expired.
+   */
+  private boolean isUncountable(Trial trial, long state, long until) {
+    LatestSteps latest = latest(trial.address);
+    return latest.isShared(trial.address, trial.clock)
+        || (coverage.mayCrossCloseHandOff(trial.clock, until)
+            && handOffs.movedUnordered(latest.of(trial.address), trial.clock, until))
+        || (trial.interrupted && hasExpired(Math.max(trial.clock, Stamp.clock(state))));
+  }
+
+  /** Whether steps since this time may have left the step log. */
+  boolean hasExpired(long clock) {
+    return clock <= graph.log().horizon();
   }
 
   /** The steps that a ruling counted, earliest first, as far as they can still be found. */
@@ -137,6 +154,46 @@ final class StepWindow {
       ascending.add(steps.getLong(step));
     }
     return ascending;
+  }
+
+  /**
+   * For the chain of a count that is in doubt: the first steps, of all the actor's incarnations,
+   * that may be after the trigger, earliest first.
+   */
+  LongArrayList possible(long address, Trial trial, long until) {
+    Vertex latest = graph.vertex(latest(address).of(address));
+    List<Vertex> ends = new ArrayList<>();
+    if (latest != null) {
+      ends.addAll(handOffs.stops(latest.actor));
+      ends.add(latest);
+    }
+    Set<Vertex> known =
+        new TreeSet<>(
+            Comparator.<Vertex>comparingLong(step -> step.clock)
+                .thenComparingLong(step -> step.id));
+    for (Vertex end : ends) {
+      for (Vertex on = end; on != null && on.clock >= trial.clock; on = graph.vertex(on.previous)) {
+        work++;
+        if (on.kind == RecordKind.STEP && on.clock <= until) {
+          known.add(on);
+        }
+      }
+    }
+    LongArrayList possible = new LongArrayList();
+    int searches = 0;
+    int sure = 0;
+    for (Vertex step : known) {
+      Answer after = sure > 0 ? Answer.YES : search.before(trial.record, step.id, null);
+      searches += sure > 0 ? 0 : 1;
+      sure += after == Answer.YES ? 1 : 0;
+      if (after != Answer.NO) {
+        possible.add(step.id);
+      }
+      if (sure > trial.check.clause.withinSteps() || searches == SEARCHES_FOR_A_CHAIN) {
+        break;
+      }
+    }
+    return possible;
   }
 
   /**

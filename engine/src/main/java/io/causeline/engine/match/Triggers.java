@@ -34,6 +34,9 @@ final class Triggers {
   /** Holds the doubt that there are more values than were found. */
   final Ruling doubts = new Ruling();
 
+  /** The values with which the event may be a trigger, if the order of its sequence were known. */
+  final List<Trial> unproven = new ArrayList<>();
+
   private long work;
   private long workLimit;
 
@@ -51,6 +54,7 @@ final class Triggers {
   /** The list is good until the next call. */
   List<Trial> of(Check check, int cell) {
     found.clear();
+    unproven.clear();
     doubts.reset(0);
     long clock = view.cells.clock(cell);
     Trial bare = new Trial(check, cell, view.record(cell), clock, Trial.NO_VALUES, List.of());
@@ -129,6 +133,7 @@ final class Triggers {
                   new Trial(check, bare.cell, bare.record, bare.clock, all, List.copyOf(earlier)));
             } else if (answer == Answer.UNKNOWN) {
               doubts.doubt(coverage.unknownAt(bare.clock), Cause.ORDER);
+              unproven.add(bare.with(all));
             }
           });
       return;

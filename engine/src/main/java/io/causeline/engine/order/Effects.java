@@ -25,21 +25,24 @@ public final class Effects {
    * actors is after it, however long ago it was.
    */
   public LongArrayList first(long id, int limit) {
-    walk(id, limit, unused -> false);
+    walk(id, limit, 0, unused -> false);
     return reached;
   }
 
-  /** The path to the nearest effect that is a goal; empty if none is among the first few. */
-  public LongArrayList pathTo(long id, int limit, Predicate<Vertex> goal) {
+  /**
+   * The path to the nearest effect that is a goal; empty if none is among the first few. A step's
+   * persistence callback is sought among {@code lookAhead} later records of its actor.
+   */
+  public LongArrayList pathTo(long id, int limit, int lookAhead, Predicate<Vertex> goal) {
     LongArrayList path = new LongArrayList();
-    for (int at = walk(id, limit, goal); at >= 0; at = parents.getInt(at)) {
+    for (int at = walk(id, limit, lookAhead, goal); at >= 0; at = parents.getInt(at)) {
       path.add(reached.getLong(at));
     }
     LongArrays.reverse(path.elements(), 0, path.size());
     return path;
   }
 
-  private int walk(long id, int limit, Predicate<Vertex> goal) {
+  private int walk(long id, int limit, int lookAhead, Predicate<Vertex> goal) {
     reached.clear();
     parents.clear();
     add(id, -1);
@@ -57,8 +60,21 @@ public final class Effects {
           && (effect.causeIndex == Stamp.OWN || effect.onStrand)) {
         add(effect.id, at);
       }
+      if (lookAhead > 0 && reached.size() < limit) {
+        addCallbacks(at, lookAhead);
+      }
     }
     return -1;
+  }
+
+  private void addCallbacks(int parent, int lookAhead) {
+    long later = record.next;
+    for (int left = lookAhead; left > 0 && graph.load(later, effect); left--) {
+      if (later != record.next && effect.causeIndex == Stamp.OWN && effect.cause == record.id) {
+        add(later, parent);
+      }
+      later = effect.next;
+    }
   }
 
   private void add(long id, int parent) {

@@ -53,6 +53,24 @@ public final class HandOffs {
     return nearest == null ? Stamp.NONE : nearest.kind != edge.kind ? nearest.id : Stamp.UNKNOWN;
   }
 
+  /** Whether a record's actor moved, about these times, faster than the clocks can order. */
+  public boolean movedUnordered(long record, long from, long to) {
+    Vertex on = graph.vertex(record);
+    long skew = coverage.clocks.skewSince(from);
+    return on != null
+        && stops(on.actor).stream()
+            .filter(stop -> stop.clock >= from - skew && stop.clock - skew <= to)
+            .anyMatch(stop -> across(stop) == Stamp.UNKNOWN);
+  }
+
+  /** The known stops of an entity that has lived more than once. */
+  public List<Vertex> stops(long entity) {
+    Incarnations incarnations = index.incarnations(index.stripe(entity));
+    return incarnations.livedOnce(entity)
+        ? List.of()
+        : incarnations.of(entity).stream().filter(edge -> edge.kind == RecordKind.STOP).toList();
+  }
+
   /** Whether one record of an actor is, or comes before, another in the actor's own order. */
   public Answer inOrder(Vertex earlier, Vertex later) {
     if (Stamp.node(earlier.id) == Stamp.node(later.id)) {
