@@ -106,6 +106,7 @@ public final class Campaign {
       Object twists = ran.twists().size() > 1 ? "[several]" : ran.twists();
       String kind = result.faults().get(0).split(":")[0] + " " + twists;
       failures.computeIfAbsent(kind, key -> new TreeSet<>()).add(ran.seed());
+      System.err.println("seed " + ran.seed() + " " + ran.twists() + " " + result.faults().get(0));
     }
   }
 

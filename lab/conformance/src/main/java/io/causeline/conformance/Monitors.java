@@ -27,6 +27,7 @@ import java.util.Set;
 /** Drives the real engine in simulated time, and plays the parts of the ledger and of a watcher. */
 final class Monitors {
   private static final long SILENT_AFTER_MICROS = 5_000_000;
+  private static final long BACK_WITHIN_MICROS = 2_000_000;
   private static final long IDLE_STRIDE_MICROS = 2_000_000;
 
   /** Longer than the time for which a report grows. The longest window is added to it. */
@@ -51,7 +52,6 @@ final class Monitors {
   private final long longestWindow;
   private final long[] checkedThrough = new long[Keys.PARTITIONS];
   private final long[] watermarks;
-  private final long[] heardAt;
   private List<NodeState> roster = new ArrayList<>();
   private long now = Agents.JOINED_AT;
   private final long handOverAt;
@@ -90,7 +90,6 @@ final class Monitors {
     }
     watermarks = new long[nodes];
     Arrays.fill(watermarks, Agents.JOINED_AT);
-    heardAt = watermarks.clone();
     handOverAt = dice.between(RandomRun.START_MICROS, agents.end + 500_000);
     shedFrom = twists.contains(Twist.SHEDDING) ? dice.between(now, agents.end) : Long.MAX_VALUE;
     shedUntil = Long.MAX_VALUE;
@@ -108,11 +107,11 @@ final class Monitors {
       waiting.add(arrival.batch());
       BatchHeader header = BatchHeader.read(arrival.batch());
       watermarks[arrival.node() - 1] = header.watermark();
-      heardAt[arrival.node() - 1] = now;
-      setStatus(
-          arrival.node(),
-          header.last() ? Status.EXITED : Status.LIVE,
-          header.last() ? header.watermark() : 0);
+      if (header.last()) {
+        setStatus(arrival.node(), Status.EXITED, header.watermark());
+      } else if (now - header.watermark() < BACK_WITHIN_MICROS) {
+        setStatus(arrival.node(), Status.LIVE, 0);
+      }
       if (dice.percent(50) || now > lastTurn + 500_000) {
         lastTurn = now;
         turn(waiting);
@@ -144,8 +143,9 @@ final class Monitors {
   }
 
   private void turn(List<byte[]> batches) {
+    // As in a monitor, silence goes by the age of a node's watermark, so an old batch ends none.
     for (NodeState node : roster) {
-      if (node.status() == Status.LIVE && now - heardAt[node.id() - 1] >= SILENT_AFTER_MICROS) {
+      if (node.status() == Status.LIVE && now - watermarks[node.id() - 1] >= SILENT_AFTER_MICROS) {
         setStatus(node.id(), Status.SILENT, watermarks[node.id() - 1]);
       }
     }

@@ -3,6 +3,8 @@ package io.causeline.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EngineAgreesWithVerifierTest {
   @Test
@@ -11,5 +13,17 @@ class EngineAgreesWithVerifierTest {
     assertThat(campaign.failures).as("see 'lab/conformance/run seed SEED'").isEmpty();
     assertThat(campaign.reported).isGreaterThan(campaign.cases);
     assertThat(campaign.underGap).isPositive();
+  }
+
+  /** A change to how cases are drawn gives these seeds other meanings. */
+  @ParameterizedTest
+  @ValueSource(
+      longs = {
+        972800, 943654, 168968, 166657, 549839, 972773, 510918, 660260, 96025, 252845, 576591,
+        208999, 343244, 375414, 126442, 17351, 151464, 551032, 49921, 256688, 267438, 342912,
+        537049, 641033, 736098, 69814, 147382, 526438, 561320
+      })
+  void onRareCasesThatOnceFailed(long seed) {
+    assertThat(Case.of(seed).run().faults()).isEmpty();
   }
 }

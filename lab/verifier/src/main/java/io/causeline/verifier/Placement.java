@@ -66,12 +66,15 @@ final class Placement {
       return new int[0];
     }
     long time = descriptions.time(slot.described);
+    long tolerance = descriptions.desk().tolerance();
     return slot.options
         .intStream()
         .boxed()
         .sorted(
-            Comparator.<Integer>comparingLong(event -> Math.abs(run.time(event) - time))
-                .thenComparingLong(event -> -neighboursInLane(slot, run.lane(event))))
+            Comparator.<Integer>comparingLong(
+                    event -> Math.max(tolerance, Math.abs(run.time(event) - time)))
+                .thenComparingLong(event -> -neighboursInLane(slot, run.lane(event)))
+                .thenComparingLong(event -> Math.abs(run.time(event) - time)))
         .mapToInt(event -> event)
         .toArray();
   }
@@ -101,7 +104,10 @@ final class Placement {
         .forEach(slot -> taken.add(slot.options.getInt(0)));
     Map<String, Integer> events = new HashMap<>();
     var placed = new IntOpenHashSet();
-    for (String id : slots.keySet()) {
+    // Most sends carry the time of their step, so the other events are the better guide.
+    Comparator<String> sendsLast =
+        Comparator.comparing(id -> slot(id).described.kind() == Event.Kind.SEND);
+    for (String id : slots.keySet().stream().sorted(sendsLast).toList()) {
       int[] options = options(id);
       if (options.length == 0) {
         falsehoods.add("the log has no such event as " + slot(id).described);
