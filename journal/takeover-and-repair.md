@@ -49,9 +49,14 @@ noticed in a run on real processes.
 I had guessed that 16 s of replay would do, as chains need only 10 s. But a snapshot leans on its maker's step log for
 every event too young to have an excerpt, so the taker replays a whole step log.
 
+The first 10,000 seeds had six failures, all needless gaps or slow recovery. In three, two healthy monitors could not
+reach the leader while a third was slow or dead, so some partitions had no holder that could work. Any current monitor
+now stands in. At commit 4aaee96 all 10,000 pass, in 251 s on 10 threads of a busy machine.
+
 Three of the test's own faults were mended too. It demanded proof that an ack older than the step log was missing,
 which the engine rightly leaves unchecked. It struck a second pair of monitors while one of the first was still
-recovering, which is three failures. And it charged a slow monitor for work after the slowness had ended.
+recovering, which is three failures. And it charged a slow monitor for work after the slowness had ended. Message loss
+now also stops when the faults are mended, before the cluster must settle.
 
 ## On real processes
 
@@ -68,6 +73,11 @@ run each, all checked by `verify`:
 The first version blamed all 40 nodes for the monitors' own outage, and skipped a 25 s backlog because it would have
 taken over 4 s to work off. That backlog is late either way, and skipping it costs every open match, so it is now
 checked if that takes under 30 s. It also saved checkpoints that were ahead of the stored findings; they now wait.
+
+That run had been lucky. The audit, with smaller heaps and two disks wiped, had 50 to 98% unchecked: the feed took an
+empty log for a quiet one, ran on to the present, and then read the agents' backlogs one node at a time. It now waits
+for every node that the ledger calls live. With all five down for 10 s and two wiped, 343 of 343 violations were then
+reported, 45 of them late. The simulation had missed this, because it asks only for honesty after an outage.
 
 ## Left as it is
 
