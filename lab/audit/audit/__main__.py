@@ -66,6 +66,7 @@ def judge(options: argparse.Namespace) -> bool:
 def suite(options: argparse.Namespace) -> bool:
     if unknown := set(options.names) - set(SCENARIOS):
         raise ValueError(f"no scenario {', '.join(unknown)}; there are {', '.join(SCENARIOS)}")
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # So that the monitors are stopped.
     return all([try_scenario(name, options) for name in options.names or SCENARIOS])
 
 

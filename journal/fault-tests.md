@@ -1,0 +1,61 @@
+# Fault tests from the outside
+
+## The problem
+
+The engine's property test, the monitors' seeded simulation and the ledger's crash suite each test one
+part, and share its author's picture of what can go wrong. `verify` compares reports with the ground
+truth, but through one client that moves on from any monitor that fails, so it cannot see a stale or
+forgetful monitor. The audit was written from the documentation alone, to ask each monitor separately.
+
+## The design
+
+**Record, then check.** The recorder judges nothing, so a check can be corrected and run again on the
+same half hour. Each call has a time from before it and one from after, on one monotonic clock, and
+"earlier" always means that one call ended before the other began. A slow recorder can therefore
+miss a stale read, but not invent one.
+
+**The tester names the outages.** Inferring "no majority" from refused reads would excuse a cluster that
+hangs with all five monitors up.
+
+## What failed
+
+The load was always 150,000 messages a second on 40 simulated nodes, with the 20 reference rules and TLS.
+Runs on separate machines had five monitors of 2 cores, and 10 minutes of faults drawn from a seed.
+
+| Run | Commit | Faults | Violations | False | Missed | Late | Unchecked |
+|---|---|---|---|---|---|---|---|
+| 1 | f75140f | 15 | 3,041 | **23** | 0 | **7**, to 13.3 s | 4.5% |
+| 2 | c3671f4 | 15 | 6,691 | **4** | 0 | **477**, to 17.9 s | 6.6% |
+| 3 | 39320f4 | 16, two without a majority | No verdict | | | | |
+
+In runs 1 and 2 no report was lost or changed, and no read was stale. Nor was one in any scenario.
+What failed was the handling of an application node that falls silent, and of backlogs.
+
+| Found | By | Then |
+|---|---|---|
+| False reports that "no Confirm followed", with that Confirm in their own chain, after a 6 s pause of half the nodes. The property test had missed it | Runs 1 and 2, `node-paused` | The engine remembered "no match" for a time in which records were missing. Fixed in 37986a0; the property test now pauses several nodes |
+| A gap of about 1 s whenever a monitor fell silent. Killing one on a single machine gave none | Run 1 | None in run 2 |
+| One silent node of 40 turned every open match into a keyed gap with suspects. Monitors' CPU doubled, and ordinary reports reached clients up to 15 s late behind them | `node-killed` (95 late), `node-paused` (278) | Suspects are rationed, and such matches are flagged without reading their records. None late at 39320f4 |
+| After a node was cut off for 10 to 12 s, its backlog made all five monitors skip, so the healthy nodes' records were lost too | Runs 1 and 2 | See the audit's current results |
+| A wiped monitor showed as a healthy voter after 8 s, but held no partition for 29 s. Cutting off two others then lost keys' history | Run 2 | `status` warns while a partition has fewer than three current copies |
+| After all five were killed for 10 s, 68% was unchecked, back to the run's start. Checking the outage late made it 98% | `all-killed`, run 3 | The replay read nodes unevenly, and expired the slower ones' records. Changed in 4aaee96 |
+| A rule broken 4,000 times a second left 94% of all rules unchecked, and live nodes were declared gone | `flood` | A limit on chains' size alone let 1,600 reports a second through, and left 37%. With a limit on their number, 10%, which is about that rule's own share |
+| In a burst, the gap itself came up to 40 s late, since the overloaded engine had to issue it | `burst` | The leader opens a gap without the engine |
+| Faultless runs had 2 to 7 gaps, after an optimisation | `healthy`, `two-killed` | Fixed in bba8bac |
+| `verify` ran out of heap on 94 million messages | Run 1 | Its launcher had lost the heap option in a merge |
+
+## Where the tests were wrong
+
+- **The recorder was the slow party.** In run 1 it called 62 reports late where `verify` found 7. It
+  was serialising every suspect's chain of every gap from five monitors, and one page took 13 s. It now
+  drops those chains first. It is still one Python process, so where it alone calls a report late by a
+  second or two, look at how long its calls took.
+- **The first `burst` gave five monitors two cores.** The simulator could not connect, so no burst was
+  tested. They now share four.
+- **`healthy` refused a gap that the promises allow**, for a deadline within the clocks' error.
+- **Run 3 overwhelmed its own load.** After a 6 s pause of one of its two processes, the simulator never
+  caught up: 1.8 million live actors, 132 million messages, and 98,553 reports, most of a 5 s deadline.
+  `verify` had not finished after five minutes, and the machines were given up with the record on them.
+  Those reports are probably true, but nothing shows it.
+- **A shared machine proves nothing about time.** At a load average of 150 on 32 cores, reports were late
+  before any fault.
