@@ -26,7 +26,7 @@ Runs on separate machines had five monitors of 2 cores, and 10 minutes of faults
 |---|---|---|---|---|---|---|---|
 | 1 | f75140f | 15 | 3,041 | **23** | 0 | **7**, to 13.3 s | 4.5% |
 | 2 | c3671f4 | 15 | 6,691 | **4** | 0 | **477**, to 17.9 s | 6.6% |
-| 3 | 39320f4 | 16, two without a majority | No verdict | | | | |
+| 3 | 39320f4 | 14, two without a majority | No verdict | | | | |
 
 In runs 1 and 2 no report was lost or changed, and no read was stale. Nor was one in any scenario.
 What failed was the handling of an application node that falls silent, and of backlogs.
