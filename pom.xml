@@ -34,6 +34,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <formatter.version>1.28.0</formatter.version>
     <pekko.version>1.7.0</pekko.version>
   </properties>
 
@@ -71,7 +72,7 @@
         </plugin>
         <plugin>
           <groupId>com.diffplug.spotless</groupId><artifactId>spotless-maven-plugin</artifactId><version>3.11.0</version>
-          <configuration><java><googleJavaFormat><version>1.28.0</version></googleJavaFormat></java></configuration>
+          <configuration><java><googleJavaFormat><version>${formatter.version}</version></googleJavaFormat></java></configuration>
         </plugin>
         <plugin>
           <groupId>org.antlr</groupId><artifactId>antlr4-maven-plugin</artifactId><version>4.13.2</version>
@@ -83,6 +84,12 @@
   </build>
 
   <profiles>
+    <!-- No release of the formatter runs on both JDK 17 and JDK 25. -->
+    <profile>
+      <id>jdk-25</id>
+      <activation><jdk>[25,)</jdk></activation>
+      <properties><formatter.version>1.30.0</formatter.version></properties>
+    </profile>
     <!-- On unless -Dquick is given, as the launcher does: a user's first run should not wait for lint. -->
     <profile>
       <id>lint</id>
