@@ -12,7 +12,6 @@ import io.causeline.report.Times;
 import io.causeline.rules.Relation;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -38,6 +37,8 @@ final class Prosecutor {
   private static final long SUSPECT_RETRY_MICROS = 1_000_000;
   private static final long SUSPECT_KEPT_MICROS = 60_000_000;
 
+  final Excerpts excerpts;
+
   private final KeyView view;
   private final Triggers triggers;
   private final Judge judge;
@@ -49,11 +50,6 @@ final class Prosecutor {
   private final LongSupplier work;
   private final Ruling ruling = new Ruling();
 
-  /** One event often fills several slots of a key, one after another. */
-  private long lastExcerptOf;
-
-  private boolean lastExcerptNamed;
-  private byte[] lastExcerpt = new byte[0];
   private long due;
   private long keptUntil;
   private boolean open;
@@ -75,6 +71,7 @@ final class Prosecutor {
     counter = new Counter(view, routes, orders, stepWindow, coverage);
     judge = new Judge(view, counter, stepWindow, orders, coverage);
     evidence = new Evidence(orders, counter, stepWindow);
+    excerpts = new Excerpts(view, triggers, judge, evidence);
     work =
         () ->
             triggers.work()
@@ -439,34 +436,5 @@ final class Prosecutor {
         output.count(check, Count.UNCHECKED);
       }
     }
-  }
-
-  /** The stored form of what an event will need when the step log no longer has it. */
-  byte[] excerpt(int cell) {
-    Slot slot = view.slot(cell);
-    long record = view.record(cell);
-    boolean named =
-        slot.check != null
-            && (slot.check.clause.negated()
-                || !slot.check.clause.through().isEmpty()
-                || slot.part == Slot.Part.EARLIER);
-    if (slot.part != Slot.Part.TRIGGER && record == lastExcerptOf && (lastExcerptNamed || !named)) {
-      return lastExcerpt;
-    }
-    LongLinkedOpenHashSet records = LongLinkedOpenHashSet.of(record);
-    if (slot.part == Slot.Part.TRIGGER && slot.check != null) {
-      for (Trial bare : triggers.of(slot.check, cell)) {
-        boolean keepsState = slot.check.earlier.isEmpty() && !view.cells.is(cell, Cells.SETTLED);
-        judge.judge(bare, keepsState ? view.cells.state(cell) : 0, ruling);
-        Trial trial = triggers.withValues(bare);
-        if (trial != null) {
-          evidence.addChainOf(trial, ruling, records);
-        }
-      }
-    }
-    lastExcerptOf = record;
-    lastExcerptNamed = named;
-    lastExcerpt = evidence.excerpt(record, records, named);
-    return lastExcerpt;
   }
 }

@@ -220,7 +220,8 @@ final class Visit {
   }
 
   private void age(int cell) {
-    view.cells.setExcerpt(cell, view.partition.cells.arena().putBytes(prosecutor.excerpt(cell)));
+    view.cells.setExcerpt(
+        cell, view.partition.cells.arena().putBytes(prosecutor.excerpts.of(cell)));
     view.cells.set(cell, Cells.AGED, true);
     view.partition.outOfMemory |= view.cells.excerpt(cell) == Arena.NONE;
   }
