@@ -18,7 +18,7 @@ there are no figures for it. The reasons:
 - Memory does not depend on the number of threads.
 
 The price is contention. In a loop that does nothing but record, one thread took 160 ns a message and four took 590 ns each
-(first version, busy Xeon). A node that records millions of messages a second on many threads would want the other design.
+(first version, which read the clock twice there; busy Xeon). A node that records millions of messages a second on many threads would want the other design.
 
 ## What the ring does when things go wrong
 
