@@ -24,7 +24,7 @@ public final class Incarnations {
   private final Long2LongOpenHashMap latest = new Long2LongOpenHashMap();
   private final Long2ObjectOpenHashMap<LongArrayList> several = new Long2ObjectOpenHashMap<>();
 
-  /** Entities that once lived twice at the same time. This outlives the records that showed it. */
+  /** Entities that may once have lived twice at one time. This outlives the records of it. */
   private final LongLinkedOpenHashSet overlapped = new LongLinkedOpenHashSet();
 
   Incarnations(StepLog log) {
@@ -64,6 +64,7 @@ public final class Incarnations {
           && added.kind != other.kind
           && Math.abs(added.clock - other.clock) <= skew) {
         closeCalls.add(added.clock);
+        rememberOverlap(added.actor);
       }
     }
   }
@@ -118,9 +119,13 @@ public final class Incarnations {
       Vertex after = records.get(at);
       if (after.kind == RecordKind.STOP
           && Stamp.node(records.get(at - 1).id) != Stamp.node(after.id)) {
-        overlapped.add(entity);
+        rememberOverlap(entity);
       }
     }
+  }
+
+  private void rememberOverlap(long entity) {
+    overlapped.add(entity);
     if (overlapped.size() > OVERLAPS_MAX) {
       overlapped.removeFirstLong();
     }

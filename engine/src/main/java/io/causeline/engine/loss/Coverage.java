@@ -59,6 +59,11 @@ public final class Coverage {
     return from - skew <= to && closeHandOffs.overlaps(from - skew, to + skew);
   }
 
+  /** How far the clock can fall along a path through this time: 0 unless a hand-off was close. */
+  public long fall(long clock, long skew) {
+    return closeHandOffs.overlaps(clock - skew, clock + skew) ? skew : 0;
+  }
+
   public boolean awaitsSilentNode(long from, long to) {
     return silences.overlaps(from, to);
   }

@@ -122,14 +122,17 @@ final class Counter {
     Cells cells = view.cells;
     candidates.clear();
     work += cells.size() / 8;
+    long fall = coverage.fall(trial.clock, trial.skew);
+    long from = Math.min(trial.from, trial.clock - fall);
+    long to = Math.max(trial.to, trial.clock + fall);
+    long judgedThrough = fall == 0 ? trial.unmatchedThrough : 0;
     for (int cell = 0; cell < cells.size(); cell++) {
       long clock = cells.clock(cell);
       if (view.isOf(cell, trial.check.target)
-          && clock >= trial.from
-          && clock <= trial.to
+          && clock >= from
+          && clock <= to
           && cells.record(cell) != trial.record
-          && (cells.is(cell, Cells.FRESH)
-              || (!trial.onlyFresh && clock > trial.unmatchedThrough))) {
+          && (cells.is(cell, Cells.FRESH) || (!trial.onlyFresh && clock > judgedThrough))) {
         candidates.add(cell);
       }
     }
@@ -273,6 +276,8 @@ final class Counter {
     long later = backward ? trial.record : cells.record(cell);
     long from = Math.min(cells.clock(cell), trial.clock);
     long to = Math.max(cells.clock(cell), trial.clock);
+    from -= coverage.fall(from, trial.skew);
+    to += coverage.fall(to, trial.skew);
     Answer answer = Answer.YES;
     work += cells.size() / 8;
     for (int other = 0; other < cells.size() && answer != Answer.NO; other++) {

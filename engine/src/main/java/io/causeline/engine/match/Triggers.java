@@ -139,8 +139,9 @@ final class Triggers {
       return;
     }
     Slot slot = check.earlier.get(earlier.size());
+    long latest = bare.clock + coverage.fall(bare.clock, coverage.clocks.skewSince(bare.clock));
     for (int cell = view.cells.size() - 1; cell >= 0; cell--) {
-      if (!view.isOf(cell, slot) || view.cells.clock(cell) > bare.clock) {
+      if (!view.isOf(cell, slot) || view.cells.clock(cell) > latest) {
         continue;
       }
       work += WORK_PER_EVENT;
