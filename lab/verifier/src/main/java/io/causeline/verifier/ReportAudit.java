@@ -45,6 +45,10 @@ final class ReportAudit {
     }
   }
 
+  int readingCount() {
+    return readings.size();
+  }
+
   /** Takes the first reading whose violation has no report yet. Null if there is none. */
   @Nullable Reading claim(Map<Violation, Report> claimed, Tally tally) {
     for (Reading reading : readings) {

@@ -8,6 +8,7 @@ import io.causeline.verifier.Inquiry.Breach;
 import io.causeline.verifier.Outcome.RuleOutcome;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -118,6 +119,8 @@ final class RuleAudit {
     List<ReportAudit> audits =
         spread(reports)
             .map(each -> new ReportAudit(each, triggers, plan, desk.forAnotherThread(), timeline))
+            // A report that fits either of two twins must leave one to a report that fits no other.
+            .sorted(Comparator.comparingInt(ReportAudit::readingCount))
             .toList();
     Map<Violation, Report> claimed = new HashMap<>();
     for (ReportAudit audit : audits) {
