@@ -64,3 +64,12 @@ were writes to the recorder's ring and to the mapped log. Nothing was tuned.
 
 Commit 2d289de is the first on which `./causeline bench` passed: 61,684 messages checked per monitor core-second (10.3
 million messages, 167.7 core-seconds). That is one run, on a 32-core machine with a load average near 60.
+
+## On 50 Pekko machines
+
+Before the first run we added a step that places every shard, since 2,600 shards behind coordinators on one small machine
+seemed likely to break the rules' 5 s deadlines. We did not try without it. The run passed at the first attempt.
+
+The first run on 4 busy JVMs had no wrong report, but 2 gaps, over 4 of 10 million triggers: "the order of two events could
+not be found". The one flow that we looked at was 62 s old, at the edge of the step log. The same command had no gap after
+the search learned to use an ack's footholds when only its receive has expired.
