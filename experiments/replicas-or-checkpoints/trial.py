@@ -26,7 +26,9 @@ def command(*arguments: str) -> list[str]:
 
 
 def output(*arguments: str) -> str:
-    return subprocess.run(command(*arguments), stdout=subprocess.PIPE, text=True, check=False).stdout
+    return subprocess.run(
+        command(*arguments), stdout=subprocess.PIPE, text=True, check=False
+    ).stdout
 
 
 def status(port: int) -> Any:
@@ -84,7 +86,8 @@ def trial() -> dict[str, Any]:
     figures["checked_past_kill_s"] = round(seconds(seen["now"]) - killed_at, 1)
     load.wait()
     delays = {
-        seconds(report["settledAt"]) - killed_at: seconds(report["acknowledgedAt"])
+        seconds(report["settledAt"])
+        - killed_at: seconds(report["acknowledgedAt"])
         - seconds(report["settledAt"])
         for report in map(json.loads, output("reports", "--json").splitlines())
     }
@@ -95,7 +98,7 @@ def trial() -> dict[str, Any]:
     figures["gap_reasons"] = Counter(gap["reason"] for gap in gaps)
     outcome = json.loads(output("verify", truth, "--json"))
     del outcome["rules"]
-    return figures | outcome
+    return dict(figures | outcome)
 
 
 output("up", "--memory=2g")
