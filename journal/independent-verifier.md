@@ -84,6 +84,32 @@ did not pass: 95 cases failed, where the first 30,000 had shown one.
 | Needless gap | 9 | Not explained |
 | Short chain | 75 | Of ten examined, most lack a match that should have grown the report; the rest lie around hand-overs |
 
+### Working them off
+
+The first fix, with the harness's silence corrected, left 53 failures. The causes, in the engine:
+
+- **The clock can fall across a hand-off.** No message carries it from one incarnation to the next. The search allowed for
+  that, but the code that picks events and counts steps by their clocks did not. That gave a silent miss (510918) and a
+  false report (1133328). Such a hand-off was also forgotten once its records expired, which gave a false link (1095218).
+- **A report waited for events that could not belong to it.** Its last growth took in matches from after the 10 s, waited
+  for their causes, and was dropped while waiting.
+- **Growth needed the verdict to be proved again,** which fails once the records have expired. A report that has gone out
+  now grows regardless.
+- **A step count in doubt showed no steps,** and the path to an actor missed a persistence callback that ran after later steps.
+
+Three causes lay in the test. The harness ended a node's silence on any batch, where a monitor goes by the watermark's
+age; that explained the late cases. The verifier chose between twin events by times that could not tell them apart. And it
+gave a violation to the first report that fitted, leaving none for a report that fitted only that one.
+
+Seeds 0 to 999,999 then had 2 failures, which was misleading. About 650,000 new seeds, from 1,000,000, had 11: four false
+reports (two of them the verifier's mistake), a false link, a miss, a short chain and four needless gaps. After the fixes for
+those, a third range had 5 in a million, two of them false reports whose cause has not been found. Each new range has shown
+a new fault, so there are probably more. [The manual](../docs/verifying.md) lists the open ones.
+
+Two kinds were left failing on purpose. Where `history` is untrue and the early event was not recorded, the engine discounts
+the loss, as the statement asks, and so misses the violation; excusing that in the verifier would hide what an untrue
+statement costs. And a sequence is proved afresh at each judging, so one that stays open past the step log becomes a gap.
+
 Each of the five patches in `lab/conformance/mutants` makes the 3,000 cases of the build fail.
 
 ## A slow verify
