@@ -102,9 +102,10 @@ age; that explained the late cases. The verifier chose between twin events by ti
 gave a violation to the first report that fitted, leaving none for a report that fitted only that one.
 
 Seeds 0 to 999,999 then had 2 failures, which was misleading. About 650,000 new seeds, from 1,000,000, had 11: four false
-reports (two of them the verifier's mistake), a false link, a miss, a short chain and four needless gaps. After the fixes for
-those, a third range had 5 in a million, two of them false reports whose cause has not been found. Each new range has shown
-a new fault, so there are probably more. [The manual](../docs/verifying.md) lists the open ones.
+reports (two of them the verifier's mistake), a false link, a miss, a short chain and four needless gaps. With the false
+reports and the link fixed, a third range had 5 in a million. Its two false reports have one cause: a forbidden order whose
+steps could not be counted stays open without a gap, and once those steps expire the count goes on without them. Each new
+range has shown a new fault, so there are probably more. [The manual](../docs/verifying.md) lists the open ones.
 
 Two kinds were left failing on purpose. Where `history` is untrue and the early event was not recorded, the engine discounts
 the loss, as the statement asks, and so misses the violation; excusing that in the verifier would hide what an untrue
