@@ -73,3 +73,26 @@ With four cores each they keep up, at just under two cores' worth of CPU apiece.
 - **Keep joined values in the cell,** so that a verdict never reads a cold record.
 - **Divide the step log,** as first planned. Only that lifts the limit of one monitor's intake, which is what a tenfold
   burst runs into.
+
+## Two cores, pinned
+
+With the tunnels on other cores, five monitors pinned to two cores each held the reference load with no gap for about
+95 s. They did it by dropping their standby copies and handing partitions to each other, always saturated. Adopting a
+partition means reading the step log again for it (15% of one profile), so the relief cost as much as it gave, and they
+began to skip. Nothing false was reported and nothing was missed, but 47% of the run's triggers were unchecked.
+
+## A thousand machines
+
+The rehearsal on 100 machines passed with no gap. The run on 1,000 did not, and only part of the cause is ours:
+
+- Some machines' tunnels had missing or silent links from the start. The simulators reached 1.1 million messages a
+  second, not 1.5, and messages that were held up for seconds really broke the rules' deadlines: 78,000 reports where
+  about 4,000 were planted.
+- That is a flood, so the limit on reports for each rule turned the rest into gaps. The limit was sized against a rule
+  that is wrong, and no thought had gone to a fleet that really is breaking a good rule everywhere.
+- For 100 s the monitors were never more than 130 ms behind with 994 agents. Then nodes fell silent, every open match
+  was flagged, and the monitors fell 6 s behind and skipped.
+- `verify` needs minutes for that many reports and gaps, and was stopped unfinished after 170 s, when the machines had
+  to be returned. So the run has no verdict.
+
+A second try should first replace the machines with bad links, and keep time for `verify` after the others are gone.
