@@ -80,6 +80,9 @@ final class Judge {
       // An event that may be missing settles nothing yet. A missing end of the window would.
       ruling.doubt = Doubt.NONE;
       ruling.doubt(closing, Cause.LOSS);
+    } else if (!ruling.stepsKnown) {
+      // Steps that expire uncounted would stretch the window over an event that is allowed.
+      ruling.doubt(closing, Cause.ORDER);
     }
     ruling.verdict = ruling.doubt == Doubt.NONE ? Verdict.OPEN : Verdict.IN_DOUBT;
   }
