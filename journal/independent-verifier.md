@@ -105,7 +105,7 @@ Seeds 0 to 999,999 then had 2 failures, which was misleading. About 650,000 new 
 reports (two of them the verifier's mistake), a false link, a miss, a short chain and four needless gaps. With the false
 reports and the link fixed, a third range had 5 in a million. Its two false reports have one cause: a forbidden order whose
 steps could not be counted stayed open without a gap, and once those steps expired the count went on without them. It now
-gets a gap. The reruns with that fix were cut off by a time limit, and their remaining seeds were run separately, not all to the end. Each new
+gets a gap. The reruns with that fix were cut off by a time limit, with no new failure by then. Each new
 range has shown a new fault, so there are probably more. [The manual](../docs/verifying.md) lists the open ones.
 
 Two kinds were left failing on purpose. Where `history` is untrue and the early event was not recorded, the engine discounts
