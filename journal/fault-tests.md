@@ -36,13 +36,23 @@ What failed was the handling of an application node that falls silent, and of ba
 | False reports that "no Confirm followed", with that Confirm in their own chain, after a 6 s pause of half the nodes. The property test had missed it | Runs 1 and 2, `node-paused` | The engine remembered "no match" for a time in which records were missing. Fixed in 37986a0; the property test now pauses several nodes |
 | A gap of about 1 s whenever a monitor fell silent. Killing one on a single machine gave none | Run 1 | None in run 2 |
 | One silent node of 40 turned every open match into a keyed gap with suspects. Monitors' CPU doubled, and ordinary reports reached clients up to 15 s late behind them | `node-killed` (95 late), `node-paused` (278) | Suspects are rationed, and such matches are flagged without reading their records. None late at 39320f4 |
-| After a node was cut off for 10 to 12 s, its backlog made all five monitors skip, so the healthy nodes' records were lost too | Runs 1 and 2 | See the audit's current results |
+| After a node was cut off for 10 to 12 s, its backlog made all five monitors skip, so the healthy nodes' records were lost too | Runs 1 and 2 | A backlog now gets only spare time. That traded the skip for starvation: at 1a2b12a, monitors with little to spare left those nodes silent for over two minutes. Not fixed |
 | A wiped monitor showed as a healthy voter after 8 s, but held no partition for 29 s. Cutting off two others then lost keys' history | Run 2 | `status` warns while a partition has fewer than three current copies |
 | After all five were killed for 10 s, 68% was unchecked, back to the run's start. Checking the outage late made it 98% | `all-killed`, run 3 | The replay read nodes unevenly, and expired the slower ones' records. Changed in 4aaee96 |
 | A rule broken 4,000 times a second left 94% of all rules unchecked, and live nodes were declared gone | `flood` | A limit on chains' size alone let 1,600 reports a second through, and left 37%. With a limit on their number, 10%, which is about that rule's own share |
 | In a burst, the gap itself came up to 40 s late, since the overloaded engine had to issue it | `burst` | The leader opens a gap without the engine |
 | Faultless runs had 2 to 7 gaps, after an optimisation | `healthy`, `two-killed` | Fixed in bba8bac |
 | `verify` ran out of heap on 94 million messages | Run 1 | Its launcher had lost the heap option in a merge |
+
+## What is still open
+
+[docs/audit.md](../docs/audit.md#results) has the last run, of 390 s. Half an hour without a failure was never reached.
+
+Overload sustains itself. A loss makes thousands of keyed gaps, and those cost the monitors and their
+clients more than checking did. `healthy`, `membership` and `bad-disks` passed with no gap on 8 cores at f97e3ec,
+and failed on 8 cores at 1a2b12a. Those were other virtual machines, on which five monitors took 19 to 28 s
+to start where they had taken 9 to 13 s. The two commits were not compared on one machine, so a slowdown in the
+code is not ruled out.
 
 ## Where the tests were wrong
 
@@ -59,3 +69,5 @@ What failed was the handling of an application node that falls silent, and of ba
   Those reports are probably true, but nothing shows it.
 - **A shared machine proves nothing about time.** At a load average of 150 on 32 cores, reports were late
   before any fault.
+- **`gaps-are-prompt` knows one window, 60 s.** Two reference rules wait for a `history` to end instead, so
+  some of its complaints are about gaps that must reach that far. It has not been loosened.
