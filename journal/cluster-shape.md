@@ -27,8 +27,8 @@ correctness and simplicity, on an estimate.
 
 ## The estimate was wrong
 
-The guess was 50 ns a record for indexing and about 1 µs a message for the whole cluster. The reference load measures
-6.5 µs a message: about 1.3 µs on each monitor. One monitor's engine alone, replaying the reference load on a busy
+The guess was 50 ns a record for indexing and about 1 µs a message for the whole cluster. The reference load measured
+6.5 µs a message at best: about 1.3 µs on each monitor. One monitor's engine alone, replaying the reference load on a busy
 machine, in ns a message:
 
 | Version | Reading | Judging, before ageing sets in | Judging, after |
@@ -62,8 +62,11 @@ same cores, a monitor's process got about 1.35 cores:
    naming its key in a gap: 37% of the CPU, and the ledger's share on top. A sweep now reads no record, passes over what
    is already flagged, and names keys only within a budget.
 
-With four cores each they keep up, at just under two cores' worth of CPU apiece. The current figures are in
-[docs/performance.md](../docs/performance.md).
+Pinned to four cores each, with the tunnels on other cores, they kept up, at just under two cores' worth of CPU apiece. From
+that I guessed that 4-core machines would do, and was wrong: the tunnels left 2.7 cores, and a later build on other hosts
+needed 2.8 even where it had eight to use. It skipped from the top of the ramp onwards and left 87% unchecked. The two builds
+were never run side by side, so a regression is not ruled out. On 8-core machines there was no gap, even with two monitors
+killed. The current figures are in [docs/performance.md](../docs/performance.md).
 
 ## What is left to try
 
