@@ -68,6 +68,9 @@ class Trial:
         reasons = {sightings[0].item["reason"] for sightings in self.history.gaps.values()}
         reasons.discard("an event lies within the clocks' error of a deadline")
         self.expect("no-gap", not reasons, "; ".join(sorted(reasons)))
+        share = self.outcome.figures["uncheckedShare"]
+        self.expect("close-calls-are-rare", share < 1e-5, f"{share:.4%} of triggers are unchecked")
+
 
     def expect_gaps_end_by(self, second: float) -> None:
         gaps = [sightings[-1].item for sightings in self.history.gaps.values()]
