@@ -64,8 +64,9 @@ same cores, a monitor's process got about 1.35 cores:
 
 Pinned to four cores each, with the tunnels on other cores, they kept up, at just under two cores' worth of CPU apiece. From
 that I guessed that 4-core machines would do, and was wrong: the tunnels left 2.7 cores, and a later build on other hosts
-needed 2.8 even where it had eight to use. It skipped from the top of the ramp onwards and left 87% unchecked. The two builds
-were never run side by side, so a regression is not ruled out. On 8-core machines there was no gap, even with two monitors
+needed 2.8 even where it had eight to use. It skipped from the top of the ramp onwards and left 87% unchecked. I suspected a
+regression, but in three side-by-side runs at a tenth of the load the later build used 2 to 5% less CPU. That leaves the hosts,
+the pinning, or something that shows only at full scale. On 8-core machines there was no gap, even with two monitors
 killed. The current figures are in [docs/performance.md](../docs/performance.md).
 
 ## What is left to try
