@@ -12,7 +12,7 @@ import org.apache.pekko.cluster.sharding.ShardRegion;
 import org.apache.pekko.pattern.Patterns;
 
 /**
- * Places every shard, and learns its home, before any flow starts. On many JVMs that takes longer
+ * Places shards, and learns their homes, before any flow starts. On many JVMs that takes longer
  * than the rules' deadlines allow a flow to wait.
  */
 final class Placement {
@@ -34,6 +34,8 @@ final class Placement {
   void placeAll(ActorSystem<?> system) {
     Arrays.stream(Kind.values())
         .filter(kind -> !kind.isNodeLocal())
+        // Placing starts an idle entity, and a claim that never pays out breaks two rules.
+        .filter(kind -> kind != Kind.CLAIM)
         .map(kind -> place(kind, ClusterSharding.get(system).shardRegion(kind.title())))
         .toList()
         .forEach(CompletableFuture::join);
