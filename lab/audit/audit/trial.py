@@ -71,7 +71,6 @@ class Trial:
         share = self.outcome.figures["uncheckedShare"]
         self.expect("close-calls-are-rare", share < 1e-5, f"{share:.4%} of triggers are unchecked")
 
-
     def expect_gaps_end_by(self, second: float) -> None:
         gaps = [sightings[-1].item for sightings in self.history.gaps.values()]
         ends = [self.history.time(gap["to"]) - self.began for gap in gaps if gap.get("to")]
