@@ -217,6 +217,13 @@ final class Evidence {
   /** Adds what the report on an open match would need. */
   void addChainOf(Trial trial, Ruling ruling, LongLinkedOpenHashSet into) {
     orders.causes().collect(trial.record, 2 * Chain.EVENTS_MAX, into);
+    long later = trial.record;
+    for (int at = trial.earlier.size() - 1; at >= 0; at--) {
+      if (orders.search().before(trial.earlier.get(at), later, null) == Answer.YES) {
+        into.addAll(orders.search().path());
+      }
+      later = trial.earlier.get(at);
+    }
     if (trial.check.clause.relation().forward()
         && !trial.check.clause.negated()
         && ruling.stepsKnown) {

@@ -2,6 +2,7 @@ package io.causeline.engine.match;
 
 import io.causeline.engine.state.Cells;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.List;
 
 /** Makes the stored form of what an event will need when the step log no longer has it. */
 final class Excerpts {
@@ -37,7 +38,9 @@ final class Excerpts {
     }
     LongLinkedOpenHashSet records = LongLinkedOpenHashSet.of(record);
     if (slot.part == Slot.Part.TRIGGER && slot.check != null) {
-      for (Trial bare : triggers.of(slot.check, cell)) {
+      List<Trial> trials = triggers.of(slot.check, cell);
+      triggers.rememberCount(slot.check, cell);
+      for (Trial bare : trials) {
         boolean keepsState = slot.check.earlier.isEmpty() && !view.cells.is(cell, Cells.SETTLED);
         judge.judge(bare, keepsState ? view.cells.state(cell) : 0, ruling);
         Trial trial = triggers.withValues(bare);

@@ -96,7 +96,7 @@ final class Judge {
           check.clause.relation().forward()
               ? clock
               : Math.max(
-                  view.earliest(check, skew),
+                  view.earliest(check, check.target, skew),
                   clock - Math.min(clock, check.target.lookBack) - skew);
       return view.unseen(check, check.target, from, to);
     }
@@ -157,7 +157,7 @@ final class Judge {
       ruling.doubt(Doubt.LOST, Cause.LATE);
     }
     if (!check.clause.relation().forward()) {
-      from = Math.max(from, view.earliest(check, trial.skew));
+      from = Math.max(from, view.earliest(check, check.target, trial.skew));
     }
     ruling.doubt(view.unseen(check, check.target, from, to), Cause.LOSS);
     if (!check.clause.relation().forward()) {

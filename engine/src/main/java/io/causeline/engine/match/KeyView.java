@@ -116,8 +116,9 @@ final class KeyView {
     return coverage.unknownAt(clock);
   }
 
-  /** No event of the key is earlier than this, by the author's word. */
-  long earliest(Check check, long skew) {
-    return check.rule.history() != null && starts == 1 ? startedAt - skew : 0;
+  /** No event of the key in this slot is earlier than this, by the author's word. */
+  long earliest(Check check, Slot slot, long skew) {
+    boolean stated = check.rule.history() != null && starts == 1 && !slot.mayPrecedeHistory;
+    return stated ? startedAt - skew : 0;
   }
 }

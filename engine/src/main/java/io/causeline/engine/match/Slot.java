@@ -29,6 +29,9 @@ final class Slot {
   final int variables;
   final boolean namesActorId;
 
+  /** An actor can start, stop or fail before a history of its id begins, whatever that states. */
+  final boolean mayPrecedeHistory;
+
   /** Slots with equal spaces keep their events in the same blocks. */
   final long space;
 
@@ -55,6 +58,8 @@ final class Slot {
     this.selector = selector;
     this.namesActorId =
         selector.alternatives().stream().anyMatch(pattern -> pattern.actor().id() != null);
+    this.mayPrecedeHistory =
+        selector.alternatives().stream().anyMatch(pattern -> pattern.type() == null);
     this.key = filing.key();
     this.variables = filing.variables();
     this.space = filing.space();

@@ -164,7 +164,8 @@ final class StepWindow {
     Vertex latest = graph.vertex(latest(address).of(address));
     List<Vertex> ends = new ArrayList<>();
     if (latest != null) {
-      ends.addAll(handOffs.stops(latest.actor));
+      // With a close hand-off, the latest step by the clock need not be in the last incarnation.
+      handOffs.edges(latest.actor).forEach(edge -> ends.add(lastOfLife(edge, until)));
       ends.add(latest);
     }
     Set<Vertex> known =
@@ -194,6 +195,15 @@ final class StepWindow {
       }
     }
     return possible;
+  }
+
+  private Vertex lastOfLife(Vertex edge, long until) {
+    Vertex last = edge;
+    for (Vertex on = edge; on != null && on.clock <= until; on = graph.vertex(on.next)) {
+      work++;
+      last = on;
+    }
+    return last;
   }
 
   /**

@@ -72,17 +72,46 @@ final class Triggers {
       tried = new HashSet<>();
     }
     workLimit = work + search.work() + WORK_MAX;
-    for (@Nullable Object[] bindings : own(check, fact)) {
+    List<@Nullable Object[]> ways = own(check, fact);
+    for (@Nullable Object[] bindings : ways) {
       if (check.earlier.isEmpty() && check.trigger.selector.alternatives().size() == 1) {
         found.add(bare.with(bindings));
       } else {
         extend(bare, fact, bindings, new ArrayList<>(), Answer.YES);
       }
     }
-    if (!check.earlier.isEmpty() && (found.isEmpty() || check.hasEarlierVariables)) {
+    if (check.earlier.isEmpty()) {
+      return found;
+    }
+    if (!found.isEmpty() && found.size() == knownCount(cell)) {
+      unproven.clear();
+      doubts.reset(0);
+    } else if (found.isEmpty() || check.hasEarlierVariables || hasUnfound(ways)) {
       doubtUnseenBeginnings(check, cell, clock);
     }
     return found;
+  }
+
+  /**
+   * Notes that the sets of values just found are all that a sequence's trigger has, if that is
+   * sure. Once the log has expired, nothing else can show that no other event came before it.
+   */
+  void rememberCount(Check check, int cell) {
+    if (!check.earlier.isEmpty()
+        && doubts.doubt == Doubt.NONE
+        && !view.cells.is(cell, Cells.SETTLED)) {
+      view.cells.setState(cell, found.size());
+    }
+  }
+
+  private long knownCount(int cell) {
+    return view.cells.is(cell, Cells.SETTLED) ? 0 : view.cells.state(cell);
+  }
+
+  /** Whether the event fits two alternatives with different values, and not both were found. */
+  private boolean hasUnfound(List<@Nullable Object[]> ways) {
+    return ways.size() > found.size()
+        && ways.stream().map(Arrays::asList).distinct().count() > found.size();
   }
 
   /** The trial with its values read, for a clause that could be judged without them. */
@@ -173,8 +202,8 @@ final class Triggers {
   }
 
   private void doubtUnseenBeginnings(Check check, int cell, long clock) {
-    long from = view.earliest(check, coverage.clocks.skewSince(0));
     for (Slot slot : check.earlier) {
+      long from = view.earliest(check, slot, coverage.clocks.skewSince(0));
       doubts.doubt(view.unseen(check, slot, from, clock), Cause.LOSS);
     }
     doubts.doubt(view.pastInDoubt(check, clock), Cause.HISTORY);

@@ -177,6 +177,7 @@ final class Visit {
     long due = triggersDue;
     long unaged = KeyedCells.NEVER;
     long newest = 0;
+    boolean sequenceAges = false;
     for (int cell = 0; cell < cells.size(); cell++) {
       if (cells.slot(cell) == 0) {
         continue;
@@ -206,11 +207,16 @@ final class Visit {
       }
       if (slot.needsOrder() && !cells.is(cell, Cells.AGED)) {
         if (clock <= agedThrough) {
-          age(cell);
+          keepExcerpt(cell);
+          cells.set(cell, Cells.AGED, true);
         } else {
           unaged = Math.min(unaged, clock);
         }
       }
+      sequenceAges |= slot.part == Slot.Part.EARLIER && clock <= agedThrough;
+    }
+    if (sequenceAges && hasTrigger) {
+      due = Math.min(due, keepSequences());
     }
     due = Math.min(due, tidyAt == KeyedCells.NEVER ? tidyAt : Math.max(tidyAt, now) + TIDY_DELAY);
     if (due != KeyedCells.NEVER) {
@@ -219,10 +225,39 @@ final class Visit {
     partition.cells.store(view.key, cells, hasTrigger, due, unaged);
   }
 
-  private void age(int cell) {
-    view.cells.setExcerpt(
-        cell, view.partition.cells.arena().putBytes(prosecutor.excerpts.of(cell)));
-    view.cells.set(cell, Cells.AGED, true);
+  /**
+   * An open trigger outlives the start of its sequence, so it keeps the paths from there before it
+   * is old itself. Returns when to come back for triggers that are too new for that.
+   */
+  private long keepSequences() {
+    Cells cells = view.cells;
+    long due = KeyedCells.NEVER;
+    for (int cell = 0; cell < cells.size(); cell++) {
+      Slot slot = cells.slot(cell) == 0 ? null : view.slot(cell);
+      if (slot == null
+          || slot.part != Slot.Part.TRIGGER
+          || slot.check == null
+          || slot.check.earlier.isEmpty()
+          || cells.is(cell, Cells.SETTLED)
+          || cells.excerpt(cell) != Arena.NONE) {
+        continue;
+      }
+      if (cells.clock(cell) <= coverage.complete()) {
+        keepExcerpt(cell);
+      } else {
+        due = coverage.frontier() + TIDY_DELAY;
+      }
+    }
+    return due;
+  }
+
+  private void keepExcerpt(int cell) {
+    Arena arena = view.partition.cells.arena();
+    byte[] excerpt = prosecutor.excerpts.of(cell);
+    if (view.cells.excerpt(cell) != Arena.NONE) {
+      arena.freeBytes(view.cells.excerpt(cell));
+    }
+    view.cells.setExcerpt(cell, arena.putBytes(excerpt));
     view.partition.outOfMemory |= view.cells.excerpt(cell) == Arena.NONE;
   }
 

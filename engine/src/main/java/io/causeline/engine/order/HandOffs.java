@@ -58,17 +58,16 @@ public final class HandOffs {
     Vertex on = graph.vertex(record);
     long skew = coverage.clocks.skewSince(from);
     return on != null
-        && stops(on.actor).stream()
+        && edges(on.actor).stream()
+            .filter(edge -> edge.kind == RecordKind.STOP)
             .filter(stop -> stop.clock >= from - skew && stop.clock - skew <= to)
             .anyMatch(stop -> across(stop) == Stamp.UNKNOWN);
   }
 
-  /** The known stops of an entity that has lived more than once. */
-  public List<Vertex> stops(long entity) {
+  /** The known starts and stops of an entity that has lived more than once. */
+  public List<Vertex> edges(long entity) {
     Incarnations incarnations = index.incarnations(index.stripe(entity));
-    return incarnations.livedOnce(entity)
-        ? List.of()
-        : incarnations.of(entity).stream().filter(edge -> edge.kind == RecordKind.STOP).toList();
+    return incarnations.livedOnce(entity) ? List.of() : incarnations.of(entity);
   }
 
   /** Whether one record of an actor is, or comes before, another in the actor's own order. */

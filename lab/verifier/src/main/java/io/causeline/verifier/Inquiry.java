@@ -97,6 +97,10 @@ final class Inquiry {
     return value == null ? Integer.valueOf(event) : value;
   }
 
+  boolean mayCount(int event) {
+    return matches(event).stream().anyMatch(match -> counts(event, match) != Answer.NO);
+  }
+
   Answer counts(int event, Match match) {
     Answer counts = match.condition();
     counts = counts == Answer.NO ? counts : counts.and(window.contains(event));

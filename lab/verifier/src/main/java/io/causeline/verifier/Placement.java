@@ -96,6 +96,22 @@ final class Placement {
     }
   }
 
+  /** Among twins that fit an event's time alike, keeps those that pass a test, if any does. */
+  void prefer(String id, IntPredicate test) {
+    Slot slot = slots.get(id);
+    if (slot == null || slot.options.size() < 2) {
+      return;
+    }
+    long time = descriptions.time(slot.described);
+    long tolerance = descriptions.desk().tolerance();
+    IntArrayList preferred =
+        keep(slot, event -> Math.abs(run.time(event) - time) <= tolerance && test.test(event));
+    if (!preferred.isEmpty()) {
+      slot.options = preferred;
+      narrow(slot.links);
+    }
+  }
+
   /** Settles what is still open, and returns the chain in the log's terms. */
   Chain finish() {
     var taken = new IntOpenHashSet();

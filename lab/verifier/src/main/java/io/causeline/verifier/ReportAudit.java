@@ -81,6 +81,9 @@ final class ReportAudit {
       placement.choose(report.trigger(), chosen.inquiry.trigger.event());
       if (chosen.partnerId != null) {
         placement.choose(chosen.partnerId, chosen.breach.partner());
+      } else if (chosen.inquiry.plan.clause().negated()) {
+        Inquiry inquiry = chosen.inquiry;
+        report.matches().forEach(id -> placement.prefer(id, inquiry::mayCount));
       }
     }
     Chain chain = placement.finish();
