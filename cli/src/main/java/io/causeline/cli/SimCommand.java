@@ -74,7 +74,7 @@ final class SimCommand implements Callable<Integer> {
   @Option(
       names = "--rules",
       paramLabel = "FILE",
-      description = "Rules to install. Default: the 20 reference rules.")
+      description = "Rules to install beside the cluster's own. Default: the 20 reference rules.")
   @Nullable Path rules;
 
   @Option(
@@ -191,11 +191,21 @@ final class SimCommand implements Callable<Integer> {
     return nodes / processes <= ROOMY_NODES_MAX ? config : config.withSizes(1 << 15, 4 << 20);
   }
 
-  private void install(ApiClient client, String ruleText) throws InterruptedException {
-    if (process == 0) {
-      client.applyRules(rules == null ? RuleFile.REFERENCE.fileName() : rules.toString(), ruleText);
-    }
-    for (int waited = 0; !client.rules().text().equals(ruleText); waited++) {
+  private void install(ApiClient client, String ruleText)
+      throws InterruptedException, RuleException {
+    for (int waited = 0; ; waited++) {
+      String installed = client.rules().text();
+      String next = SimRules.next(installed, ruleText);
+      if (next.equals(installed)) {
+        return;
+      }
+      if (process == 0) {
+        client.applyRules(rules == null ? RuleFile.REFERENCE.fileName() : rules.toString(), next);
+        if (!next.equals(ruleText)) {
+          System.err.println("The cluster's own rules stay, and the simulator's now follow them");
+        }
+        return;
+      }
       if (waited > Simulation.START_LIMIT.toSeconds()) {
         throw Refusal.unavailable("process 0 has not installed these rules");
       }
