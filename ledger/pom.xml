@@ -5,7 +5,7 @@
   <artifactId>causeline-ledger</artifactId>
   <description>Reports, gaps, rules and the roster, replicated with Raft.</description>
   <properties>
-    <ratis.version>3.2.2</ratis.version>
+    <ratis.version>3.3.0</ratis.version>
     <rocksdb.platform/>
   </properties>
   <dependencies>

@@ -298,8 +298,8 @@ final class Supervisor implements AutoCloseable {
         || (voted && !leader.voters().contains(current.self()))) {
       throw new IOException("this monitor has lost its vote");
     }
-    // Ratis never restarts a sender that has failed, as one does when a follower's log ends just
-    // where the leader's begins. This leader has shown that it keeps a majority without this life.
+    // The leader's sender may be stuck, and it has shown that it keeps a majority without this
+    // life.
     if (votes && millisSince(unledAtNanos) > IGNORED_MILLIS) {
       throw new IOException("the leader sends this monitor nothing");
     }
