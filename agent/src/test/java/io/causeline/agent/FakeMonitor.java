@@ -123,7 +123,7 @@ final class FakeMonitor implements AutoCloseable {
           Frames.encode(
               new Frame.Welcome(
                   CLUSTER, node.node(), node.joinedAt(), node.next().get(), List.of(address()))));
-      out.write(Frames.encode(new Frame.Plan(plan.encode(), false)));
+      out.write(Frames.encode(new Frame.Plan(plan.encode(), false, 0)));
       while (true) {
         Frame frame = Frames.read(in);
         if (frame instanceof Frame.Ping ping) {

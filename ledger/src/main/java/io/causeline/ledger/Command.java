@@ -30,7 +30,7 @@ sealed interface Command {
 
   record Submit(Findings findings) implements Command {}
 
-  record RegisterNode(String run, String name) implements Command {}
+  record RegisterNode(String run, String name, long keyPrint) implements Command {}
 
   record SetNodeStatus(int node, NodeState.Status status, long since) implements Command {}
 

@@ -32,8 +32,12 @@ public interface Ledger extends AutoCloseable {
    */
   CompletableFuture<Void> submit(Findings findings);
 
-  /** Adds a node to the roster. The same {@code run} token always gives the same node. */
-  CompletableFuture<NodeState> registerNode(String run, String name);
+  /**
+   * Adds a node to the roster. The same {@code run} token always gives the same node.
+   *
+   * @param keyPrint the fingerprint of the node's hash key; 0 if it has none
+   */
+  CompletableFuture<NodeState> registerNode(String run, String name, long keyPrint);
 
   /**
    * Changes a node's status. A node that has exited or is gone stays so. One that is live again is

@@ -117,8 +117,8 @@ public final class RaftLedger implements Ledger {
   }
 
   @Override
-  public CompletableFuture<NodeState> registerNode(String run, String name) {
-    return write(new Command.RegisterNode(run, name), WRITE_MILLIS)
+  public CompletableFuture<NodeState> registerNode(String run, String name, long keyPrint) {
+    return write(new Command.RegisterNode(run, name, keyPrint), WRITE_MILLIS)
         .thenApply(
             id -> stored().roster().stream().filter(n -> n.id() == id).findAny().orElseThrow());
   }

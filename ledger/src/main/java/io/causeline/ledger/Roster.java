@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Every run of an application node that the cluster has known. */
 final class Roster {
-  private record StoredNode(String run, NodeState state) {}
+  private record StoredNode(String run, NodeState state, long keyPrint) {}
 
   private final Map<Integer, StoredNode> byId = new TreeMap<>();
   private final Map<String, Integer> idByRun = new HashMap<>();
@@ -27,13 +27,14 @@ final class Roster {
         });
   }
 
-  int register(String run, String name, Head head, Database.Writing writing) {
+  int register(String run, String name, long keyPrint, Head head, Database.Writing writing) {
     Integer known = idByRun.get(run);
     if (known != null) {
       return known;
     }
     int id = ++head.lastNode;
-    store(new StoredNode(run, new NodeState(id, name, head.time, Status.LIVE, head.time)), writing);
+    NodeState state = new NodeState(id, name, head.time, Status.LIVE, head.time);
+    store(new StoredNode(run, state, keyPrint), writing);
     return id;
   }
 
@@ -45,8 +46,24 @@ final class Roster {
     NodeState old = node.state();
     if (old.status() != Status.EXITED && old.status() != Status.GONE) {
       NodeState next = new NodeState(id, old.name(), old.joinedAt(), status, since);
-      store(new StoredNode(node.run(), next), writing);
+      store(new StoredNode(node.run(), next, node.keyPrint()), writing);
     }
+  }
+
+  /** The fingerprint of the hash key that most live nodes have. A tie goes to the one in use. */
+  long commonKeyPrint(long inUse) {
+    Map<Long, Integer> holders = new HashMap<>();
+    long common = inUse;
+    for (StoredNode node : byId.values()) {
+      if (node.state().status() == Status.LIVE && node.keyPrint() != 0) {
+        int count = holders.merge(node.keyPrint(), 1, Integer::sum);
+        int most = holders.getOrDefault(common, 0);
+        if (count > most || (count == most && node.keyPrint() == inUse)) {
+          common = node.keyPrint();
+        }
+      }
+    }
+    return common;
   }
 
   List<NodeState> list() {

@@ -46,6 +46,19 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
     return next(current.text(), rules, on ? lastSerial + 1 : lastSerial, now);
   }
 
+  RuleBook hashingWith(long keyPrint) {
+    RuleSet set =
+        new RuleSet(
+            current.version(), current.appliedAt(), current.text(), current.rules(), keyPrint);
+    return new RuleBook(set, earlier, lastVersion, lastSerial);
+  }
+
+  /** Whether no rule that is on has seen records made under an earlier version. */
+  boolean startsAfresh() {
+    return current.rules().stream()
+        .allMatch(rule -> !rule.on() || rule.since() == current.version());
+  }
+
   RuleBook skipping(int numbers) {
     return new RuleBook(current, earlier, lastVersion + numbers, lastSerial + numbers);
   }
@@ -65,7 +78,7 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
         || (kept.size() > 1 && kept.get(1).appliedAt() < now - KEEP_MICROS)) {
       kept.remove(0);
     }
-    RuleSet set = new RuleSet(lastVersion + 1, now, text, List.copyOf(rules));
+    RuleSet set = new RuleSet(lastVersion + 1, now, text, List.copyOf(rules), current.keyPrint());
     return new RuleBook(set, List.copyOf(kept), set.version(), serial);
   }
 }

@@ -177,7 +177,11 @@ final class Store implements AutoCloseable {
     if (command instanceof Command.Submit submit) {
       add(submit.findings(), archive);
     } else if (command instanceof Command.RegisterNode node) {
-      return roster.register(node.run(), node.name(), head, writing);
+      if (rules.current().keyPrint() == 0 && node.keyPrint() != 0) {
+        rules = rules.hashingWith(node.keyPrint());
+        writing.put(Layout.RULES, rules);
+      }
+      return roster.register(node.run(), node.name(), node.keyPrint(), head, writing);
     } else if (command instanceof Command.SetNodeStatus change) {
       // A silence ends with this entry: until a monitor has seen it, it counts on the open gap.
       long since = change.status() == NodeState.Status.LIVE ? head.time : change.since();
@@ -241,7 +245,10 @@ final class Store implements AutoCloseable {
       }
     }
     head.counts = Map.copyOf(counts);
-    rules = next;
+    // Hashes under two keys never match, so the key may change only where no rule could meet both.
+    boolean mayChangeKey = next.lastVersion() > rules.lastVersion() && next.startsAfresh();
+    rules =
+        mayChangeKey ? next.hashingWith(roster.commonKeyPrint(next.current().keyPrint())) : next;
     writing.put(Layout.RULES, rules);
   }
 

@@ -100,7 +100,7 @@ class RecoveryTest {
     try (TestCluster cluster = new TestCluster(dir, 5).startAll()) {
       assertThatThrownBy(() -> cluster.get(0).recoverWithout(List.of("m1")).get())
           .hasMessageContaining("needs no recovery");
-      int before = cluster.get(0).registerNode("run-a", "a").get().id();
+      int before = cluster.get(0).registerNode("run-a", "a", 0).get().id();
       cluster.get(0).submit(Samples.reports(0, 10)).get();
       cluster.assertAllServe(10);
       cluster.stop(0, 1, 2, 3, 4);
@@ -119,7 +119,8 @@ class RecoveryTest {
 
       cluster.awaitReady();
       assertThat(cluster.get(0).view().health().voters()).hasSize(5);
-      assertThat(cluster.get(0).registerNode("run-b", "b").get().id()).isGreaterThan(before + 1000);
+      assertThat(cluster.get(0).registerNode("run-b", "b", 0).get().id())
+          .isGreaterThan(before + 1000);
       cluster.get(1).submit(Samples.reports(10, 20)).get();
       cluster.startAll().assertAllServe(20);
     }

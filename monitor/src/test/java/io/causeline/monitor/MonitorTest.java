@@ -11,6 +11,7 @@ import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.Sender;
+import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
@@ -117,11 +118,58 @@ class MonitorTest {
   }
 
   @Test
+  void aNodeWithAnotherHashKeyIsAGapAndNeverAReport() throws IOException {
+    ApiClient client = start(1);
+    client.applyRules("test.rules", "hash field id\n" + RULES);
+    try (Sender sender = Sender.start()) {
+      Recorder first = openWithKey(sender, "first", "the key of the cluster");
+      Recorder same = openWithKey(sender, "same", "the key of the cluster");
+      Recorder other = openWithKey(sender, "other", "a key from somewhere else");
+      Context acked = new Context();
+      first.root(acked, "main", new Ack(1));
+      first.step(acked, dock(first), new Ack(1), acked.stampId(), acked.stampBits());
+      release(first, acked, other, 1);
+      release(first, acked, same, 1);
+      release(first, acked, same, 2);
+      eventually().until(() -> !client.reports().isEmpty() && !client.gaps().isEmpty());
+    }
+
+    assertThat(client.reports()).as("for 2, which was never acknowledged").hasSize(1);
+    assertThat(client.gaps())
+        .extracting(Gap::reason)
+        .containsExactly("Release has no readable field id");
+  }
+
+  private Recorder openWithKey(Sender sender, String name, String key) throws IOException {
+    Path file = Files.writeString(folder.resolve(name + ".key"), key);
+    String options = "name=%s,monitors=%s,credentials=%s,hash-key=%s";
+    Recorder recorder =
+        sender.open(
+            RecorderConfig.parse(
+                options.formatted(name, addresses.get(0), credentials(Access.AGENT), file)));
+    assertThat(recorder.awaitPlan(Duration.ofSeconds(30))).isTrue();
+    return recorder;
+  }
+
+  private static void release(Recorder from, Context cause, Recorder recorder, int id) {
+    from.send(cause, "go");
+    Context context = new Context();
+    recorder.step(context, dock(recorder), "go", cause.stampId(), cause.stampBits());
+    recorder.send(context, new Release(id));
+  }
+
+  private static ActorState dock(Recorder recorder) {
+    ActorState dock = new ActorState("Dock", "1", Object.class, () -> "");
+    recorder.start(new Context(), dock, 0, 0);
+    return dock;
+  }
+
+  @Test
   void garbageAndWrongRolesAreCountedAndTurnedAway() throws IOException {
     ApiClient client = start(1);
     MonitorAddress address = addresses.get(0);
     byte[] garbage = "GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8);
-    byte[] hello = Frames.encode(new Frame.Hello("app", 1, 0, 0, 0));
+    byte[] hello = Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0));
 
     assertThatIOException().isThrownBy(() -> ask(address.agentPort(), Access.READER, hello));
     assertThatIOException().isThrownBy(() -> ask(address.peerPort(), Access.AGENT, hello));

@@ -24,6 +24,9 @@ final class Catalog {
 
   final CapturePlan plan;
 
+  /** Only the sender uses it. */
+  final KeyedHash hash;
+
   private final Map<BuiltIn, Shape> builtIns = new EnumMap<>(BuiltIn.class);
   private final Map<RoleKey, RoleReader> roles = new ConcurrentHashMap<>();
   private final ClassTable<Reading> plain = new ClassTable<>();
@@ -50,7 +53,8 @@ final class Catalog {
     }
   }
 
-  Catalog(CapturePlan plan) {
+  Catalog(CapturePlan plan, KeyedHash hash) {
+    this.hash = hash;
     this.plan = plan;
     for (BuiltIn builtIn : BuiltIn.values()) {
       builtIns.put(builtIn, builtIn.newShape());

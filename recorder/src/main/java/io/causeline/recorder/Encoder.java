@@ -21,7 +21,6 @@ final class Encoder {
 
   private final Scribe scribe;
   private final Registration node;
-  private final KeyedHash hash;
   private final int epochBytesMax;
   private final Consumer<byte[]> sink;
   private final BatchWriter writer;
@@ -39,11 +38,9 @@ final class Encoder {
   private boolean off;
   private boolean offInBatch;
 
-  Encoder(
-      Scribe scribe, Registration node, KeyedHash hash, int epochBytesMax, Consumer<byte[]> sink) {
+  Encoder(Scribe scribe, Registration node, int epochBytesMax, Consumer<byte[]> sink) {
     this.scribe = scribe;
     this.node = node;
-    this.hash = hash;
     this.epochBytesMax = epochBytesMax;
     this.sink = sink;
     writer = new BatchWriter(node.node());
@@ -55,15 +52,12 @@ final class Encoder {
   }
 
   /** Records under this plan from now on, unless the node is switched off. */
-  void use(CapturePlan plan, boolean switchedOff) {
+  void use(CapturePlan plan, KeyedHash hash, boolean switchedOff) {
     planVersion = plan.version();
     oldestPlanInBatch = Math.min(oldestPlanInBatch, planVersion);
     off = switchedOff;
     offInBatch |= off;
-    scribe.use(off || exhausted() ? null : new Recording(node, new Catalog(plan)));
-    if (!hash.hasKey() && !(plan.hashedFields().isEmpty() && plan.hashedKinds().isEmpty())) {
-      Log.warn("the rules hash some values, which stay unchecked until the agent has a hash-key");
-    }
+    scribe.use(off || exhausted() ? null : new Recording(node, new Catalog(plan, hash)));
   }
 
   /** Owns up to anything that happened before the first plan, which came this long too late. */
@@ -153,6 +147,7 @@ final class Encoder {
     }
     RoleReader role = reading.role();
     oldestPlanInBatch = Math.min(oldestPlanInBatch, role.catalog.plan.version());
+    KeyedHash hash = role.catalog.hash;
     ActorState actor = ring.takeActor(slot);
     actor.useWriter(node.generation());
     long tick = ring.tick(slot);

@@ -3,9 +3,12 @@ package io.causeline.recorder;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Values;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Hides a value behind a key that only agents hold. Equal values still have equal hashes. */
 final class KeyedHash {
+  static final KeyedHash NONE = new KeyedHash(null);
+
   private static final String ALGORITHM = "HmacSHA256";
   private static final int KEY_BYTES_MIN = 16;
   private static final int HASH_BYTES = 10;
@@ -33,8 +38,18 @@ final class KeyedHash {
     return new KeyedHash(key);
   }
 
-  boolean hasKey() {
-    return key != null;
+  /** Tells keys apart without giving them away. It is 0 only if there is no key. */
+  long keyPrint() {
+    if (key == null) {
+      return 0;
+    }
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update("causeline hash key".getBytes(StandardCharsets.UTF_8));
+      return ByteBuffer.wrap(digest.digest(key)).getLong() | 1;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JVM has no SHA-256", e);
+    }
   }
 
   /** With no key, a value is unreadable: a hash that anyone can repeat would hide nothing. */

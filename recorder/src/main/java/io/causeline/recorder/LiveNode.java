@@ -52,6 +52,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   private long lastBatchAboutPeer = -1;
   private @Nullable ClusterClock clock;
   private @Nullable CapturePlan plan;
+  private KeyedHash hashOfPlan = KeyedHash.NONE;
   private boolean off;
   private @Nullable Encoder encoder;
   private Frame.@Nullable Goodbye goodbye;
@@ -75,8 +76,8 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
     uplink = new Uplink(this, spool, dialer, config.monitors());
   }
 
-  private static Identity unregistered(String name) {
-    return new Identity(name, TOKENS.nextLong(), 0, 0);
+  private Identity unregistered(String name) {
+    return new Identity(name, TOKENS.nextLong(), 0, 0, hash.keyPrint());
   }
 
   /** Does what is due, and returns when to come back unless a socket stirs first. */
@@ -159,8 +160,8 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
       Registration registration =
           new Registration(
               ++generation, identity.cluster(), identity.node(), trustedFrom, clock, ring);
-      encoder = new Encoder(scribe, registration, hash, spool.capacity() / 4, this::store);
-      encoder.use(plan, off);
+      encoder = new Encoder(scribe, registration, spool.capacity() / 4, this::store);
+      encoder.use(plan, hashOfPlan, off);
       encoder.confessStart(System.nanoTime() - openedAt);
       firstOutcome.countDown();
     }
@@ -206,7 +207,13 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   @Override
   public void welcomed(Frame.Welcome welcome) {
     if (clock == null) {
-      identity = new Identity(identity.name(), identity.token(), welcome.cluster(), welcome.node());
+      identity =
+          new Identity(
+              identity.name(),
+              identity.token(),
+              welcome.cluster(),
+              welcome.node(),
+              identity.keyPrint());
       long skew = config.clockSkewMicros() * 1000;
       clock = new ClusterClock(() -> System.nanoTime() + skew, welcome.joinedAt());
       if (folder != null) {
@@ -221,11 +228,31 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
     // After a move, a monitor that lags may offer an older plan.
     CapturePlan newest = plan == null || offered.version() > plan.version() ? offered : plan;
     boolean changed = !newest.equals(plan) || next.off() != off;
+    if (!newest.equals(plan)) {
+      hashOfPlan = hashFor(newest, next.keyPrint());
+    }
     plan = newest;
     off = next.off();
     if (changed && encoder != null && closeBy == null) {
-      encoder.use(newest, off);
+      encoder.use(newest, hashOfPlan, off);
     }
+  }
+
+  /** Under any key but the cluster's, a value would look different from its equal elsewhere. */
+  private KeyedHash hashFor(CapturePlan next, long clusterKeyPrint) {
+    long own = identity.keyPrint();
+    if (own != 0 && own == clusterKeyPrint) {
+      return hash;
+    }
+    if (!next.hashedFields().isEmpty() || !next.hashedKinds().isEmpty()) {
+      Log.warn(
+          "the values that the rules hash stay unchecked on "
+              + identity.name()
+              + (own == 0
+                  ? " until its agent has a hash-key"
+                  : ", because " + config.hashKey() + " is not the key that the cluster uses"));
+    }
+    return KeyedHash.NONE;
   }
 
   @Override

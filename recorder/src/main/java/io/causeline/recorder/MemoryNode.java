@@ -12,6 +12,7 @@ public final class MemoryNode {
       "for tests, and no secret".getBytes(StandardCharsets.UTF_8);
 
   private final Scribe scribe = new Scribe();
+  private final KeyedHash hash = new KeyedHash(HASH_KEY);
   private final ClusterClock clock;
   private final Encoder encoder;
   private final Recorder recorder;
@@ -28,8 +29,8 @@ public final class MemoryNode {
     clock = new ClusterClock(nanos, 0);
     setClock();
     Registration registration = new Registration(1, 1, node, 0, clock, new Ring(ringRecords));
-    encoder = new Encoder(scribe, registration, new KeyedHash(HASH_KEY), 1 << 30, batches);
-    encoder.use(plan, false);
+    encoder = new Encoder(scribe, registration, 1 << 30, batches);
+    encoder.use(plan, hash, false);
     recorder =
         new Recorder(
             scribe,
@@ -56,7 +57,7 @@ public final class MemoryNode {
   }
 
   public synchronized void use(CapturePlan plan, boolean off) {
-    encoder.use(plan, off);
+    encoder.use(plan, hash, off);
   }
 
   /** Does what a monitor's answer does: it ends the growth of the clock's error by drift. */

@@ -65,7 +65,9 @@ final class SpoolFile {
     OPEN.add(path);
     try {
       channel.lock();
-      file.append(new Frame.Hello(node.name(), node.token(), node.cluster(), node.node(), 0));
+      file.append(
+          new Frame.Hello(
+              node.name(), node.token(), node.cluster(), node.node(), 0, node.keyPrint()));
       file.helloBytes = channel.position();
       Files.move(draft, path);
       return file;
@@ -121,7 +123,8 @@ final class SpoolFile {
       }
       throw new ProtocolException("a frame is no batch");
     } catch (EOFException | ProtocolException | WireException endOfWhatIsWhole) {
-      return new Identity(hello.name(), hello.token(), hello.cluster(), hello.node());
+      return new Identity(
+          hello.name(), hello.token(), hello.cluster(), hello.node(), hello.keyPrint());
     }
   }
 

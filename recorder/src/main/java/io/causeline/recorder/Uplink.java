@@ -147,7 +147,8 @@ final class Uplink {
       lookUp = null;
       Identity own = source.identity();
       connection.send(
-          new Frame.Hello(own.name(), own.token(), own.cluster(), own.node(), spool.oldest()));
+          new Frame.Hello(
+              own.name(), own.token(), own.cluster(), own.node(), spool.oldest(), own.keyPrint()));
     }
   }
 

@@ -37,7 +37,7 @@ final class MockMonitor implements AutoCloseable {
     final Map<Integer, Frame.Goodbye> goodbyes = new ConcurrentHashMap<>();
     final AtomicInteger lastNode = new AtomicInteger();
     volatile long id = 77;
-    volatile Frame.Plan plan = new Frame.Plan(CapturePlan.EMPTY.encode(), false);
+    volatile Frame.Plan plan = new Frame.Plan(CapturePlan.EMPTY.encode(), false, 0);
     private final Map<Integer, ConcurrentNavigableMap<Long, byte[]>> batches =
         new ConcurrentHashMap<>();
 

@@ -180,7 +180,7 @@ class SenderTest {
   void followsANewPlan() throws IOException {
     started(config());
     CapturePlan next = new CapturePlan(5, List.of(), List.of(), List.of(), List.of(), List.of());
-    cluster.plan = new Frame.Plan(next.encode(), false);
+    cluster.plan = new Frame.Plan(next.encode(), false, 0);
     intake().sendToAll(cluster.plan);
     Await.until(
         "batches carry its version",

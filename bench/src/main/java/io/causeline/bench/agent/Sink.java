@@ -48,7 +48,7 @@ final class Sink implements AutoCloseable {
   private final AtomicInteger lastNode = new AtomicInteger();
 
   Sink() throws IOException, RuleException {
-    plan = new Frame.Plan(RuleCompiler.compile("bench", RULES).capturePlan(1).encode(), false);
+    plan = new Frame.Plan(RuleCompiler.compile("bench", RULES).capturePlan(1).encode(), false, 0);
     inBackground(
         () -> {
           while (true) {

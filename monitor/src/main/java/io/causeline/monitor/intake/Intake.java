@@ -1,6 +1,7 @@
 package io.causeline.monitor.intake;
 
 import io.causeline.ledger.Member;
+import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
 import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.check.Surroundings;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the agents that are connected to this monitor. One thread runs it. */
@@ -188,7 +190,7 @@ public final class Intake implements Repair.Spools {
     var unused =
         around
             .ledger()
-            .registerNode(run, hello.name())
+            .registerNode(run, hello.name(), hello.keyPrint())
             .whenCompleteAsync(
                 (node, failure) -> {
                   if (!sessions.containsKey(session.link)) {
@@ -265,8 +267,18 @@ public final class Intake implements Repair.Spools {
     if (rules.version() != session.planVersion || off != session.off) {
       session.planVersion = rules.version();
       session.off = off;
-      session.link.send(new Frame.Plan(rules.plan(), off));
+      session.link.send(new Frame.Plan(rules.plan(), off, keyPrint(rules.version())));
     }
+  }
+
+  /** A plan must go out with the hash key of its own version, which may not be the latest. */
+  private long keyPrint(int version) {
+    View view = around.ledger().view();
+    return Stream.concat(Stream.of(view.rules()), view.earlierRules().stream())
+        .filter(rules -> rules.version() == version)
+        .mapToLong(RuleSet::keyPrint)
+        .findFirst()
+        .orElse(0);
   }
 
   private void acknowledge(Session session, List<Peer> live) {

@@ -162,7 +162,7 @@ final class SimLedger {
     }
 
     @Override
-    public CompletableFuture<NodeState> registerNode(String run, String name) {
+    public CompletableFuture<NodeState> registerNode(String run, String name, long keyPrint) {
       return write(() -> register(run, name)).thenApply(done -> register(run, name));
     }
 

@@ -180,7 +180,7 @@ final class Workload {
     List<RuleSet.Installed> rules = new ArrayList<>();
     RULE_NAMES.forEach(
         name -> rules.add(new RuleSet.Installed(name, "", rules.size() + 1, 1, time, true)));
-    return new RuleSet(1, time, RULES, rules);
+    return new RuleSet(1, time, RULES, rules, 0);
   }
 
   void book() {

@@ -20,8 +20,9 @@ public sealed interface Frame {
    * @param cluster from an earlier {@link Welcome}, else 0
    * @param node from an earlier {@link Welcome}, else 0
    * @param oldestBatch the first batch that the agent can still send
+   * @param keyPrint the fingerprint of the agent's hash key; 0 if it has none
    */
-  record Hello(String name, long token, long cluster, int node, long oldestBatch)
+  record Hello(String name, long token, long cluster, int node, long oldestBatch, long keyPrint)
       implements Frame {}
 
   /**
@@ -53,8 +54,9 @@ public sealed interface Frame {
    *
    * @param plan an encoded capture plan
    * @param off whether the operator has switched this node off
+   * @param keyPrint the fingerprint of the only key that may hash values under this plan
    */
-  record Plan(byte[] plan, boolean off) implements Frame {}
+  record Plan(byte[] plan, boolean off, long keyPrint) implements Frame {}
 
   /** One encoded batch. */
   record Batch(byte[] bytes) implements Frame {}

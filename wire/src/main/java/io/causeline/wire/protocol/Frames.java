@@ -110,6 +110,7 @@ public final class Frames {
       out.writeLong(hello.cluster());
       out.writeInt(hello.node());
       out.writeLong(hello.oldestBatch());
+      out.writeLong(hello.keyPrint());
     } else if (frame instanceof Frame.Welcome welcome) {
       out.writeByte(WELCOME);
       out.writeLong(welcome.cluster());
@@ -127,6 +128,7 @@ public final class Frames {
     } else if (frame instanceof Frame.Plan plan) {
       out.writeByte(PLAN);
       out.writeBoolean(plan.off());
+      out.writeLong(plan.keyPrint());
       out.write(plan.plan());
     } else if (frame instanceof Frame.Goodbye goodbye) {
       out.writeByte(GOODBYE);
@@ -151,7 +153,8 @@ public final class Frames {
       case REFUSED -> new Frame.Refused(readReason(in), in.readUTF());
       case PLAN -> {
         boolean off = in.readBoolean();
-        yield new Frame.Plan(rest(in), off);
+        long keyPrint = in.readLong();
+        yield new Frame.Plan(rest(in), off, keyPrint);
       }
       case GOODBYE -> new Frame.Goodbye(in.readLong(), in.readBoolean(), in.readLong());
       default -> throw new ProtocolException("unknown frame type " + type);
@@ -174,7 +177,8 @@ public final class Frames {
       throw new ProtocolException(
           "the agent speaks protocol " + version + " and this monitor speaks " + VERSION);
     }
-    return new Frame.Hello(in.readUTF(), in.readLong(), in.readLong(), in.readInt(), in.readLong());
+    return new Frame.Hello(
+        in.readUTF(), in.readLong(), in.readLong(), in.readInt(), in.readLong(), in.readLong());
   }
 
   private static Frame.Reason readReason(DataInputStream in) throws IOException {
