@@ -103,7 +103,7 @@ final class Scene {
     for (Node node : nodes) {
       node.agent.flush();
       node.agent.setClock();
-      if (node.state.status() == Status.LIVE) {
+      if (node.state.status() == Status.LIVE && !node.delayed) {
         batches.addAll(node.unsent);
         node.unsent.clear();
       }
@@ -158,6 +158,9 @@ final class Scene {
     private final List<byte[]> unsent = new ArrayList<>();
     private final MemoryNode agent;
     private NodeState state;
+
+    /** Its batches are on their way, though it is live. */
+    boolean delayed;
 
     private Node(int id, String name) {
       agent = new MemoryNode(id, plan, 1 << 16, () -> now * 1_000, unsent::add);

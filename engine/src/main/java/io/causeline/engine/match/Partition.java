@@ -101,6 +101,7 @@ final class Partition {
     }
     entries.clear();
     if (lostTo != 0 && shed) {
+      oweSweep(shedFrom == 0, lostFrom);
       shedFrom = shedFrom == 0 ? lostFrom : Math.min(shedFrom, lostFrom);
       lose(shedFrom, lostTo);
       cover(new Blanket(lostFrom, lostTo, List.of(), "", "checking was shed under overload"));
@@ -141,7 +142,9 @@ final class Partition {
 
   boolean hasLost(Slot slot, long from, long to) {
     Intervals own = lossesBySlot.isEmpty() ? null : lossesBySlot.get(slot.name);
-    return losses.overlaps(from, to) || (own != null && own.overlaps(from, to));
+    // A loss that only grows brings no new sweep, so while it is shed the loss has no end.
+    boolean beingShed = shedFrom != 0 && to >= shedFrom;
+    return beingShed || losses.overlaps(from, to) || (own != null && own.overlaps(from, to));
   }
 
   void oweSweep(boolean owed, long from) {

@@ -16,7 +16,10 @@ import java.util.List;
 
 /** One thread's tools, and the round of visits that moves a partition up to the frontier. */
 final class Worker {
-  /** A sweep judges every open match, so losses that come close together share one. */
+  /**
+   * A sweep judges every open match, so losses that come close together share one. An old loss does
+   * not wait: it holds {@code checkedThrough} back at its start.
+   */
   private static final long SWEEP_EVERY = 1_500_000;
 
   private static final int FEW_KEYS = 500;
@@ -64,7 +67,7 @@ final class Worker {
         partition.acting
             && partition.sweepOwedFrom <= frontier
             && (frontier >= partition.sweptAt + SWEEP_EVERY
-                || partition.sweepOwedFrom == 0
+                || partition.sweepOwedFrom < frontier - 2 * SWEEP_EVERY
                 || partition.cells.size() < FEW_KEYS);
     if (sweeps || partition.waitingOn != coverage.complete()) {
       partition.waitingOn = coverage.complete();
