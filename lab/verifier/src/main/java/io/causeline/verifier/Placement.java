@@ -88,6 +88,10 @@ final class Placement {
         .count();
   }
 
+  private boolean leadsOn(Slot slot) {
+    return slot.options.intStream().anyMatch(event -> neighboursInLane(slot, run.lane(event)) > 0);
+  }
+
   void choose(String id, int event) {
     Slot slot = slot(id);
     if (slot.options.size() > 1) {
@@ -123,7 +127,9 @@ final class Placement {
     // Most sends carry the time of their step, so the other events are the better guide.
     Comparator<String> sendsLast =
         Comparator.comparing(id -> slot(id).described.kind() == Event.Kind.SEND);
-    for (String id : slots.keySet().stream().sorted(sendsLast).toList()) {
+    // Of two twins, the one that leads on in its lane has no choice, so it goes first.
+    Comparator<String> order = sendsLast.thenComparing(id -> !leadsOn(slot(id)));
+    for (String id : slots.keySet().stream().sorted(order).toList()) {
       int[] options = options(id);
       if (options.length == 0) {
         falsehoods.add("the log has no such event as " + slot(id).described);

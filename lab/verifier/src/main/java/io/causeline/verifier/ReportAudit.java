@@ -6,6 +6,7 @@ import io.causeline.verifier.Inquiry.Breach;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class ReportAudit {
   /** The inquiries that found the report's trigger, but no breach that fits it. */
   private final List<Inquiry> refuting = new ArrayList<>();
 
+  private final int readingCount;
   private @Nullable Reading chosen;
 
   /** A violation that the report could be about. */
@@ -35,7 +37,7 @@ final class ReportAudit {
     this.report = report;
     this.desk = desk;
     this.timeline = timeline;
-    placement = new Placement(report, new Descriptions(desk, timeline.clusterAhead));
+    placement = newPlacement();
     for (int event : placement.options(report.trigger())) {
       for (Trigger trigger : triggers.at(event, desk)) {
         if (hasBindingsOf(plan.rule(), trigger)) {
@@ -43,10 +45,11 @@ final class ReportAudit {
         }
       }
     }
+    readingCount = readings.size() > 1 ? putFittingReadingsFirst() : readings.size();
   }
 
   int readingCount() {
-    return readings.size();
+    return readingCount;
   }
 
   /** Takes the first reading whose violation has no report yet. Null if there is none. */
@@ -77,32 +80,54 @@ final class ReportAudit {
   }
 
   void checkChain(Tally tally) {
-    if (chosen != null) {
-      placement.choose(report.trigger(), chosen.inquiry.trigger.event());
-      if (chosen.partnerId != null) {
-        placement.choose(chosen.partnerId, chosen.breach.partner());
-      } else if (chosen.inquiry.plan.clause().negated()) {
-        Inquiry inquiry = chosen.inquiry;
-        report.matches().forEach(id -> placement.prefer(id, inquiry::mayCount));
+    checkChain(placement, chosen, (kind, why) -> fail(tally, kind, why));
+  }
+
+  private void checkChain(
+      Placement placed, @Nullable Reading reading, BiConsumer<Failure, String> faults) {
+    if (reading != null) {
+      placed.choose(report.trigger(), reading.inquiry.trigger.event());
+      if (reading.partnerId != null) {
+        placed.choose(reading.partnerId, reading.breach.partner());
+      } else if (reading.inquiry.plan.clause().negated()) {
+        report.matches().forEach(id -> placed.prefer(id, reading.inquiry::mayCount));
       }
     }
-    Chain chain = placement.finish();
-    chain.falsehoods.forEach(falsehood -> fail(tally, Failure.FALSE_LINK, falsehood));
-    if (chosen == null) {
+    Chain chain = placed.finish();
+    chain.falsehoods.forEach(falsehood -> faults.accept(Failure.FALSE_LINK, falsehood));
+    if (reading == null) {
       return;
     }
-    Inquiry inquiry = chosen.inquiry;
+    Inquiry inquiry = reading.inquiry;
     for (String id : report.matches()) {
       int event = chain.event(id);
       if (event == Run.NONE
           || inquiry.matches(event).stream().allMatch(match -> match.condition() == Answer.NO)) {
-        fail(tally, Failure.FALSE_LINK, "it lists " + id + " as a match, which it is not");
+        faults.accept(Failure.FALSE_LINK, "it lists " + id + " as a match, which it is not");
       }
     }
     new ChainDuties(report, chain, inquiry, desk, timeline::mayBeLost)
-        .lacking(chosen.breach).stream()
+        .lacking(reading.breach).stream()
             .findFirst()
-            .ifPresent(lack -> fail(tally, Failure.SHORT_CHAIN, lack));
+            .ifPresent(lack -> faults.accept(Failure.SHORT_CHAIN, lack));
+  }
+
+  /** Twins may differ in their causes alone, so the readings that fit the whole chain go first. */
+  private int putFittingReadingsFirst() {
+    List<Reading> fitting = readings.stream().filter(this::fitsChain).toList();
+    readings.removeAll(fitting);
+    readings.addAll(0, fitting);
+    return fitting.isEmpty() ? readings.size() : fitting.size();
+  }
+
+  private boolean fitsChain(Reading reading) {
+    List<Failure> faults = new ArrayList<>();
+    checkChain(newPlacement(), reading, (kind, why) -> faults.add(kind));
+    return faults.isEmpty();
+  }
+
+  private Placement newPlacement() {
+    return new Placement(report, new Descriptions(desk, timeline.clusterAhead));
   }
 
   private void addReadings(Inquiry inquiry) {
