@@ -40,6 +40,28 @@ class LongLookBackTest {
     assertThat(scene.gaps()).isEmpty();
   }
 
+  @Test
+  void aSequenceIsStillATriggerAtADeadlineAnHourLater() throws RuleException {
+    Scene scene =
+        new Scene(
+            """
+            rule paid-then-released {
+              when Payment sends Ack(shipment: s) then Dock sends Release(shipment: s)
+              must be followed by Truck sends Confirm(shipment: s) within 1h
+            }
+            """);
+    Sent passed = scene.east.start("Payment", 7).wakes().sends(new Ack(7));
+    for (int hop = 0; hop < 30; hop++) {
+      passed = scene.west.start("Relay", hop).receives(passed).sends("on");
+    }
+    scene.pass(ofSeconds(30));
+    scene.east.start("Dock", 1).receives(passed).sends(new Release(7));
+    scene.pass(ofHours(1).plusMinutes(1));
+
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.reports()).singleElement().matches(report -> report.complete());
+  }
+
   @ParameterizedTest(name = "it moves after {0} hours")
   @ValueSource(ints = {0, 12, 24})
   void anAckADayOldCountsAfterItsEntityHasMoved(int hours) throws RuleException {

@@ -40,7 +40,7 @@ public final class NodeLog {
 
   long nextBatch;
   boolean readable;
-  long latestClock;
+  public long latestClock;
 
   /** Entities started and not stopped, where the stream was read from its beginning. */
   long liveEntities;

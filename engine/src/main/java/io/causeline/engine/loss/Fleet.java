@@ -116,12 +116,12 @@ public final class Fleet {
     if (since != null && !(silent && since == state.since())) {
       announced.remove(node.id);
       // This copy has vouched up to its frontier on the strength of the open gap.
-      long end =
-          state.status() == Status.GONE
-              ? state.since()
-              : Math.max(state.since(), coverage.frontier);
+      boolean gone = state.status() == Status.GONE;
+      long end = gone ? state.since() : Math.max(state.since(), coverage.frontier);
       gaps.silence(node, since + 1, since, end);
-      endSilence(node, end);
+      if (!gone) {
+        endSilence(node, end);
+      }
     }
     if (silent && announced.putIfAbsent(node.id, state.since()) == null) {
       gaps.silence(node, state.since() + 1, state.since(), Long.MAX_VALUE);
@@ -160,7 +160,14 @@ public final class Fleet {
     }
     for (NodeState state : behind) {
       NodeLog node = log.node(state.id());
-      long announced = state.status() == Status.SILENT ? state.since() : 0;
+      // A node that is gone stays so, and its last silence can share the id that the ledger gave
+      // it.
+      long announced =
+          switch (state.status()) {
+            case SILENT -> state.since();
+            case GONE -> node.watermark;
+            case LIVE, EXITED -> 0;
+          };
       Silence silence = silences.get(node.id);
       if (silence == null) {
         coverage.noteNewLoss(node.watermark + 1);

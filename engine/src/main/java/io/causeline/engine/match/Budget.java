@@ -20,6 +20,15 @@ final class Budget {
     return paidOffAt > now + creditMicros;
   }
 
+  /** Counts one use, allowed or not, so that none is allowed while they come too fast. */
+  boolean isRare(long now) {
+    boolean rare = !isSpent(now);
+    if (!isSpent(now + SECOND)) {
+      spend(1, now);
+    }
+    return rare;
+  }
+
   void spend(long amount, long now) {
     paidOffAt = Math.max(paidOffAt, now) + amount * SECOND / perSecond;
   }

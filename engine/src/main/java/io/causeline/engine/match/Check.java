@@ -40,6 +40,9 @@ final class Check {
   /** In a flood of suspects the first few say it all: one costs three seconds' worth. */
   final Budget suspectBudget = new Budget(1, 60);
 
+  /** Triggers whose keys are listed although {@link #losesAllKeysAlike}. */
+  final Budget alikeKeyBudget = new Budget(5, 4);
+
   /** How many monitors' usual share of the partitions this engine acts for; at least 1. */
   int shares = 1;
 
@@ -84,6 +87,13 @@ final class Check {
   /** Whether the key's last event ends the window. */
   boolean closesWithHistory() {
     return !clause.relation().backward() && !hasTime() && !hasSteps();
+  }
+
+  /**
+   * Whether a loss leaves every trigger near it unchecked, so that listing keys narrows nothing.
+   */
+  boolean losesAllKeysAlike() {
+    return clause.negated() && rule.history() == null && !hasSteps() && earlier.isEmpty();
   }
 
   /** How long after its trigger a violation can be settled. */

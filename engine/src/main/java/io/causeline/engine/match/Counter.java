@@ -35,6 +35,7 @@ final class Counter {
   private final Set<@Nullable Object> sureValues = new HashSet<>();
   private final Set<@Nullable Object> possibleValues = new HashSet<>();
   private final Ruling doubts = new Ruling();
+  private boolean doubtsOnlyUnseen;
   private Answer best = Answer.NO;
   private LongArrayList path = new LongArrayList();
   private long work;
@@ -68,6 +69,7 @@ final class Counter {
     sureValues.clear();
     possibleValues.clear();
     doubts.reset(0);
+    doubtsOnlyUnseen = true;
     int possible = 0;
     for (int at = 0; at < candidates.size(); at++) {
       int cell = candidates.getInt(at);
@@ -87,6 +89,7 @@ final class Counter {
     ruling.unmatched = possible == 0;
     if ((distinct ? possibleValues.size() : possible) >= clause.count()) {
       ruling.doubt(doubts.doubt, doubts.cause);
+      ruling.looksMatched = doubtsOnlyUnseen;
     }
     return false;
   }
@@ -154,6 +157,7 @@ final class Counter {
     Fact fact = view.fact(cell);
     if (fact == null) {
       possibleValues.add(new Object());
+      doubtsOnlyUnseen = false;
       return unsure(Answer.UNKNOWN, coverage.unknownAt(view.cells.clock(cell)), Cause.LOSS);
     }
     best = Answer.NO;
@@ -321,6 +325,7 @@ final class Counter {
   private Answer unsure(Answer answer, Doubt doubt, Cause cause) {
     if (answer == Answer.UNKNOWN) {
       doubts.doubt(doubt, cause);
+      doubtsOnlyUnseen &= cause == Cause.LOSS;
     }
     return answer;
   }

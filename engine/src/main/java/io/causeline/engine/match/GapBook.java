@@ -5,14 +5,11 @@ import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.FleetGaps;
 import io.causeline.engine.loss.Ids;
 import io.causeline.report.Gap;
-import io.causeline.report.Report;
 import io.causeline.report.Times;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,37 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class GapBook {
   private static final long SECOND = 1_000_000;
 
-  /** Past this many keys in a second, a gap covers all of its rule's triggers in its time. */
-  private static final int KEYS_MAX = 1_000;
-
-  private static final int SUSPECTS_MAX = 20;
-  private static final int REMEMBERED_MAX = 10_000;
-
   private final Plan plan;
   private final Coverage coverage;
   private final FleetGaps fleetGaps;
-  private final Map<Bucket, Tally> tallies = new LinkedHashMap<>();
-  private final Set<Tally> changed = new LinkedHashSet<>();
+  private final Map<Subject, TriggerGaps> triggers = new LinkedHashMap<>();
   private final Map<String, Gap> blankets = new LinkedHashMap<>();
 
-  private record Bucket(String rule, Ruling.Cause cause, long second) {}
-
-  /** The triggers of one bucket. The lists hold only what has not been said yet. */
-  private static final class Tally {
-    final Bucket bucket;
-    final String reason;
-    final Set<Map<String, Object>> keys = new LinkedHashSet<>();
-    final List<Report> suspects = new ArrayList<>();
-    long from = Long.MAX_VALUE;
-    long to;
-    int keyCount;
-    int suspectCount;
-
-    Tally(Bucket bucket, String reason) {
-      this.bucket = bucket;
-      this.reason = reason;
-    }
-  }
+  private record Subject(String rule, Ruling.Cause cause) {}
 
   GapBook(Plan plan, Coverage coverage, FleetGaps fleetGaps) {
     this.plan = plan;
@@ -59,29 +32,18 @@ final class GapBook {
   }
 
   void add(Output.Unchecked trigger) {
-    Tally tally =
-        tallies.computeIfAbsent(
-            new Bucket(trigger.rule(), trigger.cause(), trigger.clock() / SECOND), this::open);
-    tally.from = Math.min(tally.from, trigger.clock());
-    tally.to = Math.max(tally.to, trigger.clock());
-    tally.keyCount = trigger.key() == null ? KEYS_MAX + 1 : tally.keyCount + 1;
-    if (trigger.key() != null && tally.keyCount <= KEYS_MAX) {
-      tally.keys.add(trigger.key());
-    }
-    if (trigger.suspect() != null && tally.suspectCount++ < SUSPECTS_MAX) {
-      tally.suspects.add(trigger.suspect());
-    }
-    changed.add(tally);
-    if (tallies.size() > REMEMBERED_MAX) {
-      tallies.remove(tallies.keySet().iterator().next());
-    }
+    Ruling.Cause cause = trigger.cause();
+    triggers
+        .computeIfAbsent(
+            new Subject(trigger.rule(), cause),
+            subject -> new TriggerGaps(subject.rule(), cause, coverage, () -> reason(cause)))
+        .add(trigger);
   }
 
-  private Tally open(Bucket bucket) {
+  private String reason(Ruling.Cause cause) {
     String culprit =
-        bucket.cause() == Ruling.Cause.LOSS ? fleetGaps.latestReason(coverage.frontier()) : null;
-    return new Tally(
-        bucket, bucket.cause().text + (culprit == null ? "" : " (latest loss: " + culprit + ")"));
+        cause == Ruling.Cause.LOSS ? fleetGaps.latestReason(coverage.frontier()) : null;
+    return cause.text + (culprit == null ? "" : " (latest loss: " + culprit + ")");
   }
 
   /**
@@ -104,12 +66,13 @@ final class GapBook {
     rulesByStart.forEach(
         (from, rules) -> {
           String id = Ids.of(blanket.reason(), blanket.node(), rules, blanket.to() / (2 * SECOND));
+          long skew = coverage.clocks.skewSince(from);
           Gap gap =
-              gap(
+              new Gap(
                   id,
                   rules,
-                  from,
-                  blanket.to(),
+                  Times.instant(from - skew),
+                  Times.instant(blanket.to() + skew),
                   blanket.reason(),
                   blanket.node().isEmpty() ? null : List.of(blanket.node()),
                   null,
@@ -122,46 +85,7 @@ final class GapBook {
   List<Gap> take() {
     List<Gap> gaps = new ArrayList<>(blankets.values());
     blankets.clear();
-    for (Tally tally : changed) {
-      Bucket bucket = tally.bucket;
-      gaps.add(
-          gap(
-              Ids.of(bucket.rule(), bucket.cause(), bucket.second()),
-              List.of(bucket.rule()),
-              tally.from,
-              tally.to,
-              tally.reason,
-              null,
-              tally.keyCount > KEYS_MAX ? null : List.copyOf(tally.keys),
-              null,
-              List.copyOf(tally.suspects)));
-      tally.keys.clear();
-      tally.suspects.clear();
-    }
-    changed.clear();
+    triggers.values().removeIf(subject -> !subject.take(gaps));
     return gaps;
-  }
-
-  private Gap gap(
-      String id,
-      List<String> rules,
-      long from,
-      long to,
-      String reason,
-      @Nullable List<String> nodes,
-      @Nullable List<Map<String, Object>> keys,
-      @Nullable List<Integer> ranges,
-      List<Report> suspects) {
-    long skew = coverage.clocks.skewSince(from);
-    return new Gap(
-        id,
-        rules,
-        Times.instant(from - skew),
-        Times.instant(to + skew),
-        reason,
-        nodes,
-        keys,
-        ranges,
-        suspects);
   }
 }

@@ -22,6 +22,7 @@ final class Output {
       String rule,
       Ruling.Cause cause,
       long clock,
+      int partition,
       @Nullable Map<String, Object> key,
       @Nullable Report suspect) {}
 
@@ -34,7 +35,7 @@ final class Output {
   /** Triples of an actor's address, and the partition and key to wake at its next step. */
   final LongArrayList watches = new LongArrayList();
 
-  /** Keys that gaps may name. Past it, a gap covers all of its rule's triggers in its time. */
+  /** Keys that gaps may name. Past it, a gap names only their key ranges. */
   final Budget keyBudget = new Budget(2_000, 15);
 
   private long[] counts = new long[0];

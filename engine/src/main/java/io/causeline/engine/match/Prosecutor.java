@@ -329,7 +329,11 @@ final class Prosecutor {
       view.cells.set(bare.cell, Cells.UNSURE, true);
       keepUntil(1);
     } else if (!ruling.closed || ruling.settledAt > view.partition.coveredByOthers) {
-      boolean suspect = ruling.closed && !bare.check.clause.negated() && ruling.cause != Cause.LATE;
+      boolean suspect =
+          ruling.closed
+              && !bare.check.clause.negated()
+              && !ruling.looksMatched
+              && ruling.cause != Cause.LATE;
       Trial trial =
           suspect && !bare.check.suspectBudget.isSpent(coverage.frontier())
               ? triggers.withValues(bare)
@@ -417,10 +421,12 @@ final class Prosecutor {
     boolean first = !view.cells.is(cell, Cells.FLAGGED);
     if (view.partition.acting && (first || suspect != null)) {
       // In a flood, naming each key would cost more than checking did.
-      Trial named =
-          trial == null || output.keyBudget.isSpent(coverage.frontier())
-              ? null
-              : triggers.withValues(trial);
+      boolean flood =
+          output.keyBudget.isSpent(coverage.frontier())
+              || (cause == Cause.LOSS
+                  && check.losesAllKeysAlike()
+                  && !check.alikeKeyBudget.isRare(coverage.frontier()));
+      Trial named = trial == null || flood ? null : triggers.withValues(trial);
       output.keyBudget.spend(named == null ? 0 : 1, coverage.frontier());
       Map<String, Object> key =
           named == null ? Map.of() : Evidence.named(named, check.clause.indexKey());
@@ -429,6 +435,7 @@ final class Prosecutor {
               check.rule.name(),
               cause,
               view.cells.clock(cell),
+              view.partition.number,
               key.isEmpty() ? null : key,
               suspect));
       view.cells.set(cell, Cells.FLAGGED, true);

@@ -65,6 +65,9 @@ final class Ruling {
   /** Whether every event in the window so far surely does not count. */
   boolean unmatched;
 
+  /** Whether enough events count, unless something unseen came between or ended the window. */
+  boolean looksMatched;
+
   /** The step count to keep for the next judging. */
   long state;
 
@@ -80,6 +83,7 @@ final class Ruling {
     lastStep = Stamp.NONE;
     stepsKnown = true;
     unmatched = false;
+    looksMatched = false;
     state = oldState;
   }
 

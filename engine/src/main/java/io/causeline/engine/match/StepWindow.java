@@ -78,13 +78,17 @@ final class StepWindow {
     long last = event.onStrand ? latest(trial.address).of(trial.address) : record;
     lastWalk =
         walk(last, Math.max(trial.clock, Stamp.clock(state) + 1), event.clock, record, room + 1);
+    Answer inTime;
     if (steps.size() <= room) {
-      boolean blind = event.onStrand && coverage.links(trial.clock, event.clock) != Doubt.NONE;
-      return lastWalk == Doubt.NONE && !blind ? Answer.YES : Answer.UNKNOWN;
+      inTime = lastWalk == Doubt.NONE ? Answer.YES : Answer.UNKNOWN;
+    } else if (Stamp.index(state) > 0) {
+      inTime = Answer.NO;
+    } else {
+      inTime = search.before(trial.record, steps.topLong(), null).not();
     }
-    return Stamp.index(state) > 0
-        ? Answer.NO
-        : search.before(trial.record, steps.topLong(), null).not();
+    // While a continuation runs, its actor may be taking steps on a node that has not been read.
+    boolean blind = event.onStrand && coverage.links(trial.clock, event.clock) != Doubt.NONE;
+    return blind ? inTime.and(Answer.UNKNOWN) : inTime;
   }
 
   /** Whether {@link #admits} could not tell only because a hand-off is still arriving. */
@@ -252,7 +256,7 @@ final class StepWindow {
         if (earlierLife != Doubt.NONE) {
           return earlierLife;
         }
-        record = handOffs.across(at);
+        record = handOffs.across(at, from);
       }
     }
     return Doubt.NONE;

@@ -25,13 +25,16 @@ public final class HandOffs {
   /**
    * For a stop, the start that follows it; for a start, the stop before it. The result is {@link
    * Stamp#NONE} if the log has none, and {@link Stamp#UNKNOWN} if their order is in doubt.
+   *
+   * @param since incarnations on a node that had ended by this time are of no concern
    */
-  public long across(Vertex edge) {
+  public long across(Vertex edge, long since) {
     Incarnations incarnations = index.incarnations(index.stripe(edge.actor));
     if (!graph.isEntity(edge) || incarnations.livedOnce(edge.actor)) {
       return Stamp.NONE;
     }
     List<Vertex> known = incarnations.of(edge.actor);
+    known.removeIf(other -> hadEnded(other, since));
     boolean forward = edge.kind == RecordKind.STOP;
     Vertex nearest = null;
     for (Vertex other : known) {
@@ -53,6 +56,12 @@ public final class HandOffs {
     return nearest == null ? Stamp.NONE : nearest.kind != edge.kind ? nearest.id : Stamp.UNKNOWN;
   }
 
+  private boolean hadEnded(Vertex edge, long by) {
+    NodeLog node = graph.log().find(Stamp.node(edge.id));
+    return node != null
+        && Math.max(node.endedAt, node.latestClock) < by - coverage.clocks.skewSince(edge.clock);
+  }
+
   /** Whether a record's actor moved, about these times, faster than the clocks can order. */
   public boolean movedUnordered(long record, long from, long to) {
     Vertex on = graph.vertex(record);
@@ -61,7 +70,7 @@ public final class HandOffs {
         && edges(on.actor).stream()
             .filter(edge -> edge.kind == RecordKind.STOP)
             .filter(stop -> stop.clock >= from - skew && stop.clock - skew <= to)
-            .anyMatch(stop -> across(stop) == Stamp.UNKNOWN);
+            .anyMatch(stop -> across(stop, 0) == Stamp.UNKNOWN);
   }
 
   /** The known starts and stops of an entity that has lived more than once. */

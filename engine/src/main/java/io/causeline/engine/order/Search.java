@@ -176,7 +176,7 @@ public final class Search {
   }
 
   private boolean offerHandOff(Side side, int visit) {
-    long other = handOffs.across(expanding);
+    long other = handOffs.across(expanding, from.clock);
     edgeInDoubt |= other == Stamp.UNKNOWN;
     return offer(side, other, visit);
   }

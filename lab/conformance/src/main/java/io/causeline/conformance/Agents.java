@@ -1,6 +1,7 @@
 package io.causeline.conformance;
 
 import io.causeline.conformance.Recording.Entry;
+import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Role;
@@ -27,6 +28,9 @@ final class Agents {
   final long end;
 
   final long rulesInstalledAt;
+
+  /** When the last node was removed from its cluster, or {@code Long.MAX_VALUE}. */
+  final long removedAt;
 
   /** What reaches the engine, in order of arrival. */
   final List<Arrival> arrivals = new ArrayList<>();
@@ -68,6 +72,7 @@ final class Agents {
     for (int node = 1; node <= recording.nodes.size(); node++) {
       dropRecords(node);
     }
+    removedAt = twists.contains(Twist.REMOVED_NODE) ? removalTime() : Long.MAX_VALUE;
     int faulty = 1 + dice.below(recording.nodes.size());
     long frozenAt = twists.contains(Twist.FROZEN_NODES) ? firstLull(all) : Long.MAX_VALUE;
     for (int node = 1; node <= recording.nodes.size(); node++) {
@@ -81,9 +86,21 @@ final class Agents {
                     ? sent
                     : new Arrival(Math.max(sent.at, resumed), sent.node, sent.batch));
       }
-      deliver(node, batches, node == faulty);
+      if (node == recording.nodes.size() && removedAt != Long.MAX_VALUE) {
+        long unsentFrom = removedAt - tickMicros * dice.pick(0, 10, 40);
+        batches.removeIf(sent -> sent.at > unsentFrom || BatchHeader.read(sent.batch).last());
+      }
+      if (!batches.isEmpty()) {
+        deliver(node, batches, node == faulty);
+      }
     }
     arrivals.sort(Comparator.comparingLong(Arrival::at));
+  }
+
+  private long removalTime() {
+    List<Entry> entries = recording.nodes.get(recording.nodes.size() - 1);
+    long died = entries.stream().mapToLong(entry -> entry.clock).max().orElseThrow();
+    return died + clockError + tickMicros * dice.pick(0, 1, 10);
   }
 
   /** The clock of the last record before the run froze, if it did. */

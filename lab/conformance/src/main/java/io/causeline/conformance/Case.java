@@ -30,7 +30,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
 
   static Case of(long seed) {
     var dice = new Dice(seed, "case");
-    Set<Twist> twists = Twist.draw(dice, new Dice(seed, "installation"));
+    Set<Twist> twists = Twist.draw(seed, dice);
     // A slow run goes on well after its silent node has come back.
     int slowest = twists.contains(Twist.SILENT_NODE) ? 100_000 : 1_000;
     long tickMicros = dice.pick(1_000, slowest, 10_000, 40_000);

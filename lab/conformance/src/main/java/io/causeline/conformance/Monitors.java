@@ -136,7 +136,7 @@ final class Monitors {
 
   private void setStatus(int id, Status status, long since) {
     NodeState old = roster.get(id - 1);
-    if (old.status() != status) {
+    if (old.status() != status && old.status() != Status.GONE) {
       roster = new ArrayList<>(roster);
       roster.set(id - 1, new NodeState(id, old.name(), old.joinedAt(), status, since));
     }
@@ -148,6 +148,9 @@ final class Monitors {
       if (node.status() == Status.LIVE && now - watermarks[node.id() - 1] >= SILENT_AFTER_MICROS) {
         setStatus(node.id(), Status.SILENT, watermarks[node.id() - 1]);
       }
+    }
+    if (now > agents.removedAt && dice.percent(30)) {
+      setStatus(roster.size(), Status.GONE, agents.removedAt);
     }
     if (now >= agents.rulesInstalledAt - agents.clockError && !installed.isEmpty()) {
       engines.forEach(each -> each.install(List.copyOf(installed)));

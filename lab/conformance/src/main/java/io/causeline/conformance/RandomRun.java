@@ -47,6 +47,7 @@ final class RandomRun {
   private final long tickMicros;
   private final int hubPercent;
   private final List<TruthLog> logs = new ArrayList<>();
+  private final List<TruthLog> living = new ArrayList<>();
   private final Map<Long, Life> entities = new HashMap<>();
   private final List<Life> workers = new ArrayList<>();
   private final List<Long> openKeys = new ArrayList<>();
@@ -66,6 +67,7 @@ final class RandomRun {
   private static final class Life {
     final TruthLog log;
     final int lane;
+    long startedAt;
     boolean busy;
     boolean stopped;
 
@@ -86,13 +88,19 @@ final class RandomRun {
       logs.add(TruthLog.inMemory(logs.size(), "n" + (logs.size() + 1), SCHEMA, this::tick));
     }
     logs.forEach(log -> workers.add(new Life(log, log.start(WORKER, workers.size()))));
+    living.addAll(logs);
     hub = new Life(logs.get(0), logs.get(0).start(HUB, 0));
   }
 
   /** A run with fewer events is the beginning of one with more. */
   static Truth of(long seed, Set<Twist> twists, long tickMicros, int events) {
     var run = new RandomRun(new Dice(seed, "run"), twists, tickMicros);
+    int removedAfter =
+        twists.contains(Twist.REMOVED_NODE) ? new Dice(seed, "removal").pick(15, 30, 60) : events;
     while (run.events < events) {
+      if (run.events >= removedAfter && run.logs.size() > 1) {
+        run.living.remove(run.logs.get(run.logs.size() - 1));
+      }
       run.advance();
     }
     try {
@@ -128,11 +136,11 @@ final class RandomRun {
     if (openKeys.isEmpty() || (openKeys.size() < 3 && dice.percent(4))) {
       openKeys.add(keys++);
       if (!twists.contains(Twist.UNTRUE_HISTORY) || dice.percent(70)) {
-        dice.pick(logs).rootSend(OPEN, keys - 1, 0, serial++);
+        dice.pick(living).rootSend(OPEN, keys - 1, 0, serial++);
       }
     } else if (pending.isEmpty() || dice.percent(8)) {
       long key = dice.pick(openKeys);
-      route(dice.pick(logs).rootSend(dice.pick(TYPES), key, dice.below(3), serial++), key);
+      route(dice.pick(living).rootSend(dice.pick(TYPES), key, dice.below(3), serial++), key);
     } else {
       int next = dice.below(dice.percent(60) ? Math.min(2, pending.size()) : pending.size());
       BooleanSupplier action = pending.remove(next);
@@ -142,10 +150,16 @@ final class RandomRun {
     }
   }
 
-  private void later(Runnable action) {
+  private boolean isDead(TruthLog node) {
+    return !living.contains(node);
+  }
+
+  private void later(TruthLog node, Runnable action) {
     pending.add(
         () -> {
-          action.run();
+          if (!isDead(node)) {
+            action.run();
+          }
           return true;
         });
   }
@@ -159,7 +173,7 @@ final class RandomRun {
     for (int left = dice.pick(0, 1, 1, 1, 1, 1, 1, 1, 1, 2); left > 0; left--) {
       if (!askers.isEmpty() && dice.percent(30)) {
         Asker asker = askers.remove(dice.below(askers.size()));
-        later(() -> resume(asker, isUsable(key) ? send : EventIds.NONE, key));
+        later(asker.log, () -> resume(asker, isUsable(key) ? send : EventIds.NONE, key));
       } else if (dice.percent(hubPercent)) {
         pending.add(() -> !isUsable(key) || deliver(hub, send, key));
       } else if (dice.percent(30)) {
@@ -174,16 +188,21 @@ final class RandomRun {
 
   private Life entity(long id) {
     Life life = entities.get(id);
-    if (life == null || life.stopped) {
-      TruthLog log = dice.pick(logs);
+    if (life == null || life.stopped || isDead(life.log)) {
+      // The log cannot show the order of two incarnations that start at one clock reading.
+      now += life != null && life.startedAt == now ? 1 : 0;
+      TruthLog log = dice.pick(living);
       life = new Life(log, log.start(ENTITY, id));
+      life.startedAt = now;
       entities.put(id, life);
     }
     return life;
   }
 
   private boolean deliver(Life to, long send, long key) {
-    if (to.busy) {
+    if (isDead(to.log)) {
+      return true;
+    } else if (to.busy) {
       return false;
     } else if (to.stopped) {
       to.log.deadLetter(send);
@@ -200,7 +219,7 @@ final class RandomRun {
       return;
     }
     if (dice.percent(25)) {
-      later(() -> act(actor, head, key, actions));
+      later(actor.log, () -> act(actor, head, key, actions));
       return;
     }
     int choice = dice.below(100);
@@ -213,7 +232,7 @@ final class RandomRun {
       spawn(actor, key);
     } else if (choice < 18) {
       long resumed = dice.percent(75) ? head : EventIds.NONE;
-      pending.add(() -> actor.stopped || aside(actor, resumed, key));
+      pending.add(() -> actor.stopped || isDead(actor.log) || aside(actor, resumed, key));
     } else {
       emit(actor.log, actor.lane, actor, key);
     }
@@ -231,6 +250,7 @@ final class RandomRun {
   private void spawn(Life parent, long key) {
     long spawn = parent.log.send(parent.lane, Schema.SPAWN);
     later(
+        parent.log,
         () -> {
           int id = twists.contains(Twist.REUSED_NAMES) ? dice.below(2) : workers.size();
           var child = new Life(parent.log, parent.log.start(WORKER, id, spawn));
@@ -244,13 +264,13 @@ final class RandomRun {
     int choice = dice.below(100);
     if (choice < 7) {
       long setUp = log.send(lane, Schema.TIMER);
-      later(() -> emit(log, log.continuation(lane, setUp), null, inherited));
+      later(log, () -> emit(log, log.continuation(lane, setUp), null, inherited));
     } else if (choice < 14) {
       askers.add(new Asker(log, lane, log.send(lane, Schema.CALLBACK)));
     } else if (choice < 20 && !askers.isEmpty()) {
       Asker asker = askers.remove(dice.below(askers.size()));
       long completion = log.send(lane, Schema.COMPLETION);
-      later(() -> resume(asker, completion, inherited));
+      later(asker.log, () -> resume(asker, completion, inherited));
     } else if (!openKeys.isEmpty()) {
       long key = dice.percent(80) && isUsable(inherited) ? inherited : dice.pick(openKeys);
       if (choice < 24 && actor != null && openKeys.remove(key)) {
