@@ -10,6 +10,7 @@ import io.causeline.ledger.RaftLedger;
 import io.causeline.monitor.check.Checker;
 import io.causeline.monitor.check.DiskCheckpoints;
 import io.causeline.monitor.check.MappedState;
+import io.causeline.monitor.check.Outages;
 import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.check.Surroundings;
 import io.causeline.monitor.intake.Exchange;
@@ -113,7 +114,15 @@ public final class Monitor implements AutoCloseable {
     Rulebook rulebook = new Rulebook(workers.pool("rules", 1), counters);
     Surroundings around =
         new Surroundings(
-            Monitor::monotonic, clock, ledger, rulebook, openLog(), peers, links, counters);
+            Monitor::monotonic,
+            clock,
+            ledger,
+            new Outages(ledger, clock),
+            rulebook,
+            openLog(),
+            peers,
+            links,
+            counters);
     Checker checker = checker(around);
     Figures figures = new Figures(around);
     Executor reader = workers.droppingWhenBehind("log-reader", 256);

@@ -8,12 +8,14 @@ import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Peers.Peer;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Keys;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +41,10 @@ public final class Checker {
   /** The findings of one round are all in memory at once, so a round covers only so much time. */
   private static final long ROUND_MICROS_MAX = 500_000;
 
+  /** A returning node's backlog may hold the other nodes up by this much. */
+  private static final long BACKLOG_FIRST_LAG_MICROS = 1_000_000;
+
   private static final long ROSTER_STALE_MICROS = 200_000;
-  private static final long STEADY_MICROS = 1_500_000;
 
   private final Surroundings around;
   private final Peers peers;
@@ -65,6 +69,9 @@ public final class Checker {
     final Feed feed;
     int rulesVersion = -1;
     long skippedTo;
+
+    /** When it last ran out of batches, on the monotonic clock; null while it has more. */
+    @Nullable Long idleSince;
 
     /** How far behind the other monitors it began. */
     final long replay;
@@ -124,6 +131,10 @@ public final class Checker {
   }
 
   private boolean drive(Run current, View view, boolean ready) {
+    if (current.idleSince != null) {
+      current.overload.idled(Math.max(0, around.monotonic().getAsLong() - current.idleSince));
+      current.idleSince = null;
+    }
     long now = around.clock().now();
     List<Peer> live = peers.live();
     Engine engine = current.engine;
@@ -145,9 +156,8 @@ public final class Checker {
       long firstJoin = view.roster().isEmpty() ? now : view.roster().get(0).joinedAt();
       boolean logHasAll = firstJoin >= Math.max(current.feed.from(), now - own.stepLogMicros() / 2);
       boolean behind = own.acting() != 0 && now - own.position() > ROUND_MICROS_MAX;
-      var situation = new Holdings.Situation(current.overload.lightened(), behind, logHasAll);
+      var situation = new Holdings.Situation(current.overload.capacity(), behind, logHasAll);
       current.partitions.arrange(peers.members(), own, standings, situation, view, now);
-      current.partitions.shedShare(current.overload.shedShare());
     }
     relieve(current, view, live, ready, now);
 
@@ -163,6 +173,9 @@ public final class Checker {
     if (behindOthers > LOST_MICROS + current.replay
         || (current.feed.takeMissed() && behindOthers > 0)) {
       abandon("it fell too far behind the other monitors");
+    }
+    if (!more && !outbox.full()) {
+      current.idleSince = around.monotonic().getAsLong();
     }
     return more;
   }
@@ -184,43 +197,43 @@ public final class Checker {
   private boolean feed(Run current, List<Peer> live, View view, long now) {
     long limit = Math.min(now, view.rosterTime() + PAST_ROSTER_MICROS);
     long awaited = current.feed.awaited(view.roster());
-    if (current.feed.position() >= awaited) {
-      // Waiting for a node is no sign of overload.
-      current.overload.interrupted();
-    }
     long horizon = current.feed.horizon(view.roster(), live, Math.min(limit, awaited));
     long deadline = around.monotonic().getAsLong() + TICK_MICROS;
     long farEnough = current.feed.position() + ROUND_MICROS_MAX;
+    boolean backlogFirst = now - current.feed.position() < BACKLOG_FIRST_LAG_MICROS;
+    int givenUp = current.feed.giveUpOldBacklogs();
+    if (givenUp > 0) {
+      around.counters().warn(Count.SKIPS, "no time for the backlog of " + givenUp + " nodes");
+    }
     do {
       List<byte[]> batches =
           current.feed.next(
-              horizon, current.engine.progress(), view.roster().size(), current.rulesVersion);
+              horizon,
+              current.engine.progress(),
+              backlogFirst,
+              view.roster().size(),
+              current.rulesVersion);
       if (batches.isEmpty()) {
         return false;
       }
       current.engine.ingest(batches);
-    } while (around.monotonic().getAsLong() < deadline
-        && current.feed.position() < farEnough
-        && !current.feed.fedBacklog());
+    } while (around.monotonic().getAsLong() < deadline && current.feed.position() < farEnough);
     return true;
   }
 
   private void relieve(Run current, View view, List<Peer> live, boolean ready, long now) {
-    if (!ready || !peers.inTouchFor(STEADY_MICROS)) {
-      current.overload.interrupted();
-      return;
-    }
     long position = current.feed.position();
-    long aboutToBeTaken = 0;
-    for (Peer peer : live) {
-      boolean isCurrent =
-          peer.standing().able() && now - peer.standing().position() < STEADY_MICROS;
-      aboutToBeTaken |= isCurrent ? peer.standing().held() : 0;
-    }
-    boolean needed = position >= current.partitions.checkedThrough(view, aboutToBeTaken);
-    long peersSkippedTo =
-        live.stream().mapToLong(peer -> peer.standing().skippedTo()).max().orElse(0);
-    long skipTo = current.overload.review(now, position, needed, peersSkippedTo);
+    Partitions partitions = current.partitions;
+    long skipTo =
+        current.overload.review(
+            new Overload.Look(
+                now,
+                position,
+                Long.bitCount(partitions.held()),
+                Long.bitCount(partitions.acting()),
+                ready && isNeeded(current, view, live, now),
+                live.stream().mapToLong(peer -> peer.standing().skippedTo()).max().orElse(0),
+                around.outages().microsSinceLast()));
     if (skipTo > position) {
       around
           .counters()
@@ -231,6 +244,21 @@ public final class Checker {
       current.feed.skipTo(skipTo);
       current.skippedTo = skipTo;
     }
+  }
+
+  /** Whether the ledger waits for this monitor in a partition that no current peer holds. */
+  private static boolean isNeeded(Run current, View view, List<Peer> live, long now) {
+    long heldElsewhere = 0;
+    long aboutToBeTaken = 0;
+    for (Peer peer : live) {
+      heldElsewhere |= peer.standing().held();
+      aboutToBeTaken |= peer.standing().isCurrent(now) ? peer.standing().held() : 0;
+    }
+    long own = (current.partitions.acting() | ~heldElsewhere) & ~aboutToBeTaken;
+    // The leader's gaps can take the ledger past what has been fed.
+    long overdue = Math.max(current.feed.position(), now - Overload.SKIP_LAG_MICROS);
+    return IntStream.range(0, Keys.PARTITIONS)
+        .anyMatch(at -> Standing.has(own, at) && view.checkedThrough().get(at) <= overdue);
   }
 
   /**

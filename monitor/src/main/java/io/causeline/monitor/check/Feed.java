@@ -20,10 +20,10 @@ final class Feed {
   private static final long SLICE_MICROS = 100_000;
   private static final int SLICE_BYTES = 1 << 20;
 
-  /** Late records cost far more to judge than to read, and that cost shows only afterwards. */
-  private static final int BACKLOG_SLICE_BYTES = 128 << 10;
+  private static final long BACKLOG_SLICE_MICROS = 500_000;
 
-  private static final long BACKLOG_SLICE_MICROS = 1_000_000;
+  /** A backlog that is not worked off while the feed moves on by this much is given up. */
+  private static final long BACKLOG_MICROS_MAX = 4_000_000;
 
   /** How far the other nodes may run ahead of one whose batches are being fetched. */
   private static final long LEAD_MICROS = 1_000_000;
@@ -40,14 +40,28 @@ final class Feed {
   private long position;
   private boolean missedSome;
   private boolean waitsForRepair;
-  private long earliestPassedOver;
-  private boolean fedBacklog;
   private int resumeAt;
 
   private static final class Cursor {
     long number;
     long watermark;
     boolean seeking = true;
+
+    /** While it seeks, nothing earlier is wanted. */
+    long from;
+
+    /** The feed's position when the node was found to have a backlog; 0 if it has none. */
+    long backlogSince;
+
+    Cursor(long from) {
+      this.from = from;
+    }
+
+    void skipTo(long time) {
+      from = Math.max(from, time);
+      seeking |= watermark < time;
+      backlogSince = 0;
+    }
   }
 
   /** Starts at the epoch that holds a time. */
@@ -74,16 +88,26 @@ final class Feed {
     return missed;
   }
 
-  /** Whether the last batches were from a backlog. They should be judged before more are fed. */
-  boolean fedBacklog() {
-    return fedBacklog;
-  }
-
   /** Leaves out everything before a time at which epochs start. */
   void skipTo(long time) {
     from = time;
     position = Math.max(position, time);
-    cursors.values().forEach(cursor -> cursor.seeking |= cursor.watermark < time);
+    cursors.values().forEach(cursor -> cursor.skipTo(time));
+  }
+
+  /**
+   * Skips the nodes whose backlog has lasted too long to the next epoch, and says how many there
+   * were. Until a node is current, no verdict that could depend on it is reached.
+   */
+  int giveUpOldBacklogs() {
+    int count = 0;
+    for (Cursor cursor : cursors.values()) {
+      if (cursor.backlogSince != 0 && position - cursor.backlogSince > BACKLOG_MICROS_MAX) {
+        cursor.skipTo(position - position % BatchHeader.EPOCH_MICROS + BatchHeader.EPOCH_MICROS);
+        count++;
+      }
+    }
+    return count;
   }
 
   /**
@@ -124,21 +148,44 @@ final class Feed {
    * the first {@code nodeCount}, and its rules are no newer than {@code rulesVersion}.
    *
    * @param passedTime the engine has gone past this without waiting. What comes from before it, as
-   *     a returning node's backlog does, gets only spare time, or it would cost every node a gap
+   *     a returning node's batches do, is a backlog
+   * @param backlogFirst otherwise a backlog gets only spare time, or it could cost every node a gap
    */
-  List<byte[]> next(long horizon, long passedTime, int nodeCount, int rulesVersion) {
-    List<byte[]> batches = slice(horizon, passedTime, nodeCount, rulesVersion);
-    fedBacklog = batches.isEmpty() && earliestPassedOver != Long.MAX_VALUE;
+  List<byte[]> next(
+      long horizon, long passedTime, boolean backlogFirst, int nodeCount, int rulesVersion) {
+    List<NodeLog> nodes = log.nodes().stream().filter(node -> node.node() <= nodeCount).toList();
+    long backlogFrom = noteBacklogs(nodes, passedTime);
+    if (backlogFrom == Long.MAX_VALUE || !backlogFirst) {
+      List<byte[]> batches = slice(nodes, horizon, passedTime, rulesVersion);
+      if (backlogFrom == Long.MAX_VALUE || !batches.isEmpty()) {
+        return batches;
+      }
+    }
     // A backlog too goes in time order, or one node's would push the others' out of the step log.
-    long backlogEnd =
-        Math.min(horizon - BACKLOG_SLICE_MICROS, earliestPassedOver) + BACKLOG_SLICE_MICROS;
-    return fedBacklog ? slice(backlogEnd, 0, nodeCount, rulesVersion) : batches;
+    return slice(nodes, Math.min(horizon, backlogFrom + BACKLOG_SLICE_MICROS), 0, rulesVersion);
   }
 
-  private List<byte[]> slice(long horizon, long notBefore, int nodeCount, int rulesVersion) {
-    int bytesMax = horizon < position ? BACKLOG_SLICE_BYTES : SLICE_BYTES;
-    earliestPassedOver = Long.MAX_VALUE;
-    List<NodeLog> nodes = List.copyOf(log.nodes());
+  /** Returns the time of the earliest batch of any backlog. */
+  private long noteBacklogs(List<NodeLog> nodes, long passedTime) {
+    long earliest = Long.MAX_VALUE;
+    for (NodeLog node : nodes) {
+      Cursor cursor = cursor(node);
+      NodeLog.Entry entry = peek(node, cursor);
+      if (entry != null && entry.watermark() < passedTime) {
+        earliest = Math.min(earliest, entry.watermark());
+        cursor.backlogSince = cursor.backlogSince == 0 ? position : cursor.backlogSince;
+      } else {
+        cursor.backlogSince = 0;
+      }
+    }
+    return earliest;
+  }
+
+  private Cursor cursor(NodeLog node) {
+    return cursors.computeIfAbsent(node.node(), unused -> new Cursor(from));
+  }
+
+  private List<byte[]> slice(List<NodeLog> nodes, long horizon, long notBefore, int rulesVersion) {
     List<byte[]> batches = new ArrayList<>();
     while (!waitsForRepair) {
       long end = Math.min(horizon, position + SLICE_MICROS);
@@ -146,17 +193,13 @@ final class Feed {
       int bytes = 0;
       for (int turn = 0; turn < nodes.size(); turn++) {
         NodeLog node = nodes.get((resumeAt + turn) % nodes.size());
-        if (node.node() > nodeCount) {
-          continue;
-        }
-        Cursor cursor = cursors.computeIfAbsent(node.node(), unused -> new Cursor());
+        Cursor cursor = cursor(node);
         NodeLog.Entry entry = peek(node, cursor);
         if (entry != null && entry.watermark() < notBefore) {
-          earliestPassedOver = Math.min(earliestPassedOver, entry.watermark());
           continue;
         }
         for (; entry != null && entry.watermark() <= end; entry = peek(node, cursor)) {
-          if (bytes >= bytesMax) {
+          if (bytes >= SLICE_BYTES) {
             resumeAt = (resumeAt + turn) % nodes.size();
             return batches;
           }
@@ -172,7 +215,7 @@ final class Feed {
           bytes += batch.length;
           cursor.number = entry.number() + 1;
           cursor.watermark = entry.watermark();
-          cursor.seeking &= !(entry.startsEpoch() && entry.watermark() >= from);
+          cursor.seeking &= !(entry.startsEpoch() && entry.watermark() >= cursor.from);
         }
         earliestLeft = entry == null ? earliestLeft : Math.min(earliestLeft, entry.watermark());
       }
@@ -193,7 +236,7 @@ final class Feed {
       }
       missedSome |=
           !cursor.seeking && entry.number() > cursor.number && node.expired(cursor.number);
-      boolean wanted = !cursor.seeking || (entry.startsEpoch() && entry.watermark() >= from);
+      boolean wanted = !cursor.seeking || (entry.startsEpoch() && entry.watermark() >= cursor.from);
       if (wanted || (entry.number() == settled - 1 && cursor.watermark > 0)) {
         return entry;
       }

@@ -32,11 +32,11 @@ final class Holdings {
   /**
    * How this monitor's engine stands.
    *
-   * @param lightened it is too busy to stand by
+   * @param capacity how many partitions it has time for
    * @param behind it acts and lags, so that taking on a partition must wait
    * @param logHasAll it has every record since the cluster began, and so needs no snapshot
    */
-  record Situation(boolean lightened, boolean behind, boolean logHasAll) {}
+  record Situation(int capacity, boolean behind, boolean logHasAll) {}
 
   /** The choices. Those that adopt are in order of preference. */
   enum Kind {
@@ -55,6 +55,7 @@ final class Holdings {
    * Decides for one partition.
    *
    * @param live the standing of each live monitor, this one included
+   * @param afforded whether this partition is among those that it has time for
    */
   Move decide(
       int partition,
@@ -62,6 +63,7 @@ final class Holdings {
       Standing own,
       Map<String, Standing> live,
       Situation situation,
+      boolean afforded,
       long checkedThrough,
       long now) {
     List<String> holders = placement.holders(partition);
@@ -88,18 +90,18 @@ final class Holdings {
     boolean placed = holders.contains(self);
     if (own.holds(partition)) {
       boolean replaced = !placed && others.containsAll(holders);
-      boolean spare = covered && !own.acts(partition) && (situation.lightened() || replaced);
+      boolean spare = covered && !own.acts(partition) && (!afforded || replaced);
       return Move.of(spare ? Kind.RELEASE : Kind.NONE);
     }
     if (placed
         && situation.logHasAll()
-        && !situation.lightened()
+        && afforded
         && own.position() >= checkedThrough - NEAR_MICROS) {
       return Move.of(Kind.START_FROM_LOG);
     }
     if (best != null) {
       boolean near = own.position() >= best.position() - NEAR_MICROS;
-      boolean free = !situation.lightened() && !situation.behind();
+      boolean free = afforded && !situation.behind();
       boolean standsIn =
           unattendedFor >= STAND_IN_MICROS && self.equals(standIn(partition, placement, live, now));
       return (placed || standsIn) && near && free

@@ -1,119 +1,150 @@
 package io.causeline.monitor.check;
 
 import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Keys;
 
 /**
- * Decides what to give up when checking falls behind, least harm first: standing by, then some
- * partitions, then a stretch of time. It must act before the lag nears 10 s, since by then a report
- * or a gap is due.
- *
- * <p>The backlog after an outage is different. It is late already, and skipping it would leave
- * every open match unchecked, so it is worked off if that can be done soon.
+ * Decides what to give up when checking falls behind, least harm first: the partitions that it
+ * stands by for, then all but one of those that it acts for, and last a stretch of time. What is
+ * given up comes back only as far as there is time to spare, so that relief does not undo itself.
  */
 final class Overload {
-  private static final long WINDOW_MICROS = 1_000_000;
-  private static final long LIGHTEN_LAG_MICROS = 3_500_000;
-  private static final long SHED_LAG_MICROS = 4_500_000;
-  private static final long EARLY_SKIP_LAG_MICROS = 5_000_000;
-  private static final long SKIP_LAG_MICROS = 6_000_000;
+  /** By then the flagging of open matches must begin, for the gaps to be stored within 10 s. */
+  static final long SKIP_LAG_MICROS = 6_000_000;
+
+  private static final long STRETCH_MICROS = 700_000;
   private static final long CALM_LAG_MICROS = 1_000_000;
-  private static final long CALM_MICROS = 3_000_000;
+  private static final long LIGHTEN_LAG_MICROS = 1_500_000;
+  private static final long SHED_LAG_MICROS = 2_500_000;
+
+  /** A wait is how long the batch that comes now will lie unread, at the present pace. */
+  private static final long LIGHTEN_WAIT_MICROS = 4_000_000;
+
+  private static final long SHED_WAIT_MICROS = 5_000_000;
+
+  /** With less, the monitor is waiting for batches, and giving something up would not help. */
+  private static final double BUSY_SHARE = 0.8;
+
+  private static final double BUSY_SHARE_AIMED_AT = 0.9;
+
+  /** At this pace the stretches between skips are long enough to settle most matches. */
+  private static final double SKIPPING_PAYS_PACE = 0.6;
+
+  /** A lag that will be made up this soon is not worth a skip, which flags every open match. */
+  private static final long CATCH_UP_MICROS = 5_000_000;
+
+  private static final long RECOVERY_MICROS = 30_000_000;
+
+  /** After an outage the pace is uneven, as agents return and partitions are adopted. */
+  private static final long RECOVERY_STRETCH_MICROS = 4_000_000;
+
+  private final Pace pace = new Pace();
+  private int capacity = Keys.PARTITIONS;
+  private double paceBeforeShedding;
+  private boolean sheddingIsFutile;
 
   /**
-   * After an outage the pace is uneven, as partitions are adopted, so it is measured for longer.
-   */
-  private static final long RECOVERY_WINDOW_MICROS = 6_000_000;
-
-  private static final long RECOVERY_MICROS_MAX = 30_000_000;
-
-  /** Below this pace, reading the batches is the bottleneck, and shedding would only lose keys. */
-  private static final double SHEDDING_HELPS_PACE = 0.7;
-
-  private static final double SHED_STEP = 0.25;
-  private static final double SHED_SHARE_MAX = 0.5;
-
-  private final Timer calm = new Timer();
-  private long windowStart;
-  private long windowPosition;
-
-  /** Stream time checked for each unit of real time; NaN until it has been measured. */
-  private double pace = Double.NaN;
-
-  private boolean recovering;
-  private boolean lightened;
-  private double shedShare;
-
-  /** Whether to let go of the partitions that others act for. */
-  boolean lightened() {
-    return lightened;
-  }
-
-  /** The share of the partitions that this monitor acts for that it should shed. */
-  double shedShare() {
-    return shedShare;
-  }
-
-  /**
-   * Takes a look, and returns the time to skip to, or 0. All times are cluster time.
+   * How a monitor stands. All times are cluster time.
    *
    * @param position the time up to which the engine has been fed
-   * @param needed whether this monitor acts, so that no other is doing better, and has caught up
-   *     with what the ledger has as checked
+   * @param held how many partitions it holds
+   * @param acting how many of them it acts for
+   * @param needed whether the ledger waits for it, and no other monitor is about to step in
    * @param peersSkippedTo the latest time that a live peer has skipped to
+   * @param sinceOutage see {@link Outages}
    */
-  long review(long now, long position, boolean needed, long peersSkippedTo) {
-    long lag = now - position;
-    if (calm.heldFor(lag < CALM_LAG_MICROS, now) >= CALM_MICROS) {
-      lightened = false;
-      shedShare = 0;
+  record Look(
+      long now,
+      long position,
+      int held,
+      int acting,
+      boolean needed,
+      long peersSkippedTo,
+      long sinceOutage) {
+    long lag() {
+      return now - position;
     }
-    // Skipping together leaves the same stretches whole for every key.
-    if (peersSkippedTo > position && lag > LIGHTEN_LAG_MICROS) {
-      return skipTo(peersSkippedTo);
+  }
+
+  /** How many partitions this monitor can afford to work on. */
+  int capacity() {
+    return capacity;
+  }
+
+  void idled(long micros) {
+    pace.idled(micros);
+  }
+
+  /** Returns the time to skip to, or 0. */
+  long review(Look look) {
+    long lag = look.lag();
+    boolean recovering = look.sinceOutage() < RECOVERY_MICROS && lag > SKIP_LAG_MICROS;
+    if (look.sinceOutage() == 0) {
+      pace.restart(look.now(), look.position());
     }
-    recovering = windowStart == 0 ? lag > SKIP_LAG_MICROS : recovering && lag > LIGHTEN_LAG_MICROS;
-    boolean measured = measure(now, position);
-    if (!needed) {
+    long stretch = recovering ? RECOVERY_STRETCH_MICROS : STRETCH_MICROS;
+    boolean measured = pace.measure(look.now(), look.position(), stretch);
+    boolean busy = pace.busyShare() >= BUSY_SHARE;
+    if (measured && !busy && lag < CALM_LAG_MICROS) {
+      takeBack(look);
+    }
+    if (!look.needed()) {
+      // What those who act have skipped is under a gap already.
+      boolean follows = look.peersSkippedTo() > look.position() && lag > SKIP_LAG_MICROS;
+      return follows ? skip(look, look.peersSkippedTo()) : 0;
+    }
+    if (!pace.known() || !busy) {
       return 0;
     }
-    long latestEpoch = now - now % BatchHeader.EPOCH_MICROS;
-    if (recovering) {
-      return measured && (pace - 1) * RECOVERY_MICROS_MAX < lag ? skipTo(latestEpoch) : 0;
+    if (lag > SKIP_LAG_MICROS) {
+      long time = Math.max(CATCH_UP_MICROS, RECOVERY_MICROS - look.sinceOutage());
+      boolean catchesUp = (pace.value() - 1) * (double) time > (double) (lag - SKIP_LAG_MICROS);
+      return catchesUp ? 0 : skip(look, look.now() - look.now() % BatchHeader.EPOCH_MICROS);
     }
-    if (pace < 1 && lag > LIGHTEN_LAG_MICROS) {
-      lightened = true;
+    if (measured && pace.value() < 1) {
+      giveUp(look);
     }
-    if (measured && lag > SHED_LAG_MICROS && pace < 1 && pace >= SHEDDING_HELPS_PACE) {
-      shedShare = Math.min(SHED_SHARE_MAX, shedShare + SHED_STEP);
-    }
-    // With no shedding to wait for, the time is better spent on flagging the open matches.
-    long lagMax = pace < SHEDDING_HELPS_PACE ? EARLY_SKIP_LAG_MICROS : SKIP_LAG_MICROS;
-    return lag > lagMax && pace <= 1 ? skipTo(latestEpoch) : 0;
+    return 0;
   }
 
-  /** Forgets the pace, after a time in which this monitor could not work. */
-  void interrupted() {
-    windowStart = 0;
-    pace = Double.NaN;
+  private void giveUp(Look look) {
+    long lag = look.lag();
+    double wait = (double) lag / pace.value();
+    int working = Math.min(capacity, look.held());
+    boolean shedding = working < look.acting();
+    // Reading costs the same however few partitions are left, so the cut is deeper than the pace.
+    int fewer = Math.max(1, (int) (working * Math.min(0.75, pace.value() * pace.value())));
+    if (working > look.acting()) {
+      if (lag > LIGHTEN_LAG_MICROS && wait > LIGHTEN_WAIT_MICROS) {
+        cut(look, Math.max(1, look.acting()));
+      }
+    } else if (fewer < working
+        && !sheddingIsFutile
+        && lag > SHED_LAG_MICROS
+        && (shedding || wait > SHED_WAIT_MICROS)) {
+      paceBeforeShedding = shedding ? paceBeforeShedding : pace.value();
+      cut(look, fewer);
+    }
   }
 
-  private boolean measure(long now, long position) {
-    long window = recovering ? RECOVERY_WINDOW_MICROS : WINDOW_MICROS;
-    boolean due = windowStart != 0 && now - windowStart >= window;
-    if (due) {
-      pace = (double) (position - windowPosition) / (now - windowStart);
-    }
-    if (due || windowStart == 0) {
-      windowStart = now;
-      windowPosition = position;
-    }
-    return due;
+  private void cut(Look look, int partitions) {
+    capacity = partitions;
+    pace.restart(look.now(), look.position());
   }
 
-  private long skipTo(long time) {
-    // Shedding did not save the stream, so what is left of it is checked for all keys.
-    shedShare = 0;
-    interrupted();
+  private void takeBack(Look look) {
+    int working = Math.min(capacity, Math.max(1, look.held()));
+    double affordable = working * BUSY_SHARE_AIMED_AT / Math.max(0.01, pace.busyShare());
+    capacity = Math.max(capacity, (int) Math.min(Keys.PARTITIONS, Math.ceil(affordable)));
+    sheddingIsFutile = false;
+  }
+
+  private long skip(Look look, long time) {
+    if (capacity == 1 && look.acting() > 1 && paceBeforeShedding >= SKIPPING_PAYS_PACE) {
+      sheddingIsFutile = true;
+      capacity = look.acting();
+    }
+    pace.restart(look.now(), time);
     return time;
   }
 }

@@ -18,8 +18,8 @@ final class Partitions {
 
   private static final int UNSAVED_MAX = 8;
 
+  private final String self;
   private final Engine engine;
-
   private final Checkpoints checkpoints;
   private final Holdings holdings;
   private final Takeover takeover;
@@ -38,11 +38,11 @@ final class Partitions {
   private record Checkpoint(int partition, long time, byte[] snapshot) {}
 
   Partitions(Surroundings around, Engine engine, Checkpoints checkpoints) {
+    self = around.peers().self();
     this.engine = engine;
-
     this.checkpoints = checkpoints;
-    holdings = new Holdings(around.peers().self());
-    takeover = new Takeover(around.peers().self());
+    holdings = new Holdings(self);
+    takeover = new Takeover(self);
     transfers = new Transfers(around.links());
     placement = new Placement(around.peers().members());
   }
@@ -83,10 +83,19 @@ final class Partitions {
       placement = new Placement(members);
     }
     transfers.expire(now);
+    long afforded = afforded(situation.capacity());
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       long checked = view.checkedThrough().get(partition);
       Holdings.Move move =
-          holdings.decide(partition, placement, own, live, situation, checked, now);
+          holdings.decide(
+              partition,
+              placement,
+              own,
+              live,
+              situation,
+              Standing.has(afforded, partition),
+              checked,
+              now);
       switch (move.kind()) {
         case FETCH -> transfers.fetch(move.peer(), partition, now);
         case RESTORE_CHECKPOINT -> restore(partition, view);
@@ -95,6 +104,7 @@ final class Partitions {
           engine.release(partition);
           held &= ~(1L << partition);
           acted &= held;
+          shed &= held;
         }
         case NONE -> {
           if (own.holds(partition)) {
@@ -104,6 +114,30 @@ final class Partitions {
         }
       }
     }
+    shed(acting & ~afforded(situation.capacity()));
+  }
+
+  /**
+   * The partitions that it has time for: first those that it acts for, then those that it is next
+   * in line for. The order is steady, so that the same keys are checked whole throughout.
+   */
+  private long afforded(int capacity) {
+    if (capacity >= Keys.PARTITIONS) {
+      return -1L;
+    }
+    long afforded = 0;
+    for (long group : new long[] {acting, ~acting}) {
+      for (int rank = 0; rank < placement.members().size(); rank++) {
+        for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+          if (Standing.has(group, partition)
+              && Long.bitCount(afforded) < capacity
+              && placement.order(partition).get(rank).equals(self)) {
+            afforded |= 1L << partition;
+          }
+        }
+      }
+    }
+    return afforded;
   }
 
   /** Tells the partitions that stand by how far others have checked them. */
@@ -115,18 +149,7 @@ final class Partitions {
     }
   }
 
-  /** The least that the ledger has as checked of those that it acts for, with some left out. */
-  long checkedThrough(View view, long leftOut) {
-    long least = Long.MAX_VALUE;
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      if (Standing.has(acting & ~leftOut, partition)) {
-        least = Math.min(least, view.checkedThrough().get(partition));
-      }
-    }
-    return least;
-  }
-
-  /** Saves the partitions that this monitor acts for, one at a time, so that no pause is long. */
+  /** Saves the partitions that this monitor checks, one at a time, so that no pause is long. */
   void checkpoint(View view, long position, long now) {
     // A snapshot lacks the matches that were judged. Saved before their reports, it would be a gap.
     while (!unsaved.isEmpty()
@@ -136,7 +159,9 @@ final class Partitions {
     }
     long turn = now / (CHECKPOINT_MICROS / Keys.PARTITIONS);
     int partition = (int) (turn % Keys.PARTITIONS);
-    if (turn != checkpointTurn && Standing.has(acting, partition) && unsaved.size() < UNSAVED_MAX) {
+    if (turn != checkpointTurn
+        && Standing.has(acting & ~shed, partition)
+        && unsaved.size() < UNSAVED_MAX) {
       unsaved.add(new Checkpoint(partition, position, engine.export(partition)));
     }
     checkpointTurn = turn;
@@ -179,11 +204,9 @@ final class Partitions {
     }
   }
 
-  /** Sheds this share of the partitions that it acts for. */
-  void shedShare(double share) {
-    long left = Math.round(share * Long.bitCount(acting));
+  private void shed(long partitions) {
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      boolean sheds = Standing.has(acting, partition) && left-- > 0;
+      boolean sheds = Standing.has(partitions, partition);
       if (sheds != Standing.has(shed, partition)) {
         shed ^= 1L << partition;
         engine.shed(partition, sheds);

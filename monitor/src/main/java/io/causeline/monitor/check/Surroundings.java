@@ -18,6 +18,7 @@ public record Surroundings(
     LongSupplier monotonic,
     ClusterClock clock,
     Ledger ledger,
+    Outages outages,
     Rulebook rulebook,
     BatchLog log,
     Peers peers,

@@ -36,6 +36,9 @@ final class Takeover {
   /** The time that a snapshot's maker gets to store its findings, before a gap stands for them. */
   private static final long UNREADY_MICROS = 3_000_000;
 
+  /** An engine that still works skips before it is this far behind. */
+  private static final long STUCK_MICROS = Overload.SKIP_LAG_MICROS + 1_000_000;
+
   private static final long STALL_HOLD_MICROS = 5_000_000;
 
   private final String self;
@@ -76,8 +79,10 @@ final class Takeover {
     for (Holder holder : holders) {
       boolean acts = holder.standing().acts(partition);
       anyActs |= acts;
-      inGoodHands |=
-          acts && holder.standing().able() && ownReach - holder.reach() <= KEEPS_WITHIN_MICROS;
+      // Work passed between monitors that both lag only costs them more: each sheds or skips.
+      boolean copes = !own.isCurrent(now) && now - holder.standing().position() < STUCK_MICROS;
+      boolean near = ownReach - holder.reach() <= KEEPS_WITHIN_MICROS;
+      inGoodHands |= acts && holder.standing().able() && (near || copes);
     }
     long patience = inGoodHands ? 3 * STALL_MICROS : STALL_MICROS;
     boolean stalls =
@@ -93,15 +98,17 @@ final class Takeover {
       return own.acts(partition) && !best.standing().acts(partition);
     }
     // Beginning unready makes a gap, and so may beginning with no way to the ledger.
-    boolean mayBegin = own.able() && ready;
+    boolean mayBegin = own.able() && ready && (own.isCurrent(now) || !inGoodHands);
     boolean due = !anyActs || chosenFor >= (inGoodHands ? HAND_BACK_MICROS : CONFIRM_MICROS);
     return own.acts(partition) || (mayBegin && due);
   }
 
   private record Holder(String name, Standing standing) {
-    /** Reaching the ledger counts most, and then being able to act with no gap. */
+    /** Reaching the ledger counts most, then being able to act with no gap, then not shedding. */
     int grade(int partition) {
-      return (standing.able() ? 2 : 0) + (Standing.has(standing.ready(), partition) ? 1 : 0);
+      return (standing.able() ? 4 : 0)
+          + (Standing.has(standing.ready(), partition) ? 2 : 0)
+          + (Standing.has(standing.shed(), partition) ? 0 : 1);
     }
 
     long allowance(int partition) {

@@ -106,9 +106,10 @@ public final class Exchange {
     if (!intake.hasStarted(view) || !peers.inTouchFor(0)) {
       silence.couldNotListen(around.monotonic().getAsLong());
     }
+    long sinceOutage = around.outages().microsSinceLast();
     if (leads && view.health().ready() && clock.known()) {
       silence.judge(view, clock.now(), around.monotonic().getAsLong());
-      watchdog.watch(view, around.rulebook().current().rules(), clock.now());
+      watchdog.watch(view, around.rulebook().current(), clock.now(), sinceOutage);
     }
     latestLosses.values().removeIf(loss -> loss.to() < clock.now() - LOSS_SHOWN_MICROS);
     sendHeartbeats();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.causeline.engine.InstalledRule;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
+import io.causeline.monitor.check.Rulebook;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -12,6 +13,7 @@ import io.causeline.report.Times;
 import io.causeline.rules.Clause;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,28 +23,32 @@ import java.util.stream.IntStream;
 
 /**
  * The leader's duty of flagging what will not be checked in time. An engine that is too busy cannot
- * say so itself, so this runs on the network's thread and looks only at the ledger. Reports that
- * are found later are stored all the same.
+ * say so itself, so this runs on the network's thread and looks only at the ledger. What it flags
+ * is covered, so {@code checkedThrough} moves on with it. Reports found later are stored all the
+ * same.
  */
 final class Watchdog {
-  private static final long PROMISE_MICROS = 10_000_000;
-  private static final long WORRY_MICROS = 7_000_000;
+  /** Any write shows that the ledger has a majority, and that this view of it is not just old. */
+  private static final long RENEW_MICROS = 1_500_000;
 
-  /** Leaves a second to store the gap. */
-  private static final long OVERDUE_MICROS = 9_000_000;
+  /** Leaves time to store the gap, and for clients to see it. */
+  private static final long OVERDUE_MICROS = 8_500_000;
 
   /** A gap reaches this much further than it must, so that it need not be stated again at once. */
   private static final long AHEAD_MICROS = 1_500_000;
 
-  private static final long EVERY_MICROS = 300_000;
+  /**
+   * A monitor that takes on a partition reports nothing from long before {@code checkedThrough}. So
+   * after an outage that stays put for a while, and the outage can still be checked late.
+   */
+  private static final long CHECKED_LATE_MICROS = 18_000_000;
 
   /** More than the clocks' error. */
   private static final long MARGIN_MICROS = 250_000;
 
   private final Ledger ledger;
   private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
-  private long writtenAt;
-  private long flaggedAt;
+  private long flaggedThrough;
   private long stalledAt;
 
   Watchdog(Ledger ledger) {
@@ -50,30 +56,32 @@ final class Watchdog {
   }
 
   /** Call it only while this monitor leads. {@code now} is cluster time. */
-  void watch(View view, List<InstalledRule> rules, long now) {
-    long checked = view.overallCheckedThrough();
-    if (now - checked < WORRY_MICROS || now - writtenAt < EVERY_MICROS || !write.isDone()) {
+  void watch(View view, Rulebook.Edition rules, long now, long sinceOutage) {
+    if (!write.isDone()) {
       return;
     }
-    // A view that is merely old, as after a pause, must not pass for a stall. A write renews it.
-    boolean overdue =
-        now - checked >= OVERDUE_MICROS && view.rosterTime() - checked >= WORRY_MICROS;
-    writtenAt = now;
-    List<Gap> gaps = overdue ? gaps(view, rules, checked, now) : List.of();
-    write = ledger.submit(new Findings(List.of(), gaps, List.of(), Map.of(), Map.of()));
+    long checked = view.overallCheckedThrough();
+    if (now - view.rosterTime() > RENEW_MICROS) {
+      submit(List.of(), Map.of());
+    } else if (now - Math.max(checked, flaggedThrough) >= OVERDUE_MICROS
+        // What an outage has made late already gets the usual time from its end.
+        && sinceOutage >= OVERDUE_MICROS
+        && rules.version() == view.rules().version()) {
+      flag(view, rules.rules(), now - OVERDUE_MICROS + AHEAD_MICROS, sinceOutage);
+    }
   }
 
-  private List<Gap> gaps(View view, List<InstalledRule> rules, long checked, long now) {
-    if (now - flaggedAt > OVERDUE_MICROS) {
-      // What an outage has made late already is checked late: no gap could be in time for it.
-      stalledAt = Math.max(checked, now - PROMISE_MICROS);
-    }
-    flaggedAt = now;
-    long from = Math.max(checked, stalledAt);
-    long to = now - OVERDUE_MICROS + AHEAD_MICROS;
+  private void submit(List<Gap> gaps, Map<Integer, Long> checkedThrough) {
+    write = ledger.submit(new Findings(List.of(), gaps, List.of(), checkedThrough, Map.of()));
+  }
+
+  private void flag(View view, List<InstalledRule> rules, long to, long sinceOutage) {
+    long from = view.overallCheckedThrough();
     if (view.roster().stream().noneMatch(node -> mayHaveRun(node, from, to))) {
-      return List.of();
+      return;
     }
+    stalledAt = from > flaggedThrough ? from : stalledAt;
+    flaggedThrough = to;
     List<Integer> late =
         IntStream.range(0, Keys.PARTITIONS)
             .filter(partition -> view.checkedThrough().get(partition) < to)
@@ -87,7 +95,11 @@ final class Watchdog {
     }
     List<Gap> gaps = new ArrayList<>();
     byReach.forEach((reach, group) -> gaps.add(gap(group, reach, from, to, late)));
-    return gaps;
+    Map<Integer, Long> checkedThrough = new HashMap<>();
+    if (sinceOutage >= CHECKED_LATE_MICROS) {
+      late.forEach(partition -> checkedThrough.put(partition, to));
+    }
+    submit(gaps, checkedThrough);
   }
 
   private Gap gap(List<InstalledRule> rules, long reach, long from, long to, List<Integer> late) {
@@ -98,7 +110,7 @@ final class Watchdog {
         rules.stream().map(rule -> rule.rule().name()).toList(),
         Times.instant(Math.max(installedAt, from - reach) - MARGIN_MICROS),
         Times.instant(to),
-        "checking fell over 9 s behind, so reports may come late",
+        "checking fell over 8 s behind, so reports may come late",
         null,
         null,
         late.size() == Keys.PARTITIONS ? null : late,

@@ -29,9 +29,16 @@ public record Standing(
   /** How many monitors hold each partition, and each acknowledged batch. */
   public static final int COPIES = 3;
 
+  private static final long CURRENT_MICROS = 1_500_000;
+
   /** Before the engine starts. */
   public static Standing starting(long[] checkpoints, long messages) {
     return new Standing(0, 0, false, 0, 0, 0, 0, 0, checkpoints, 0, messages);
+  }
+
+  /** Whether it keeps up, and so could take on another's work. */
+  public boolean isCurrent(long now) {
+    return able && now - position < CURRENT_MICROS;
   }
 
   public boolean holds(int partition) {

@@ -7,70 +7,121 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
+/** Costs are seconds of work for a second of the stream: to read it, and to match one partition. */
 class OverloadTest {
   private static final long SECOND = 1_000_000;
   private static final long TICK = 50_000;
+  private static final int HELD = 36;
+  private static final int ACTING = 12;
 
   private final Overload overload = new Overload();
   private final List<Long> skips = new ArrayList<>();
   private long now = 1_000 * SECOND;
   private long position = now;
+  private long outageEndedAt;
+  private boolean needed = true;
   private long worstLag;
+  private int fewest = HELD;
 
   @Test
   void anOutageThatWouldTakeTooLongToWorkOffIsSkipped() {
-    position -= 60 * SECOND;
+    outage(60);
 
-    run(10, 1.5, true);
+    run(10, 0.7, 0);
 
     assertThat(skips).hasSize(1);
   }
 
   @Test
   void anOutageIsCheckedLateIfThatIsSoonDone() {
-    position -= 25 * SECOND;
+    outage(25);
 
-    run(1, 0.1, true);
-    run(20, 3.0, true);
+    run(3, 10, 0);
+    run(20, 0.3, 0);
 
     assertThat(skips).isEmpty();
-    assertThat(overload.lightened()).isFalse();
+    assertThat(fewest).isEqualTo(HELD);
   }
 
   @Test
-  void mildOverloadShedsBeforeItSkipsAndThenRecovers() {
-    run(26, 0.8, true);
-    assertThat(skips).isEmpty();
-    assertThat(overload.lightened()).isTrue();
-    assertThat(overload.shedShare()).isPositive();
+  void aShortBurstCostsNothing() {
+    run(1, 1.5, 0.05);
+    run(10, 0.15, 0.005);
 
-    run(9, 3.0, true);
-    assertThat(overload.lightened()).isFalse();
-    assertThat(overload.shedShare()).isZero();
+    assertThat(fewest).isEqualTo(HELD);
   }
 
   @Test
-  void heavyOverloadSkipsWholeEpochsInTimeAndShedsNothing() {
-    run(30, 0.2, true);
+  void mildOverloadCostsOnlyCopiesAndDoesNotFlap() {
+    run(60, 0.4, 0.03);
+    assertThat(fewest).isEqualTo(ACTING);
+
+    worstLag = 0;
+    run(120, 0.4, 0.03);
+
+    assertThat(overload.capacity()).isBetween(ACTING + 1, 20);
+    assertThat(worstLag).isLessThan(SECOND);
+    assertThat(skips).isEmpty();
+  }
+
+  @Test
+  void heavyOverloadShedsSoonEnoughToSkipNothingAndThenRecovers() {
+    run(30, 0.5, 0.1);
+    assertThat(skips).isEmpty();
+    assertThat(overload.capacity()).isBetween(2, 5);
+
+    run(4, 0.05, 0.01);
+
+    assertThat(overload.capacity()).isGreaterThanOrEqualTo(HELD);
+  }
+
+  @Test
+  void ifReadingIsTooSlowItSkipsWholeEpochsInTime() {
+    run(30, 5, 0);
 
     assertThat(skips).isNotEmpty().allMatch(time -> time % BatchHeader.EPOCH_MICROS == 0);
-    assertThat(worstLag).isLessThan(7 * SECOND);
-    assertThat(overload.shedShare()).isZero();
+    assertThat(worstLag).isLessThan(Overload.SKIP_LAG_MICROS + 2 * TICK);
+  }
+
+  @Test
+  void sheddingThatDoesNotHelpIsNotTriedAgain() {
+    run(30, 1.3, 0);
+    assertThat(skips).hasSize(1);
+
+    fewest = HELD;
+    run(60, 1.3, 0);
+
+    assertThat(fewest).isEqualTo(ACTING);
   }
 
   @Test
   void aMonitorThatOthersCoverForGivesNothingUp() {
-    run(30, 0.2, false);
+    needed = false;
+
+    run(30, 5, 0);
 
     assertThat(skips).isEmpty();
-    assertThat(overload.lightened()).isFalse();
+    assertThat(fewest).isEqualTo(HELD);
   }
 
-  private void run(int seconds, double pace, boolean needed) {
+  private void outage(int seconds) {
+    position -= seconds * SECOND;
+    outageEndedAt = now;
+  }
+
+  private void run(int seconds, double reading, double matching) {
     for (long end = now + seconds * SECOND; now < end; now += TICK) {
-      position = Math.min(now, position + (long) (TICK * pace));
+      int working = Math.min(HELD, overload.capacity());
+      double cost = reading + matching * working;
+      long fed = Math.min(now - position, (long) (TICK / cost));
+      position += fed;
+      overload.idled(TICK - (long) (fed * cost));
       worstLag = Math.max(worstLag, now - position);
-      long skipTo = overload.review(now, position, needed, 0);
+      fewest = Math.min(fewest, working);
+      int held = Math.max(ACTING, working);
+      long skipTo =
+          overload.review(
+              new Overload.Look(now, position, held, ACTING, needed, 0, now - outageEndedAt));
       if (skipTo > 0) {
         skips.add(skipTo);
         position = skipTo;

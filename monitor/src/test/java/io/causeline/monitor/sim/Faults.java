@@ -49,6 +49,29 @@ final class Faults {
     timeline.after(lasting, () -> world.monitors.forEach(it -> it.microsPerMessage = 0));
   }
 
+  /** Makes matching too slow on every monitor, though reading alone keeps up. */
+  void burst(long lasting) {
+    long matching = dice.between(600, 1_500);
+    tell("each partition adds about " + matching + " µs to a message", lasting);
+    for (SimMonitor monitor : world.monitors) {
+      monitor.microsPerMessage = dice.between(3_000, 4_500);
+      monitor.microsPerPartition = dice.between(matching, matching * 5 / 4);
+      timeline.after(lasting, () -> monitor.microsPerMessage = 0);
+      timeline.after(lasting, () -> monitor.microsPerPartition = 0);
+    }
+  }
+
+  /** Cuts off most nodes, from monitors that have little time to spare, now or later. */
+  void backlog(long lasting) {
+    long cost = dice.between(7_000, 9_500);
+    tell("two nodes are cut off, and every message takes " + cost + " µs for good", lasting);
+    world.monitors.forEach(it -> it.microsPerMessage = cost);
+    for (SimAgent node : world.agents.subList(0, 2)) {
+      node.cutOff = true;
+      timeline.after(lasting, () -> node.cutOff = false);
+    }
+  }
+
   /** Stops every engine, so that none can say that it is behind. */
   void stallEngines(long lasting) {
     tell("all engines stall", lasting);

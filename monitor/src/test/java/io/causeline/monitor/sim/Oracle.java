@@ -36,6 +36,11 @@ final class Oracle {
   /** The longest that a violation has waited for its report or gap. */
   long longestWait;
 
+  /** The oldest that {@code checkedThrough} has been. */
+  long longestLag;
+
+  private long checkedThrough;
+
   private record Violation(String rule, Shipment shipment) {
     long settlesAfter() {
       return rule.equals("confirmed") ? WINDOW : 0;
@@ -55,8 +60,9 @@ final class Oracle {
   void stored(Findings findings) {
     findings.reports().forEach(this::checkIsTrue);
     noteNewViolations();
-    long checkedThrough = world.ledger.checkedThrough();
     long now = world.timeline.now();
+    longestLag = Math.max(longestLag, checkedThrough == 0 ? 0 : now - checkedThrough);
+    checkedThrough = world.ledger.checkedThrough();
     for (Violation violation : List.copyOf(open)) {
       if (reportIds.containsKey(violation) || isUnderGap(violation)) {
         open.remove(violation);
@@ -67,6 +73,18 @@ final class Oracle {
         throw new AssertionError("silent miss: " + violation);
       }
     }
+  }
+
+  /** The share of the shipments booked in this time that a gap leaves unchecked. */
+  double uncheckedShare(long from, long to) {
+    // A look-back with no history rightly stays in doubt for as long as it reaches over a loss.
+    List<String> rules = List.of("paid", "confirmed");
+    return world.workload.shipments.stream()
+        .filter(it -> it.bookedAt >= from && it.bookedAt <= to && it.releasedAt != 0)
+        .flatMap(it -> rules.stream().map(rule -> new Violation(rule, it)))
+        .mapToInt(trigger -> isUnderGap(trigger) ? 1 : 0)
+        .average()
+        .orElse(0);
   }
 
   private void checkIsTrue(Report report) {

@@ -6,6 +6,7 @@ import static io.causeline.monitor.sim.Timeline.SECOND;
 import io.causeline.engine.Engine;
 import io.causeline.engine.EngineConfig;
 import io.causeline.monitor.check.Checker;
+import io.causeline.monitor.check.Outages;
 import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.check.Surroundings;
 import io.causeline.monitor.intake.Exchange;
@@ -15,6 +16,7 @@ import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.PeerMessage;
 import io.causeline.monitor.peer.Peers;
+import io.causeline.monitor.peer.Standing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -33,6 +35,9 @@ final class SimMonitor {
 
   /** How long the engine takes for one message. */
   long microsPerMessage;
+
+  /** How much longer it takes for each partition that it holds and does not shed. */
+  long microsPerPartition;
 
   private final World world;
   private final Timeline timeline;
@@ -90,6 +95,7 @@ final class SimMonitor {
               () -> monotonic() + Math.min(busyMicros(), Checker.TICK_MICROS),
               clock,
               ledger,
+              new Outages(ledger, clock),
               new Rulebook(Runnable::run, counters),
               openLog(),
               new Peers(name, world.names(), this::monotonic),
@@ -138,7 +144,7 @@ final class SimMonitor {
       boolean more = checker.tick();
       long busy = busyMicros();
       messagesPaidFor = engine == null ? 0 : engine.messages();
-      long pause = more || busy > 0 ? 0 : world.checkerTickMicros;
+      long pause = more ? 0 : Math.max(0, world.checkerTickMicros - busy);
       timeline.after(pause + world.dice.between(1, MILLI), () -> run(() -> toil(busy)));
     }
 
@@ -153,7 +159,12 @@ final class SimMonitor {
     }
 
     private long busyMicros() {
-      return engine == null ? 0 : (engine.messages() - messagesPaidFor) * microsPerMessage;
+      if (engine == null) {
+        return 0;
+      }
+      Standing standing = checker.standing();
+      long matching = microsPerPartition * Long.bitCount(standing.held() & ~standing.shed());
+      return (engine.messages() - messagesPaidFor) * (microsPerMessage + matching);
     }
 
     private Engine newEngine() {

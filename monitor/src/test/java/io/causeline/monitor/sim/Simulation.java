@@ -19,8 +19,9 @@ import java.util.Objects;
 final class Simulation {
   private static final long PROMISE = 10 * SECOND;
   private static final long FAULT_MAX = 14 * SECOND;
+  private static final long BURST = 30 * SECOND;
 
-  /** The kinds of run. The seed picks one. */
+  /** The kinds of run. */
   enum Scenario {
     /** Two monitors fail, and later maybe two more: no gap, and no report late. */
     TWO_MONITORS,
@@ -29,7 +30,11 @@ final class Simulation {
     /** All monitors are too slow, or their engines stall: a report or a gap in time. */
     OVERLOAD,
     /** The majority is lost, or all lose power: late, but never wrong. */
-    DISASTER
+    DISASTER,
+    /** Matching is too slow for half a minute: some keys are checked whole all the same. */
+    BURST,
+    /** Nodes return to monitors that have no time for their backlog: it must not last. */
+    BACKLOG
   }
 
   /** What came of a run. The same seed gives an equal one. */
@@ -42,9 +47,9 @@ final class Simulation {
   private final Faults faults;
   private boolean booking = true;
 
-  private Simulation(long seed) {
+  private Simulation(long seed, Scenario scenario) {
     this.seed = seed;
-    scenario = scenario(seed);
+    this.scenario = scenario;
     world = new World(seed);
     timeline = world.timeline;
     faults = new Faults(world);
@@ -60,7 +65,11 @@ final class Simulation {
   }
 
   static Outcome run(long seed) {
-    Simulation simulation = new Simulation(seed);
+    return run(seed, scenario(seed));
+  }
+
+  static Outcome run(long seed, Scenario scenario) {
+    Simulation simulation = new Simulation(seed, scenario);
     try {
       return simulation.play();
     } catch (AssertionError | RuntimeException e) {
@@ -90,7 +99,7 @@ final class Simulation {
     }
     long mendedAt = timeline.now();
     world.lossRate = 0;
-    pass(PROMISE + 2 * SECOND);
+    pass(PROMISE + (scenario == Scenario.BACKLOG || scenario == Scenario.BURST ? 8 : 2) * SECOND);
     booking = false;
     checkSettled(mendedAt);
     return new Outcome(
@@ -123,6 +132,8 @@ final class Simulation {
           faults.overload(lasting);
         }
       }
+      case BURST -> burst();
+      case BACKLOG -> faults.backlog(lasting);
       case DISASTER -> {
         if (world.faultDice.chance(0.5)) {
           faults.losePower(lasting);
@@ -134,6 +145,15 @@ final class Simulation {
     pass(lasting);
   }
 
+  private void burst() {
+    long start = timeline.now();
+    faults.burst(BURST);
+    pass(BURST);
+    assertThat(world.oracle.uncheckedShare(start + PROMISE, timeline.now() - PROMISE))
+        .as("unchecked share in the burst")
+        .isLessThan(0.95);
+  }
+
   private void checkSettled(long mendedAt) {
     assertThat(world.oracle.violations).isPositive();
     assertThat(world.ledger.checkedThrough())
@@ -142,17 +162,24 @@ final class Simulation {
     for (SimMonitor monitor : world.monitors) {
       assertThat(monitor.counters.snapshot()).containsEntry("internalErrorsTotal", 0L);
     }
-    assertThat(allHoldTheirShare()).as("three current copies of each partition").isTrue();
+    // Copies that were given up come back only when there is time to spare.
+    if (scenario != Scenario.BACKLOG) {
+      assertThat(allHoldTheirShare()).as("three current copies of each partition").isTrue();
+    }
     if (scenario == Scenario.TWO_MONITORS) {
       assertThat(world.ledger.gaps.keySet()).as("gaps").isEmpty();
     }
     if (scenario != Scenario.DISASTER) {
       assertThat(world.oracle.longestWait).as("longest wait").isLessThan(PROMISE);
+      assertThat(world.oracle.longestLag).as("checkedThrough's lag").isLessThan(PROMISE);
     }
     if (world.ledger.roster().stream().noneMatch(it -> it.status() == NodeState.Status.SILENT)) {
       assertThat(world.ledger.gaps.values())
           .as("gaps that begin long after the faults")
           .noneMatch(gap -> gap.keys() == null && Times.micros(gap.from()) > mendedAt + PROMISE);
+      assertThat(world.oracle.uncheckedShare(mendedAt + PROMISE, timeline.now()))
+          .as("unchecked share of new keys")
+          .isZero();
     }
   }
 
@@ -178,12 +205,13 @@ final class Simulation {
       line.append(
           it == null || it.position() == 0
               ? " | down"
-              : " | fed %.1f judged %.1f holds %d acts %d%s"
+              : " | fed %.1f judged %.1f holds %d acts %d sheds %d%s"
                   .formatted(
                       (it.position() - START) / 1e6,
                       (Math.max(START, it.progress()) - START) / 1e6,
                       Long.bitCount(it.held()),
                       Long.bitCount(it.acting()),
+                      Long.bitCount(it.shed()),
                       it.able() ? "" : " unable"));
     }
     System.out.println(line);

@@ -2,10 +2,14 @@ package io.causeline.monitor.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.monitor.sim.Simulation.Scenario;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** {@code -Dseeds=N} runs more seeds, and {@code -DfirstSeed=S -Dseeds=1} repeats a failure. */
 class SimulationTest {
@@ -14,11 +18,21 @@ class SimulationTest {
 
   @Test
   void keepsThePromisesUnderRandomFaults() {
+    assertPasses(SEEDS, Simulation::run);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BURST", "BACKLOG"})
+  void degradesGracefully(Scenario scenario) {
+    assertPasses(Math.max(1, SEEDS / 20), seed -> Simulation.run(seed, scenario));
+  }
+
+  private static void assertPasses(long seeds, LongConsumer run) {
     List<String> failures =
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+        LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
             .parallel()
             .boxed()
-            .flatMap(SimulationTest::failure)
+            .flatMap(seed -> failure(seed, run))
             .toList();
 
     assertThat(failures.size())
@@ -27,7 +41,7 @@ class SimulationTest {
                 "%d of %d seeds failed:%n%s"
                     .formatted(
                         failures.size(),
-                        SEEDS,
+                        seeds,
                         String.join("\n", failures.subList(0, Math.min(12, failures.size())))))
         .isZero();
   }
@@ -39,9 +53,9 @@ class SimulationTest {
     }
   }
 
-  private static Stream<String> failure(long seed) {
+  private static Stream<String> failure(long seed, LongConsumer run) {
     try {
-      Simulation.run(seed);
+      run.accept(seed);
       return Stream.empty();
     } catch (AssertionError e) {
       return Stream.of(String.valueOf(e.getMessage()));

@@ -75,6 +75,7 @@ final class Workload {
   /** What really happened to one shipment. Times are on the clock of the node concerned. */
   final class Shipment {
     final long id = shipments.size() + 1L;
+    final long bookedAt = timeline.now();
     final boolean racesAck = world.dice.chance(0.08);
     final boolean cancelled = world.dice.chance(0.05);
     long releasedAt;

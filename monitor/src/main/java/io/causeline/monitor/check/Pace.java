@@ -1,0 +1,63 @@
+package io.causeline.monitor.check;
+
+/**
+ * Measures how fast the engine gets through the stream, and how much time it has to spare. One bad
+ * stretch may be a pause or a one-off task, so the better of the last two counts.
+ */
+final class Pace {
+  private long start;
+  private long startPosition;
+  private long idleMicros;
+  private int stretches;
+  private double latest;
+  private double earlier;
+  private double busyShare;
+
+  /** Counts time in which there was nothing to feed. */
+  void idled(long micros) {
+    idleMicros += micros;
+  }
+
+  /** Returns true if this ends a stretch, which takes at least {@code micros}. */
+  boolean measure(long now, long position, long micros) {
+    if (start == 0) {
+      begin(now, position);
+    }
+    long length = now - start;
+    if (length < micros) {
+      return false;
+    }
+    earlier = latest;
+    latest = (double) (position - startPosition) / length;
+    busyShare = Math.max(0, 1 - (double) idleMicros / length);
+    stretches++;
+    begin(now, position);
+    return true;
+  }
+
+  /** Forgets what was measured, since the work has changed. */
+  void restart(long now, long position) {
+    stretches = 0;
+    begin(now, position);
+  }
+
+  boolean known() {
+    return stretches >= 2;
+  }
+
+  /** Stream time checked for each unit of real time. */
+  double value() {
+    return Math.max(latest, earlier);
+  }
+
+  /** The share of the last stretch that was spent working. */
+  double busyShare() {
+    return busyShare;
+  }
+
+  private void begin(long now, long position) {
+    start = now;
+    startPosition = position;
+    idleMicros = 0;
+  }
+}
