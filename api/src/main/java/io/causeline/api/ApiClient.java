@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ApiClient {
   private static final String STATUS = "/api/v1/status";
+  private static final String REPORT_FEED = "changes/reports";
   private static final Duration PATIENCE = Duration.ofSeconds(8);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
@@ -81,7 +82,7 @@ public final class ApiClient {
 
   /** Every report so far, each once, in its latest version. */
   public List<Report> reports() {
-    return latest("changes", Change::report, Report::id);
+    return latest(REPORT_FEED, Change::report, Report::id);
   }
 
   public Gap gap(String id) {
@@ -115,6 +116,11 @@ public final class ApiClient {
   /** Passes on each change after a position, up to the present, and returns the new position. */
   public long readChanges(long after, Consumer<Change> consumer) {
     return readFeed("changes", after, consumer);
+  }
+
+  /** The same for every report, with no gaps to read past. */
+  public void readReports(Consumer<Change> consumer) {
+    readFeed(REPORT_FEED, 0, consumer);
   }
 
   private long readFeed(String feed, long after, Consumer<Change> consumer) {

@@ -44,6 +44,7 @@ final class ReadRoutes {
     routes.get("/api/v1/status", http -> http.json(backend.status()));
     routes.get("/api/v1/ready", http -> awaitCurrent());
     routes.get("/api/v1/changes", this::changes);
+    routes.get("/api/v1/changes/reports", this::reportChanges);
     routes.get("/api/v1/stream", this::stream);
     routes.get("/api/v1/groups", http -> http.json(archive().groups()));
     routes.get("/api/v1/reports", this::reports);
@@ -114,6 +115,10 @@ final class ReadRoutes {
     } finally {
       followers.release();
     }
+  }
+
+  private void reportChanges(Context http) {
+    answer(http, feed.reportsAfter(after(http), Query.limit(http, PAGE_USUAL, PAGE_MOST)));
   }
 
   /** Server-sent events. The stream ends when this monitor stops being current. */

@@ -81,7 +81,7 @@ final class ReportsCommand implements Callable<Integer> {
       client.search(
           selection.search(), Objects.requireNonNullElse(limit, Long.MAX_VALUE), this::printOnce);
     } else {
-      client.readChanges(0, change -> printOnce(change.report()));
+      client.readReports(change -> printOnce(change.report()));
     }
     if (printed.isEmpty() && format == null) {
       Out.line("No reports. 'causeline status' shows what has been checked.");

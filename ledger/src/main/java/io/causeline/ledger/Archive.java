@@ -19,7 +19,7 @@ public interface Archive {
   /**
    * Reports whose latest change comes after {@code sequence}, oldest change first. Start from 0. A
    * report that grows moves to the end. Reports and gaps share one sequence, which is the same on
-   * every monitor.
+   * every monitor. A page of large items is short, so only an empty one marks the end.
    */
   List<Change<Report>> reportsAfter(long sequence, int limit);
 

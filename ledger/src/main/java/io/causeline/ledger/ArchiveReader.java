@@ -7,13 +7,21 @@ import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers from one moment of one database, whether or not it is current. */
 final class ArchiveReader implements Archive {
+  /** A page ends once so much has been read, so that a client gets it well within its timeout. */
+  private static final long PAGE_BYTES = 1 << 20;
+
   private final Database.Reading reading;
 
   ArchiveReader(Database.Reading reading) {
@@ -33,25 +41,26 @@ final class ArchiveReader implements Archive {
         Layout.suspectsOf(id), "", (key, json) -> suspects.add(Codec.read(json, Report.class)));
     suspects.sort(Comparator.comparing(Report::settledAt));
     return Optional.ofNullable(reading.get(Layout.gap(id), StoredGap.class))
-        .map(stored -> stored.gap().withSuspects(suspects));
+        .map(stored -> withKeys(stored).withSuspects(suspects));
   }
 
   @Override
   public List<Change<Report>> reportsAfter(long sequence, int limit) {
-    return load(idsAfter(Layout.REPORT_CHANGES, sequence, limit), this::report);
+    return load(after(Layout.REPORT_CHANGES, sequence, limit, this::report));
   }
 
   @Override
   public List<Change<Gap>> gapsAfter(long sequence, int limit) {
-    return load(idsAfter(Layout.GAP_CHANGES, sequence, limit), this::gap);
+    return load(after(Layout.GAP_CHANGES, sequence, limit, this::gap));
   }
 
   @Override
   public List<Change<Record>> changesAfter(long sequence, int limit) {
-    List<Change<Record>> all = new ArrayList<>();
-    all.addAll(this.<Record>load(idsAfter(Layout.REPORT_CHANGES, sequence, limit), this::report));
-    all.addAll(this.<Record>load(idsAfter(Layout.GAP_CHANGES, sequence, limit), this::gap));
-    return all.stream().sorted(Comparator.comparingLong(Change::sequence)).limit(limit).toList();
+    List<Change<Supplier<Record>>> all =
+        after(Layout.REPORT_CHANGES, sequence, limit, this::report);
+    all.addAll(after(Layout.GAP_CHANGES, sequence, limit, this::gap));
+    return load(
+        all.stream().sorted(Comparator.comparingLong(Change::sequence)).limit(limit).toList());
   }
 
   /** Walks the index that is likely to be the shortest, and probes the others. */
@@ -97,6 +106,15 @@ final class ArchiveReader implements Archive {
     return groups;
   }
 
+  private Gap withKeys(StoredGap stored) {
+    Set<Map<String, Object>> keys = new LinkedHashSet<>();
+    for (String list : stored.keyLists()) {
+      String at = Layout.keysOf(stored.gap().id()) + list;
+      keys.addAll(Objects.requireNonNull(reading.get(at, Layout.KeyList.class)).keys());
+    }
+    return keys.isEmpty() ? stored.gap() : stored.gap().withKeys(List.copyOf(keys));
+  }
+
   private Group group(String id, StoredGroup stored) {
     List<String> ends = new ArrayList<>();
     reading.ascend(Layout.byGroup(id), "", (place, none) -> !ends.add(place));
@@ -112,21 +130,30 @@ final class ArchiveReader implements Archive {
         Layout.idAt(ends.get(1)));
   }
 
-  private List<Change<String>> idsAfter(String changes, long sequence, int limit) {
-    List<Change<String>> ids = new ArrayList<>();
+  /** The next changes in one index, not yet loaded. */
+  private <T> List<Change<Supplier<T>>> after(
+      String changes, long sequence, int limit, Function<String, Optional<? extends T>> find) {
+    List<Change<Supplier<T>>> found = new ArrayList<>();
     reading.ascend(
         changes,
         Layout.sortable(sequence) + Database.LAST,
         (number, id) ->
-            ids.size() < limit
-                && ids.add(new Change<>(Layout.number(number), Codec.read(id, String.class))));
-    return ids;
+            found.size() < limit
+                && found.add(
+                    new Change<>(
+                        Layout.number(number),
+                        () -> find.apply(Codec.read(id, String.class)).orElseThrow())));
+    return found;
   }
 
-  private <T> List<Change<T>> load(
-      List<Change<String>> ids, Function<String, Optional<? extends T>> find) {
-    return ids.stream()
-        .map(id -> new Change<T>(id.sequence(), find.apply(id.value()).orElseThrow()))
-        .toList();
+  private <T> List<Change<T>> load(List<Change<Supplier<T>>> changes) {
+    List<Change<T>> page = new ArrayList<>();
+    for (Change<Supplier<T>> change : changes) {
+      page.add(new Change<>(change.sequence(), change.value().get()));
+      if (reading.bytesRead() > PAGE_BYTES) {
+        break;
+      }
+    }
+    return page;
   }
 }

@@ -136,6 +136,7 @@ final class Database implements AutoCloseable {
   /** The database as of one moment. A visitor gets each key less its prefix, until it says no. */
   final class Reading implements Source {
     private final ReadOptions asOf;
+    private long bytesRead;
 
     private Reading(ReadOptions asOf) {
       this.asOf = asOf;
@@ -143,7 +144,14 @@ final class Database implements AutoCloseable {
 
     @Override
     public byte @Nullable [] get(String key) {
-      return call(() -> db.get(asOf, key.getBytes(UTF_8)));
+      byte[] value = call(() -> db.get(asOf, key.getBytes(UTF_8)));
+      bytesRead += value == null ? 0 : value.length;
+      return value;
+    }
+
+    /** The size of all values read so far. */
+    long bytesRead() {
+      return bytesRead;
     }
 
     void ascend(String prefix, String from, BiPredicate<String, byte[]> visitor) {
@@ -171,7 +179,12 @@ final class Database implements AutoCloseable {
         return false;
       }
       String key = new String(cursor.key(), UTF_8);
-      return key.startsWith(prefix) && visitor.test(key.substring(prefix.length()), cursor.value());
+      if (!key.startsWith(prefix)) {
+        return false;
+      }
+      byte[] value = cursor.value();
+      bytesRead += value.length;
+      return visitor.test(key.substring(prefix.length()), value);
     }
   }
 

@@ -75,16 +75,9 @@ final class FindingsSplitter {
     }
     boolean keysTooMany = Codec.write(gap.withSuspects(List.of())).length > Outbox.BATCH_BYTES;
     return List.of(
-        new Gap(
-            gap.id(),
-            gap.rules(),
-            gap.from(),
-            gap.to(),
-            gap.reason(),
-            gap.nodes(),
-            keysTooMany ? null : gap.keys(),
-            gap.keyRanges(),
-            keysTooMany ? suspects : suspects.stream().map(FindingsSplitter::shortened).toList()));
+        keysTooMany
+            ? gap.withKeys(null)
+            : gap.withSuspects(suspects.stream().map(FindingsSplitter::shortened).toList()));
   }
 
   /** Keeps the trigger and the later half of the chain, and says that it is not complete. */

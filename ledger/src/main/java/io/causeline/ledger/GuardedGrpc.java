@@ -15,13 +15,16 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
 
 /**
  * Ratis's gRPC transport, except that a follower refuses entries which overlap some that it is
  * still writing. The leader then sends them again.
  *
- * <p>Ratis takes such a request for a repeat if it starts at the same index. It stores none of it
- * and acknowledges all of it, though the request may be longer, or from a later term.
+ * <p>Ratis takes an entry that it is still writing for one that it has, and so would acknowledge a
+ * repeat of it before it is synced.
  */
 public final class GuardedGrpc implements RpcType {
   @Override
@@ -32,6 +35,12 @@ public final class GuardedGrpc implements RpcType {
   @Override
   public RpcFactory newFactory(Parameters parameters) {
     return new GrpcFactory(parameters) {
+      @Override
+      public LogAppender newLogAppender(
+          RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+        return new CommitTeller(server, leader, follower);
+      }
+
       @Override
       public GrpcServices newRaftServerRpc(RaftServer server) {
         Class<?>[] type = {RaftServer.class};

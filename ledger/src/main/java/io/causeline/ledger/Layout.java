@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The database's keys and the values under them. All of it is part of the stored format. */
@@ -27,8 +28,14 @@ final class Layout {
 
   record StoredReport(long sequence, String group, Report report) {}
 
-  /** Suspects are stored apart, so that adding one does not rewrite the others. */
-  record StoredGap(long sequence, Gap gap) {}
+  /**
+   * Suspects and keys are stored apart, so that adding some does not rewrite the others.
+   *
+   * @param keyLists the digests of the lists of keys that were stated, in order; they may overlap
+   */
+  record StoredGap(long sequence, Gap gap, List<String> keyLists) {}
+
+  record KeyList(List<Map<String, Object>> keys) {}
 
   record StoredGroup(String rule, int clause, List<String> shape, long count) {}
 
@@ -44,6 +51,10 @@ final class Layout {
 
   static String suspectsOf(String gap) {
     return prefix("suspect/", gap);
+  }
+
+  static String keysOf(String gap) {
+    return prefix("keys/", gap);
   }
 
   /** The ids of the gaps that show this suspect. */

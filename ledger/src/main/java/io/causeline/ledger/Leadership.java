@@ -24,8 +24,12 @@ import org.slf4j.LoggerFactory;
 final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
-  /** Findings wait this long for company. An entry costs about the same whatever it holds. */
-  private static final long GATHER_MILLIS = 100;
+  /** Monitors send their findings at about the same moment, and the first waits for the rest. */
+  private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** An entry costs about the same whatever it holds, so a straggler waits for the next round. */
+  private static final long ROUND_NANOS =
+      Outbox.HOLD_NANOS + GATHER_NANOS + TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int WAITING_MAX = 64;
@@ -36,18 +40,16 @@ final class Leadership {
   private final Supplier<@Nullable Life> life;
   private final LongSupplier clock;
   private final Executor thread;
-  private final Executor afterGathering;
   private final Queue<byte[]> waiting = new ArrayDeque<>();
   private final Map<String, Candidate> candidates = new HashMap<>();
   private Future<?> change = CompletableFuture.completedFuture(null);
   private boolean gathering;
+  private long gatheredAtNanos = System.nanoTime();
 
   Leadership(Supplier<@Nullable Life> life, LongSupplier clock, Executor thread) {
     this.life = life;
     this.clock = clock;
     this.thread = thread;
-    afterGathering =
-        CompletableFuture.delayedExecutor(GATHER_MILLIS, TimeUnit.MILLISECONDS, thread);
   }
 
   Map<Call, Peers.Handler> handlers() {
@@ -65,10 +67,12 @@ final class Leadership {
     }
     waiting.add(batch);
     if (urgent) {
-      var unused = flush().thenRunAsync(this::announceCommit, thread);
+      flush();
     } else if (!gathering) {
       gathering = true;
-      afterGathering.execute(this::endGathering);
+      long wait = Math.max(GATHER_NANOS, gatheredAtNanos + ROUND_NANOS - System.nanoTime());
+      CompletableFuture.delayedExecutor(wait, TimeUnit.NANOSECONDS, thread)
+          .execute(this::endGathering);
     }
     return Peers.NOTHING;
   }
@@ -100,42 +104,32 @@ final class Leadership {
 
   private synchronized void endGathering() {
     gathering = false;
-    if (!waiting.isEmpty()) {
-      var unused = flush();
-    }
+    gatheredAtNanos = System.nanoTime();
+    flush();
   }
 
-  /**
-   * Followers hear of a commit only with the next entry or heartbeat, so an empty entry follows.
-   */
-  private synchronized void announceCommit() {
-    var unused = flush();
-  }
-
-  /** Logs all that waits, in one entry or more, and completes when the last is committed. */
-  private CompletableFuture<?> flush() {
-    CompletableFuture<?> last;
-    do {
+  /** Logs all that waits, in one entry or more. */
+  private void flush() {
+    while (!waiting.isEmpty()) {
       List<RawValue> batches = new ArrayList<>();
       for (int bytes = 0; bytes < ENTRY_BYTES && !waiting.isEmpty(); ) {
         byte[] batch = waiting.remove();
         batches.add(Codec.raw(batch));
         bytes += batch.length;
       }
-      last = append(batches);
-    } while (!waiting.isEmpty());
-    return last;
+      append(batches);
+    }
   }
 
-  private CompletableFuture<?> append(List<RawValue> batches) {
+  private void append(List<RawValue> batches) {
     Life current = life.get();
     try {
-      if (current == null || !current.leading()) {
-        throw new IOException("no longer the leader");
+      if (current != null && current.leading()) {
+        var unused =
+            current.append(Codec.write(Map.of("time", clock.getAsLong(), "batches", batches)));
       }
-      return current.append(Codec.write(Map.of("time", clock.getAsLong(), "batches", batches)));
     } catch (IOException e) {
-      return CompletableFuture.failedFuture(e);
+      LOG.debug("an entry was not logged; its senders will try again", e);
     }
   }
 }

@@ -27,6 +27,12 @@ public interface Ledger extends AutoCloseable {
   Archive archive();
 
   /**
+   * The same, but sure to hold only what was acknowledged before this call. It is for a reader that
+   * will wait before it reads: the proof is made meanwhile, in an entry that is due anyway.
+   */
+  Archive archiveFromNow();
+
+  /**
    * Stores findings. Unlike other writes, it is retried for as long as the ledger is open, so that
    * no later {@code checkedThrough} overtakes it. The caller bounds how many are outstanding.
    */

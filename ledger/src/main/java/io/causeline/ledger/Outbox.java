@@ -5,10 +5,12 @@ import io.causeline.ledger.Head.Outcome;
 import io.causeline.ledger.Head.Receipt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +18,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gets this process's writes into the log, in order and once each. One batch is out at a time, and
  * is sent again until its receipt shows in the local store. Confined to one thread.
+ *
+ * <p>Writes that are not urgent go in rounds. Every monitor holds them for the same time after it
+ * has applied an entry, so all send at about the same moment, and the leader need not wait long to
+ * put them in one entry.
  */
 final class Outbox {
   static final int BATCH_BYTES = 1 << 20;
   static final int COMMAND_BYTES_MAX = 3 << 20;
+  static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(90);
   private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The way to the leader. */
@@ -33,6 +40,7 @@ final class Outbox {
 
   private final long session = ThreadLocalRandom.current().nextLong();
   private final Courier courier;
+  private final Executor afterHold;
   private final Queue<Write> queued = new ArrayDeque<>();
   private final List<Write> out = new ArrayList<>();
   private long number;
@@ -40,11 +48,13 @@ final class Outbox {
   private long sentAtNanos;
   private boolean sentUrgently;
   private boolean full;
+  private boolean holding;
   private CompletableFuture<?> delivery = CompletableFuture.completedFuture(null);
   private volatile long outSinceNanos;
 
-  Outbox(Courier courier) {
+  Outbox(Courier courier, Executor thread) {
     this.courier = courier;
+    afterHold = CompletableFuture.delayedExecutor(HOLD_NANOS, TimeUnit.NANOSECONDS, thread);
   }
 
   /** A write whose result is completed by someone else before it is sent is dropped. */
@@ -61,6 +71,10 @@ final class Outbox {
   }
 
   void onApplied(Map<Long, Receipt> sessions) {
+    if (!holding) {
+      holding = true;
+      afterHold.execute(this::endHold);
+    }
     Receipt receipt = sessions.get(session);
     if (out.isEmpty() || receipt == null || receipt.number() != number) {
       return;
@@ -86,12 +100,11 @@ final class Outbox {
       queued.removeIf(write -> write.result().isDone());
       return;
     }
-    if (out.isEmpty()) {
+    if (out.isEmpty() && (!holding || full || hasUrgent(queued))) {
       fill();
     }
     // A batch that holds up a read is sent again, to be logged at once.
-    boolean urgent =
-        full || queued.stream().anyMatch(Write::urgent) || out.stream().anyMatch(Write::urgent);
+    boolean urgent = full || hasUrgent(queued) || hasUrgent(out);
     boolean due =
         !leader.equals(sentTo)
             || (urgent && !sentUrgently)
@@ -117,6 +130,15 @@ final class Outbox {
   void failAll(RuntimeException cause) {
     out.forEach(write -> write.result().completeExceptionally(cause));
     queued.forEach(write -> write.result().completeExceptionally(cause));
+  }
+
+  private void endHold() {
+    holding = false;
+    pump();
+  }
+
+  private static boolean hasUrgent(Collection<Write> writes) {
+    return writes.stream().anyMatch(Write::urgent);
   }
 
   private void fill() {

@@ -32,6 +32,7 @@ public final class RaftLedger implements Ledger {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftLedger.class);
+  private static final byte[] BARRIER = Codec.write(new Command.Barrier());
   private static final long TICK_MILLIS = 100;
   private static final long WRITE_MILLIS = 10_000;
 
@@ -45,7 +46,7 @@ public final class RaftLedger implements Ledger {
   private final Replica replica;
   private final Peers peers;
   private final Supervisor supervisor;
-  private final Outbox outbox = new Outbox(new ToLeader());
+  private final Outbox outbox = new Outbox(new ToLeader(), events);
 
   /** The life that has seen a write of its own come back, and so has caught up. */
   private @Nullable Life provenLife;
@@ -101,7 +102,13 @@ public final class RaftLedger implements Ledger {
 
   @Override
   public Archive archive() {
-    return new CurrentArchive(replica, this::awaitCurrent);
+    return new CurrentArchive(replica, () -> await(barrier(true)));
+  }
+
+  @Override
+  public Archive archiveFromNow() {
+    CompletableFuture<?> barrier = barrier(false);
+    return new CurrentArchive(replica, () -> await(barrier));
   }
 
   @Override
@@ -200,13 +207,17 @@ public final class RaftLedger implements Ledger {
    * Sends a barrier through the log. Ratis's own linearizable read trusts a leader that has already
    * confirmed its commit index once, though it may have been deposed since.
    */
-  private void awaitCurrent() {
+  private CompletableFuture<?> barrier(boolean urgent) {
     if (!view().health().ready()
         && System.nanoTime() - readyAtNanos > TimeUnit.MILLISECONDS.toNanos(READ_MILLIS)) {
       throw unavailable();
     }
+    return enqueue(BARRIER, urgent).orTimeout(READ_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void await(CompletableFuture<?> barrier) {
     try {
-      write(new Command.Barrier(), READ_MILLIS).join();
+      barrier.join();
     } catch (CompletionException e) {
       throw unavailable();
     }
@@ -265,7 +276,7 @@ public final class RaftLedger implements Ledger {
     if (problem == null && !Objects.equals(life, provenLife)) {
       problem = "this monitor is catching up";
       if (proof.isDone()) {
-        proof = enqueue(Codec.write(new Command.Barrier()), true).thenRun(() -> provenLife = life);
+        proof = enqueue(BARRIER, true).thenRun(() -> provenLife = life);
       }
     } else if (problem == null && outbox.stalledMillis() > READ_MILLIS) {
       problem = "the leader is not storing this monitor's writes";

@@ -46,6 +46,9 @@ final class RaftSettings {
 
     // Commit markers double the syncs, and serve only a server that restarts under its old id.
     Log.setLogMetadataEnabled(p, false);
+    // Otherwise each append goes through the common pool, which on two cores starts a thread for
+    // it.
+    Log.setAppendEntriesComposeEnabled(p, false);
     Log.Appender.setBufferByteLimit(p, ENTRY_MAX);
     Log.Appender.setInstallSnapshotEnabled(p, false);
     Log.setSegmentSizeMax(p, SizeInBytes.valueOf(entriesKept * 2048L));

@@ -173,9 +173,10 @@ final class Store implements AutoCloseable {
   }
 
   private long execute(Command command, Database.Writing writing) {
-    ArchiveWriter archive = new ArchiveWriter(head, writing);
+    GapWriter gaps = new GapWriter(head, writing);
+    ReportWriter reports = new ReportWriter(head, writing, gaps);
     if (command instanceof Command.Submit submit) {
-      add(submit.findings(), archive);
+      add(submit.findings(), reports, gaps);
     } else if (command instanceof Command.RegisterNode node) {
       if (rules.current().keyPrint() == 0 && node.keyPrint() != 0) {
         rules = rules.hashingWith(node.keyPrint());
@@ -187,9 +188,9 @@ final class Store implements AutoCloseable {
       long since = change.status() == NodeState.Status.LIVE ? head.time : change.since();
       roster.setStatus(change.node(), change.status(), since, writing);
     } else if (command instanceof Command.ApplyRules file) {
-      install(rules.apply(file.text(), file.rules(), head.time), archive, writing);
+      install(rules.apply(file.text(), file.rules(), head.time), gaps, writing);
     } else if (command instanceof Command.SwitchRule wish) {
-      install(rules.switched(wish.rule(), wish.on(), head.time), archive, writing);
+      install(rules.switched(wish.rule(), wish.on(), head.time), gaps, writing);
     } else if (command instanceof Command.SwitchNode wish) {
       Set<String> off = new HashSet<>(head.nodesOff);
       if (wish.on() ? off.remove(wish.name()) : off.add(wish.name())) {
@@ -198,7 +199,7 @@ final class Store implements AutoCloseable {
     } else if (command instanceof Command.SwitchFleet wish) {
       head.fleetOff = !wish.on();
     } else if (command instanceof Command.DeleteReports doomed) {
-      return doomed.ids().stream().filter(archive::delete).count();
+      return doomed.ids().stream().filter(reports::delete).count();
     } else if (command instanceof Command.AdvanceCursor cursor) {
       Map<String, Long> cursors = new HashMap<>(head.cursors);
       cursors.merge(cursor.consumer(), cursor.sequence(), Math::max);
@@ -211,10 +212,10 @@ final class Store implements AutoCloseable {
     return 0;
   }
 
-  private void add(Findings findings, ArchiveWriter archive) {
-    findings.reports().forEach(archive::add);
-    findings.gaps().forEach(archive::add);
-    findings.cleared().forEach(archive::clear);
+  private void add(Findings findings, ReportWriter reports, GapWriter gaps) {
+    findings.reports().forEach(reports::add);
+    findings.gaps().forEach(gaps::add);
+    findings.cleared().forEach(gaps::clear);
     if (!findings.counts().isEmpty()) {
       Map<String, RuleCounts> counts = new HashMap<>(head.counts);
       findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
@@ -230,7 +231,7 @@ final class Store implements AutoCloseable {
     }
   }
 
-  private void install(RuleBook next, ArchiveWriter archive, Database.Writing writing) {
+  private void install(RuleBook next, GapWriter gaps, Database.Writing writing) {
     Map<String, RuleCounts> counts = new HashMap<>(head.counts);
     for (Installed old : rules.current().rules()) {
       Installed kept = next.find(old.name()).filter(r -> r.serial() == old.serial()).orElse(null);
@@ -238,10 +239,10 @@ final class Store implements AutoCloseable {
         counts.remove(old.name());
       }
       if (kept == null && !old.on()) {
-        archive.add(offGap(old, head.time, Times.instant(head.time)));
+        gaps.add(offGap(old, head.time, Times.instant(head.time)));
       } else if (kept != null && old.on() && !kept.on()) {
         long unchecked = Math.max(old.installedAt(), Collections.min(head.checkedThrough));
-        archive.add(offGap(old, Math.min(unchecked, head.time), null));
+        gaps.add(offGap(old, Math.min(unchecked, head.time), null));
       }
     }
     head.counts = Map.copyOf(counts);

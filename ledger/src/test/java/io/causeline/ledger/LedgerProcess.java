@@ -66,24 +66,16 @@ final class LedgerProcess {
           "" + ledger.archive().report(Samples.id(Integer.parseInt(words[1]))).isPresent();
       case "leader" ->
           ledger.view().health().ready() ? ledger.view().health().leader() + "" : "none";
-      default -> everything(ledger.archive());
+      default -> everything(ledger);
     };
   }
 
   /** Each report as "NUMBER:SEQUENCE:ACKNOWLEDGED". */
-  private static String everything(Archive archive) {
+  private static String everything(Ledger ledger) {
     StringBuilder all = new StringBuilder();
-    var page = archive.reportsAfter(0, 1000);
-    for (;
-        !page.isEmpty();
-        page = archive.reportsAfter(page.get(page.size() - 1).sequence(), 1000)) {
-      for (var change : page) {
-        all.append(change.value().bindings().get("s")).append(':').append(change.sequence());
-        all.append(':').append(change.value().acknowledgedAt()).append(',');
-      }
-      if (page.size() < 1000) {
-        break;
-      }
+    for (var change : TestCluster.allReports(ledger)) {
+      all.append(change.value().bindings().get("s")).append(':').append(change.sequence());
+      all.append(':').append(change.value().acknowledgedAt()).append(',');
     }
     return all.toString();
   }

@@ -80,6 +80,31 @@ class LedgerTest {
   }
 
   @Test
+  void aGapGathersItsKeysUntilAStatementCoversThemAll() throws Exception {
+    store(Samples.keyedGap("g", 0, 3), Samples.keyedGap("g", 2, 5));
+    long seen = ledger.view().sequence();
+    store(Samples.keyedGap("g", 0, 3));
+
+    assertThat(ledger.view().sequence()).isEqualTo(seen);
+    assertThat(ledger.archive().gap("g")).contains(Samples.keyedGap("g", 0, 5));
+    store(Samples.gap("g", null), Samples.keyedGap("g", 7, 9));
+    assertThat(ledger.archive().gap("g")).contains(Samples.gap("g", null));
+  }
+
+  @Test
+  void aPageOfLargeGapsIsShortAndSkipsNothing() throws Exception {
+    for (String id : List.of("a", "b", "c")) {
+      store(Samples.keyedGap(id, 0, 60_000));
+    }
+    ledger.submit(Samples.reports(0, 1)).get();
+
+    assertThat(ledger.archive().changesAfter(0, 100).stream().map(Archive.Change::sequence))
+        .containsExactly(1L, 2L);
+    assertThat(ledger.archive().changesAfter(2, 100).stream().map(Archive.Change::sequence))
+        .containsExactly(3L, 4L);
+  }
+
+  @Test
   void reportsAreFoundByAnyMixOfFiltersUntilDeleted() throws Exception {
     ledger.submit(Samples.reports(0, 40)).get();
     Archive archive = ledger.archive();
@@ -213,6 +238,10 @@ class LedgerTest {
     ledger.advanceCursor("hook", 5).get();
     ledger.advanceCursor("hook", 3).get();
     assertThat(ledger.view().cursors()).containsEntry("hook", 5L);
+  }
+
+  private void store(Gap... gaps) throws Exception {
+    ledger.submit(Samples.findings(List.of(), List.of(gaps))).get();
   }
 
   /** Pages through a search, three at a time. */

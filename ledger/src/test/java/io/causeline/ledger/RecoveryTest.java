@@ -24,6 +24,7 @@ class RecoveryTest {
       int other = (leader + 1) % 5;
       int survivor = (leader + 2) % 5;
       cluster.get(leader).submit(Samples.reports(0, 50)).get();
+      assertThat(cluster.get(survivor).archiveFromNow().report(Samples.id(49))).isPresent();
       cluster.stop(leader, other);
       cluster.get(survivor).submit(Samples.reports(50, 100)).get();
       cluster.wipe(leader);
@@ -67,6 +68,8 @@ class RecoveryTest {
       assertThatThrownBy(() -> cluster.get(2).archive().report(Samples.id(202)))
           .isInstanceOf(UnavailableException.class)
           .hasMessageContaining("no majority");
+      assertThatThrownBy(() -> cluster.get(2).archiveFromNow().report(Samples.id(0)))
+          .isInstanceOf(UnavailableException.class);
 
       cluster.startAll();
       held.get();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reports and gaps that follow from a number. */
@@ -75,6 +76,13 @@ final class Samples {
 
   static Gap gap(String id, @Nullable Instant to, Report... suspects) {
     return new Gap(id, List.of("even"), START, to, "silence", null, null, null, List.of(suspects));
+  }
+
+  /** An open gap for the keys numbered {@code from} up to but not including {@code to}. */
+  static Gap keyedGap(String id, long from, long to) {
+    return gap(id, null)
+        .withKeys(
+            LongStream.range(from, to).mapToObj(s -> Map.<String, Object>of("s", s)).toList());
   }
 
   /** The reports numbered {@code from} up to but not including {@code to}. */

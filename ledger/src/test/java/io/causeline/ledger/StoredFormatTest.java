@@ -46,6 +46,7 @@ class StoredFormatTest {
           .extracting(Archive.Group::count)
           .containsExactly(2L, 2L);
       assertThat(ledger.archive().gap("g")).contains(Samples.gap("g", null, Samples.report(8)));
+      assertThat(ledger.archive().gap("k")).contains(Samples.keyedGap("k", 0, 3));
       View view = ledger.view();
       assertThat(view.roster())
           .extracting(NodeState::status)
@@ -105,7 +106,9 @@ class StoredFormatTest {
         .submit(
             new Findings(
                 Samples.reports(2 * round, 2 * round + 3).reports(),
-                List.of(Samples.gap("g", null, Samples.report(8), Samples.report(9))),
+                List.of(
+                    Samples.gap("g", null, Samples.report(8), Samples.report(9)),
+                    Samples.keyedGap("k", round, round + 2)),
                 List.of(Samples.id(9)),
                 Map.of(0, 1L),
                 Map.of()))

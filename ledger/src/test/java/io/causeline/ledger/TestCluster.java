@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.report.Report;
 import io.causeline.report.Times;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -9,6 +10,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -149,13 +151,19 @@ final class TestCluster implements AutoCloseable {
 
   /** Every running monitor serves exactly these reports, alike to the last field. */
   void assertAllServe(int count) {
-    var first = running.values().iterator().next().archive().reportsAfter(0, count + 1);
+    var first = allReports(running.values().iterator().next());
     assertThat(first.stream().map(change -> change.value().id()))
         .containsExactlyElementsOf(IntStream.range(0, count).mapToObj(Samples::id).toList());
-    running
-        .values()
-        .forEach(
-            ledger -> assertThat(ledger.archive().reportsAfter(0, count + 1)).isEqualTo(first));
+    running.values().forEach(ledger -> assertThat(allReports(ledger)).isEqualTo(first));
+  }
+
+  static List<Archive.Change<Report>> allReports(Ledger ledger) {
+    List<Archive.Change<Report>> all = new ArrayList<>();
+    var page = ledger.archive().reportsAfter(0, 1000);
+    while (all.addAll(page)) {
+      page = ledger.archive().reportsAfter(all.get(all.size() - 1).sequence(), 1000);
+    }
+    return all;
   }
 
   @Override

@@ -53,6 +53,10 @@ public record Gap(
     return new Gap(id, rules, from, to, reason, nodes, keys, keyRanges, remaining);
   }
 
+  public Gap withKeys(@Nullable List<Map<String, Object>> others) {
+    return new Gap(id, rules, from, to, reason, nodes, others, keyRanges, suspects);
+  }
+
   private static <T> @Nullable List<T> widen(@Nullable List<T> first, @Nullable List<T> second) {
     return first == null || second == null ? null : Report.union(first, second);
   }

@@ -11,23 +11,30 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes findings to the ledger, a few writes at a time, and merges those that come meanwhile. No
  * violation goes unsaid: when too much is waiting, the checker stops feeding the engine.
+ *
+ * <p>Reports go at once. Gaps go in parts, one at a time, so that thousands of them never stand
+ * between a report and the disk. Progress follows the gaps that it vouches for.
  */
 final class Outbox {
-  /** Each write costs every monitor a sync, so writes are spaced out. */
+  /** Progress alone is worth a write this often. */
   private static final long ROUTINE_MICROS = 250_000;
 
-  private static final long AWAITED_MICROS = 80_000;
-  private static final int WRITES_MAX = 4;
-
+  private static final int WRITES_MAX = 8;
   private static final long STUCK_MICROS = 2_000_000;
 
-  /** Chain events and gaps that are not yet stored, each of which takes about a kilobyte. */
+  /** A chain event weighs 1. It takes about a kilobyte of heap, and 10 microseconds to store. */
   private static final int WEIGHT_MAX = 60_000;
+
+  private static final int PART_WEIGHT = 2_500;
+  private static final int GAP_WEIGHT = 4;
+  private static final int KEYS_PER_WEIGHT = 10;
 
   private final Ledger ledger;
   private final Map<String, Report> reports = new LinkedHashMap<>();
@@ -36,12 +43,17 @@ final class Outbox {
   private final Map<Integer, Long> checkedThrough = new HashMap<>();
   private final Map<String, RuleCounts> counts = new HashMap<>();
 
-  private final ArrayDeque<Write> writes = new ArrayDeque<>();
+  private final Queue<Findings> parts = new ArrayDeque<>();
+  private final Queue<Write> writes = new ArrayDeque<>();
   private final Flood flood = new Flood();
-  private long waitingWeight;
-  private long writtenAt = Long.MIN_VALUE / 2;
 
-  private record Write(CompletableFuture<Void> done, long startedAt, long weight) {
+  /** Of all that is not yet stored. */
+  private long weight;
+
+  private long writtenAt = Long.MIN_VALUE / 2;
+  private long partedAt = Long.MIN_VALUE / 2;
+
+  private record Write(CompletableFuture<Void> done, long startedAt, long weight, boolean hasGaps) {
     boolean isStored() {
       return done.isDone() && !done.isCompletedExceptionally();
     }
@@ -55,8 +67,8 @@ final class Outbox {
   void add(Findings findings, long now) {
     for (Report report : findings.reports()) {
       if (flood.admits(report, now)) {
-        reports.merge(report.id(), report, Report::grownBy);
-        waitingWeight += report.events().size();
+        weight -= weight(reports.get(report.id()));
+        weight += weight(reports.merge(report.id(), report, Report::grownBy));
       } else {
         add(Flood.instead(report));
       }
@@ -72,7 +84,7 @@ final class Outbox {
   }
 
   boolean full() {
-    return waitingWeight + writes.stream().mapToLong(Write::weight).sum() > WEIGHT_MAX;
+    return weight > WEIGHT_MAX;
   }
 
   boolean stuck(long now) {
@@ -88,40 +100,85 @@ final class Outbox {
   void send(long now, boolean evenIfEmpty) {
     // The ledger keeps the writes' order and retries them, so one fails only when it is closed.
     while (!writes.isEmpty() && writes.element().isStored()) {
-      writes.remove();
+      weight -= writes.remove().weight();
     }
-    boolean awaited = !reports.isEmpty() || !gaps.isEmpty();
-    boolean routine = !checkedThrough.isEmpty() || evenIfEmpty;
-    boolean due =
-        (awaited && now - writtenAt >= AWAITED_MICROS)
-            || (routine && now - writtenAt >= ROUTINE_MICROS);
-    if (due && writes.size() < WRITES_MAX) {
-      writes.add(new Write(ledger.submit(drain()), now, waitingWeight));
-      waitingWeight = 0;
-
-      writtenAt = now;
+    if (writes.size() >= WRITES_MAX) {
+      return;
     }
-  }
-
-  private void add(Gap gap) {
-    waitingWeight += gaps.containsKey(gap.id()) ? 0 : 1;
-    gap.suspects().forEach(suspect -> waitingWeight += suspect.events().size());
-    gaps.merge(gap.id(), gap, Gap::mergedWith);
-  }
-
-  private Findings drain() {
+    Findings part = nextPart(now);
+    if (part == null && reports.isEmpty() && !(evenIfEmpty && now - writtenAt >= ROUTINE_MICROS)) {
+      return;
+    }
+    part = part == null ? onlyGaps(List.of()) : part;
     Findings all =
         new Findings(
             List.copyOf(reports.values()),
-            List.copyOf(gaps.values()),
-            List.copyOf(cleared),
-            Map.copyOf(checkedThrough),
-            Map.copyOf(counts));
+            part.gaps(),
+            part.cleared(),
+            part.checkedThrough(),
+            part.counts());
     reports.clear();
+    long sent =
+        all.reports().stream().mapToLong(Outbox::weight).sum()
+            + all.gaps().stream().mapToLong(Outbox::weight).sum();
+    writes.add(new Write(ledger.submit(all), now, sent, !all.gaps().isEmpty()));
+    writtenAt = now;
+  }
+
+  private @Nullable Findings nextPart(long now) {
+    if (writes.stream().anyMatch(Write::hasGaps)) {
+      return null;
+    }
+    boolean routine =
+        now - partedAt >= ROUTINE_MICROS
+            && (!checkedThrough.isEmpty() || !counts.isEmpty() || !cleared.isEmpty());
+    if (parts.isEmpty() && (routine || !gaps.isEmpty())) {
+      cutIntoParts();
+      partedAt = now;
+    }
+    return parts.poll();
+  }
+
+  /** Gaps that come later wait for these parts to go, so that they cannot starve the last. */
+  private void cutIntoParts() {
+    List<Gap> part = new ArrayList<>();
+    long partWeight = 0;
+    for (Gap gap : gaps.values()) {
+      if (partWeight >= PART_WEIGHT) {
+        parts.add(onlyGaps(part));
+        part = new ArrayList<>();
+        partWeight = 0;
+      }
+      part.add(gap);
+      partWeight += weight(gap);
+    }
+    parts.add(
+        new Findings(
+            List.of(), part, List.copyOf(cleared), Map.copyOf(checkedThrough), Map.copyOf(counts)));
     gaps.clear();
     cleared.clear();
     checkedThrough.clear();
     counts.clear();
-    return all;
+  }
+
+  private void add(Gap gap) {
+    weight -= weight(gaps.get(gap.id()));
+    weight += weight(gaps.merge(gap.id(), gap, Gap::mergedWith));
+  }
+
+  private static Findings onlyGaps(List<Gap> gaps) {
+    return new Findings(List.of(), gaps, List.of(), Map.of(), Map.of());
+  }
+
+  private static long weight(@Nullable Report report) {
+    return report == null ? 0 : report.events().size();
+  }
+
+  private static long weight(@Nullable Gap gap) {
+    return gap == null
+        ? 0
+        : GAP_WEIGHT
+            + (gap.keys() == null ? 0 : gap.keys().size() / KEYS_PER_WEIGHT)
+            + gap.suspects().stream().mapToLong(Outbox::weight).sum();
   }
 }

@@ -2,12 +2,9 @@ package io.causeline.monitor.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.report.Event;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import java.time.Instant;
-import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,31 +39,7 @@ class FloodTest {
     return report("noisy", TIME.plusMillis(number));
   }
 
-  /** A chain of a thousand events, one a second, of which the last is the trigger. */
   private static Report report(String rule, Instant triggered) {
-    List<Event> chain =
-        IntStream.rangeClosed(-999, 0).mapToObj(at -> event(at, triggered)).toList();
-    return new Report(
-        rule + triggered,
-        rule,
-        1,
-        "",
-        "",
-        Map.of(),
-        "0",
-        List.of(),
-        null,
-        false,
-        null,
-        triggered,
-        null,
-        chain,
-        List.of());
-  }
-
-  private static Event event(int at, Instant triggered) {
-    Instant time = triggered.plusSeconds(at);
-    return new Event(
-        "" + at, Event.Kind.SEND, "node", null, null, null, null, false, "Tick", Map.of(), time);
+    return Samples.report(rule, triggered, 1_000);
   }
 }

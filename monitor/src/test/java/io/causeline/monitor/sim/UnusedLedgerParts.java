@@ -17,6 +17,11 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
+  public Archive archiveFromNow() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public Archive archive() {
     throw new UnsupportedOperationException();
   }

@@ -1,0 +1,95 @@
+package io.causeline.ledger;
+
+import io.causeline.ledger.Layout.StoredGap;
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges one entry's gaps into the database, at a cost that follows what is new in each statement
+ * and not what the gap already holds. A repeat changes nothing.
+ */
+final class GapWriter {
+  private final Head head;
+  private final Database.Writing writing;
+
+  GapWriter(Head head, Database.Writing writing) {
+    this.head = head;
+    this.writing = writing;
+  }
+
+  void add(Gap gap) {
+    StoredGap old = writing.get(Layout.gap(gap.id()), StoredGap.class);
+    Gap bare = gap.withSuspects(List.of()).withKeys(gap.keys() == null ? null : List.of());
+    Gap merged = old == null ? bare : old.gap().mergedWith(bare);
+    List<String> keyLists = new ArrayList<>(old == null ? List.of() : old.keyLists());
+    boolean changed = old == null || !merged.equals(old.gap());
+    if (gap.keys() == null || merged.keys() == null) {
+      keyLists.forEach(list -> writing.delete(Layout.keysOf(gap.id()) + list));
+      keyLists.clear();
+    } else if (!gap.keys().isEmpty()) {
+      changed |= addKeys(gap.id(), gap.keys(), keyLists);
+    }
+    for (Report suspect : gap.suspects()) {
+      changed |= addSuspect(gap.id(), suspect);
+    }
+    if (changed) {
+      store(old, merged, keyLists);
+    }
+  }
+
+  void clear(String suspect) {
+    writing.mark(Layout.cleared(suspect));
+    dropSuspect(suspect);
+  }
+
+  void dropSuspect(String suspect) {
+    for (String gap : writing.texts(Layout.gapsOf(suspect))) {
+      writing.delete(Layout.gapsOf(suspect));
+      writing.delete(Layout.suspectsOf(gap) + suspect);
+      StoredGap stored = Objects.requireNonNull(writing.get(Layout.gap(gap), StoredGap.class));
+      store(stored, stored.gap(), stored.keyLists());
+    }
+  }
+
+  private void store(@Nullable StoredGap old, Gap gap, List<String> keyLists) {
+    if (old == null) {
+      head.gaps++;
+    } else {
+      writing.delete(Layout.GAP_CHANGES + Layout.sortable(old.sequence()));
+      head.openGaps -= old.gap().to() == null ? 1 : 0;
+    }
+    head.openGaps += gap.to() == null ? 1 : 0;
+    writing.put(Layout.gap(gap.id()), new StoredGap(++head.sequence, gap, keyLists));
+    writing.put(Layout.GAP_CHANGES + Layout.sortable(head.sequence), gap.id());
+  }
+
+  private boolean addKeys(String gap, List<Map<String, Object>> keys, List<String> keyLists) {
+    byte[] json = Codec.write(new Layout.KeyList(keys));
+    String digest = UUID.nameUUIDFromBytes(json).toString();
+    if (keyLists.contains(digest)) {
+      return false;
+    }
+    keyLists.add(digest);
+    writing.put(Layout.keysOf(gap) + digest, Codec.raw(json));
+    return true;
+  }
+
+  private boolean addSuspect(String gap, Report suspect) {
+    List<String> gaps = new ArrayList<>(writing.texts(Layout.gapsOf(suspect.id())));
+    if (gaps.contains(gap)
+        || writing.has(Layout.cleared(suspect.id()))
+        || writing.has(Layout.report(suspect.id()))) {
+      return false;
+    }
+    gaps.add(gap);
+    writing.put(Layout.gapsOf(suspect.id()), gaps);
+    writing.put(Layout.suspectsOf(gap) + suspect.id(), suspect);
+    return true;
+  }
+}

@@ -1,0 +1,56 @@
+package io.causeline.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class OutboxTest implements Outbox.Courier {
+  private final BlockingQueue<Runnable> timers = new LinkedBlockingQueue<>();
+  private final Outbox outbox = new Outbox(this, timers::add);
+  private final List<Integer> batchSizes = new ArrayList<>();
+
+  @Test
+  void writesWaitForTheRoundThatAnEntryBegan() throws Exception {
+    outbox.onApplied(Map.of());
+    add(false);
+    add(false);
+    outbox.onApplied(Map.of());
+    assertThat(batchSizes).isEmpty();
+
+    timers.take().run();
+
+    assertThat(batchSizes).containsExactly(2);
+  }
+
+  @Test
+  void anUrgentWriteTakesTheWaitingOnesWithItAtOnce() {
+    outbox.onApplied(Map.of());
+    add(false);
+    add(true);
+
+    assertThat(batchSizes).containsExactly(2);
+  }
+
+  @Override
+  public Voter leader() {
+    return new Voter("leader", "life", "");
+  }
+
+  @Override
+  public CompletableFuture<?> send(Voter leader, byte[] batch, boolean urgent) {
+    batchSizes.add(Codec.read(batch, Command.Batch.class).commands().size());
+    return new CompletableFuture<>();
+  }
+
+  private void add(boolean urgent) {
+    outbox.add(Codec.write(new Command.Barrier()), urgent, new CompletableFuture<>());
+  }
+}
