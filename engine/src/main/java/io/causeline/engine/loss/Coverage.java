@@ -20,7 +20,10 @@ public final class Coverage {
   long frontier;
   private LongArrayList newLosses = new LongArrayList();
 
-  /** Everything up to this time has been read, or is known as a loss. */
+  /**
+   * Everything that can have come before an event of this time has been read, or is known as a
+   * loss. Across a close hand-off, that includes events whose clock is a little later.
+   */
   public long complete() {
     return complete;
   }
@@ -91,9 +94,15 @@ public final class Coverage {
 
   /** Adds a loss. Matches that were open and clean before it must then be judged again. */
   public void add(Intervals losses, long from, long to) {
-    if (losses.add(from, to)) {
+    if (addWidened(losses, from, to)) {
       noteNewLoss(from);
     }
+  }
+
+  /** What was lost may hold a close hand-off, which would order it against the times around it. */
+  boolean addWidened(Intervals losses, long from, long to) {
+    long skew = clocks.skewSince(from);
+    return losses.add(Math.max(0, from - skew), Math.min(to, Long.MAX_VALUE - skew) + skew);
   }
 
   void noteNewLoss(long from) {

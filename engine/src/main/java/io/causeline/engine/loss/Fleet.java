@@ -34,6 +34,9 @@ public final class Fleet {
 
   private long rosterTime;
 
+  /** Every node that is still waited for has been read up to this time. */
+  private long readThrough;
+
   /** {@code announced} is the ledger's start of this silence, or 0 if the ledger has not said. */
   private record Silence(long from, long announced) {}
 
@@ -98,7 +101,9 @@ public final class Fleet {
       // Leaves room for a node that returns to catch up.
       complete = complete == rosterTime ? rosterTime - GRACE : complete;
     }
-    coverage.complete = Math.max(coverage.complete, complete);
+    readThrough = Math.max(readThrough, complete);
+    coverage.complete =
+        Math.max(coverage.complete, readThrough - coverage.clocks.skewSince(coverage.complete));
     coverage.frontier = Math.max(frontier, coverage.complete);
     if (!behind.isEmpty() || !silences.isEmpty()) {
       noteSilences(behind);
@@ -129,7 +134,7 @@ public final class Fleet {
   }
 
   private boolean isAwaited(NodeState state, NodeLog node, long frontier, boolean anyLive) {
-    if (node.watermark < coverage.complete || frontier - node.watermark > PATIENCE) {
+    if (node.watermark < readThrough || frontier - node.watermark > PATIENCE) {
       return false;
     }
     // What a departed node did send may still be on its way here from another monitor.
@@ -174,7 +179,7 @@ public final class Fleet {
         silence = new Silence(node.watermark + 1, announced);
         silences.put(node.id, silence);
       }
-      coverage.silences.add(node.watermark + 1, node.endedAt);
+      coverage.addWidened(coverage.silences, node.watermark + 1, node.endedAt);
       // Only a silence that the ledger knows is left open: any monitor can then close it.
       boolean endKnown = node.endedAt != Long.MAX_VALUE || silence.announced() != 0;
       gaps.silence(

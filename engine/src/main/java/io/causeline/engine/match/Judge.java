@@ -37,9 +37,10 @@ final class Judge {
     long skew = skew(check, clock);
     int closing = view.closingCell(check, clock - skew);
     long deadline = closing == KeyView.NO_CELL ? check.deadline(clock) : view.cells.clock(closing);
-    return deadline == KeyedCells.NEVER || check.clause.relation().backward()
-        ? deadline
-        : deadline + skew;
+    if (check.clause.relation().backward()) {
+      return deadline + coverage.fall(clock, skew);
+    }
+    return deadline == KeyedCells.NEVER ? deadline : deadline + skew;
   }
 
   void judge(Trial trial, long state, Ruling ruling) {
@@ -53,10 +54,8 @@ final class Judge {
       return;
     }
     ruling.closed = coverage.frontier() >= trial.to;
-    ruling.settledAt =
-        clause.relation().backward() || trial.to == KeyedCells.NEVER
-            ? trial.to
-            : trial.to - trial.skew;
+    long windowEnd = trial.to == KeyedCells.NEVER ? trial.to : trial.to - trial.skew;
+    ruling.settledAt = clause.relation().backward() ? trial.clock : windowEnd;
     long seenTo = Math.min(trial.to, coverage.frontier());
     Doubt closing = trial.closingDoubt;
     if (trial.check.hasSteps()) {
@@ -156,7 +155,9 @@ final class Judge {
     if (view.cells.is(trial.cell, Cells.LATE)) {
       ruling.doubt(Doubt.LOST, Cause.LATE);
     }
-    if (!check.clause.relation().forward()) {
+    if (check.clause.relation().forward()) {
+      from -= coverage.fall(from, trial.skew);
+    } else {
       from = Math.max(from, view.earliest(check, check.target, trial.skew));
     }
     ruling.doubt(view.unseen(check, check.target, from, to), Cause.LOSS);

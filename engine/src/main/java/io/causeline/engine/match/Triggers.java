@@ -168,7 +168,7 @@ final class Triggers {
       return;
     }
     Slot slot = check.earlier.get(earlier.size());
-    long latest = bare.clock + coverage.fall(bare.clock, coverage.clocks.skewSince(bare.clock));
+    long latest = latestBefore(bare.clock);
     for (int cell = view.cells.size() - 1; cell >= 0; cell--) {
       if (!view.isOf(cell, slot) || view.cells.clock(cell) > latest) {
         continue;
@@ -197,6 +197,11 @@ final class Triggers {
     }
   }
 
+  /** The latest clock that an event can have which came before one of this time. */
+  private long latestBefore(long clock) {
+    return clock + coverage.fall(clock, coverage.clocks.skewSince(clock));
+  }
+
   private Answer follows(long earlier, long later) {
     return earlier == Stamp.NONE ? Answer.YES : search.before(earlier, later, null);
   }
@@ -204,7 +209,7 @@ final class Triggers {
   private void doubtUnseenBeginnings(Check check, int cell, long clock) {
     for (Slot slot : check.earlier) {
       long from = view.earliest(check, slot, coverage.clocks.skewSince(0));
-      doubts.doubt(view.unseen(check, slot, from, clock), Cause.LOSS);
+      doubts.doubt(view.unseen(check, slot, from, latestBefore(clock)), Cause.LOSS);
     }
     doubts.doubt(view.pastInDoubt(check, clock), Cause.HISTORY);
     doubts.doubt(view.cells.is(cell, Cells.LATE) ? Doubt.LOST : Doubt.NONE, Cause.LATE);

@@ -57,7 +57,7 @@ enum Twist {
     if (extras.percent(12)) {
       twists.add(FROZEN_NODES);
     }
-    // No rare seed that the build runs has this remainder, so they all keep their meaning.
+    // By remainder, so that the rare seeds from before this twist keep their meaning.
     if (seed % 9 == 5) {
       twists.add(REMOVED_NODE);
     }
