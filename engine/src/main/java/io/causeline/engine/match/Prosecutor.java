@@ -135,6 +135,9 @@ final class Prosecutor {
       if (cells.is(cell, Cells.SETTLED) && ruling.verdict != Verdict.VIOLATED) {
         upholdIfReported(trial);
       }
+      if (ruling.verdict == Verdict.IN_DOUBT && trials.size() == 1 && wasProvedBroken(trial)) {
+        ruling.verdict = Verdict.VIOLATED;
+      }
       act(trial);
     }
     if (cells.is(cell, Cells.SETTLED)) {
@@ -190,6 +193,15 @@ final class Prosecutor {
     return DONE;
   }
 
+  /** For a copy that takes over a report, which has to grow. A cell has room for one verdict. */
+  private boolean wasProvedBroken(Trial trial) {
+    return view.cells.is(trial.cell, Cells.BROKEN)
+        && ruling.closed
+        && !trial.check.clause.negated()
+        && !trial.check.hasSteps()
+        && trial.check.earlier.isEmpty();
+  }
+
   /** A report goes on growing even if the records that proved it have expired since. */
   private boolean upholdIfReported(Trial bare) {
     Trial trial = triggers.withValues(bare);
@@ -240,7 +252,7 @@ final class Prosecutor {
     if (isTrigger
         && !cells.is(cell, Cells.FLAGGED | Cells.SETTLED)
         && settledAt > view.partition.coveredByOthers) {
-      output.count(check, violated || cells.is(cell, Cells.PAIRED) ? Count.VIOLATED : Count.HELD);
+      output.count(check, violated || cells.is(cell, Cells.BROKEN) ? Count.VIOLATED : Count.HELD);
     }
     if (keptUntil <= coverage.complete()) {
       return DONE;
@@ -265,6 +277,7 @@ final class Prosecutor {
 
   private void report(Trial bare, long partner) {
     violated = true;
+    view.cells.set(bare.cell, Cells.BROKEN, true);
     if (!view.partition.acting) {
       view.cells.set(bare.cell, Cells.UNSURE, true);
     }
@@ -272,7 +285,6 @@ final class Prosecutor {
     Trial trial = view.partition.acting ? triggers.withValues(bare) : null;
     if (partner != Stamp.NONE) {
       at = Math.max(bare.clock, evidence.clockOf(partner));
-      view.cells.set(bare.cell, Cells.PAIRED, true);
     }
     if (!view.partition.acting || at + Partition.STANDBY_LAG <= view.partition.coveredByOthers) {
       return;

@@ -35,8 +35,8 @@ public final class Cells {
   /** No event up to the time in the trigger's state counts for it, so none need be asked again. */
   public static final int UNMATCHED = 256;
 
-  /** The trigger has been found concurrent with some event. */
-  public static final int PAIRED = 512;
+  /** The trigger has been found to break its clause, which stays true if the proof is lost. */
+  public static final int BROKEN = 512;
 
   /** The trigger has been judged here, if only while standing by. */
   public static final int TRIED = 1024;
