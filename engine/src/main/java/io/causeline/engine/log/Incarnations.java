@@ -58,15 +58,25 @@ public final class Incarnations {
     Vertex added = new Vertex();
     Vertex other = new Vertex();
     for (long id : known) {
-      if (Stamp.node(id) != Stamp.node(record)
-          && log.load(record, added)
+      if (log.load(record, added)
           && log.load(id, other)
           && added.kind != other.kind
-          && Math.abs(added.clock - other.clock) <= skew) {
+          && clocksMislead(added, other, skew)) {
         closeCalls.add(added.clock);
         rememberOverlap(added.actor);
       }
     }
+  }
+
+  /**
+   * Whether the clocks of two starts or stops may not show their order. Even on one node they can
+   * fall, since a stamp may have pushed the earlier incarnation's clock ahead.
+   */
+  public static boolean clocksMislead(Vertex one, Vertex other, long skew) {
+    if (Stamp.node(one.id) != Stamp.node(other.id)) {
+      return Math.abs(one.clock - other.clock) <= skew;
+    }
+    return one.id < other.id ? one.clock > other.clock : one.clock < other.clock;
   }
 
   /** Finds again the start that a stop replaced. */

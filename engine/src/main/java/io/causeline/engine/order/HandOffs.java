@@ -41,8 +41,7 @@ public final class HandOffs {
       if (other.id == edge.id) {
         continue;
       }
-      if (Stamp.node(other.id) != Stamp.node(edge.id)
-          && Math.abs(other.clock - edge.clock) <= skew(other, edge)) {
+      if (Incarnations.clocksMislead(other, edge, skew(other, edge))) {
         return Stamp.UNKNOWN;
       }
       boolean later = other.clock != edge.clock ? other.clock > edge.clock : other.id > edge.id;
