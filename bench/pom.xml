@@ -8,6 +8,7 @@
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-wire</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-rules</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-engine</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.causeline</groupId><artifactId>causeline-simulator</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.apache.pekko</groupId><artifactId>pekko-remote_2.13</artifactId><version>${pekko.version}</version></dependency>
     <dependency><groupId>io.opentelemetry</groupId><artifactId>opentelemetry-api</artifactId><version>1.68.0</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>

@@ -5,6 +5,7 @@ import io.causeline.bench.agent.LatencyCommand;
 import io.causeline.bench.agent.TrafficCommand;
 import io.causeline.bench.engine.MatcherCommand;
 import io.causeline.bench.engine.OpenMatchesCommand;
+import io.causeline.bench.engine.ReferenceCommand;
 import io.causeline.bench.engine.SteadyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -22,6 +23,7 @@ import picocli.CommandLine.ScopeType;
       LatencyCommand.class,
       MatcherCommand.class,
       OpenMatchesCommand.class,
+      ReferenceCommand.class,
       SteadyCommand.class
     })
 public final class Benchmarks {

@@ -35,10 +35,7 @@ final class Rig {
   /** This thread's CPU time inside the engine. */
   long engineNanos;
 
-  private final List<NodeState> roster =
-      IntStream.rangeClosed(1, Nodes.COUNT)
-          .mapToObj(id -> new NodeState(id, "node-" + id, Nodes.START, NodeState.Status.LIVE, 0))
-          .toList();
+  private final List<NodeState> roster = roster(Nodes.COUNT, Nodes.START);
   private final Set<Violation> planted = new HashSet<>();
   private final Set<Violation> reported = new HashSet<>();
   private RuleCounts counts = RuleCounts.NONE;
@@ -61,6 +58,16 @@ final class Rig {
 
   private LongBuffer reserve(int longs) {
     reservedBytes += (long) longs * Long.BYTES;
+    return offHeap(longs);
+  }
+
+  static List<NodeState> roster(int nodes, long joinedAt) {
+    return IntStream.rangeClosed(1, nodes)
+        .mapToObj(id -> new NodeState(id, "node-" + id, joinedAt, NodeState.Status.LIVE, 0))
+        .toList();
+  }
+
+  static LongBuffer offHeap(int longs) {
     return ByteBuffer.allocateDirect(longs * Long.BYTES)
         .order(ByteOrder.nativeOrder())
         .asLongBuffer();

@@ -1,0 +1,211 @@
+package io.causeline.bench.engine;
+
+import io.causeline.engine.Engine;
+import io.causeline.engine.EngineConfig;
+import io.causeline.engine.InstalledRule;
+import io.causeline.report.Findings;
+import io.causeline.report.NodeState;
+import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
+import io.causeline.rules.RuleCompiler;
+import io.causeline.rules.RuleException;
+import io.causeline.rules.RuleSet;
+import io.causeline.simulator.VirtualRun;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Keys;
+import io.causeline.workload.Load;
+import io.causeline.workload.RuleFile;
+import io.causeline.workload.Script;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** One monitor's engine on the reference load, with no network and no ledger. */
+@Command(
+    name = "reference",
+    description = "Nanoseconds for each message of the reference load, in one monitor's engine.")
+public final class ReferenceCommand implements Callable<Integer> {
+  private static final long ROUND_MICROS = 50_000;
+  private static final long LEDGER_DELAY_MICROS = 300_000;
+  private static final int SECONDS_PER_LINE = 10;
+  private static final List<Script> BUGS =
+      Stream.of(Script.values()).filter(script -> script.outcome() == Script.Outcome.BUG).toList();
+
+  @Option(names = "--rate", description = "Messages a second.")
+  long rate = 1_500_000;
+
+  @Option(names = "--nodes", description = "Simulated nodes.")
+  int nodes = 400;
+
+  @Option(names = "--seconds", description = "Simulated seconds.")
+  int seconds = 100;
+
+  @Option(names = "--seed", description = "The workload's seed.")
+  long seed = 1;
+
+  @Option(names = "--monitors", description = "How many share the partitions: 5, 4 or 3.")
+  int monitors = 5;
+
+  @Option(names = "--step-log-mb", description = "The default is that of a monitor's 6 GB heap.")
+  long stepLogMegabytes = 3_600;
+
+  @Option(names = "--tapes", description = "Where recorded runs are kept for the next time.")
+  Path tapes = Path.of(System.getProperty("causeline.root", "."), "bench", "target");
+
+  private final Set<String> reportIds = new HashSet<>();
+  private RuleCounts counts = RuleCounts.NONE;
+  private int unplanted;
+  private int incompleteChains;
+  private int gaps;
+
+  @Override
+  public Integer call() throws IOException, RuleException {
+    RuleSet rules = RuleCompiler.compile("reference.rules", RuleFile.REFERENCE.text());
+    Path file = tapes.resolve("reference-%d-%d-%d-%d.tape".formatted(rate, nodes, seconds, seed));
+    if (!Files.exists(file)) {
+      Load load = new Load(rate, seconds, Load.REFERENCE_BUG_RATE, List.of(), Load.Burst.NONE);
+      Tape.record(file, seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), seconds);
+    }
+    Engine engine =
+        new Engine(EngineConfig.inMemory(stepLogMegabytes << 20).withStateMemory(Rig::offHeap));
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      if (holds(partition)) {
+        engine.adopt(partition, null, 0);
+      }
+      if (acts(partition)) {
+        engine.act(partition);
+      }
+    }
+    engine.install(
+        IntStream.range(0, rules.rules().size())
+            .mapToObj(
+                at ->
+                    new InstalledRule(
+                        rules.rules().get(at),
+                        at + 1,
+                        Nodes.PLAN_VERSION,
+                        VirtualRun.START_MICROS - 1))
+            .toList());
+    try (Tape tape = new Tape(file)) {
+      play(tape, engine);
+    }
+    System.out.printf(
+        "triggers=%d held=%d reports=%d (digest %08x) unplanted=%d incomplete_chains=%d gaps=%d%n",
+        counts.triggers(),
+        counts.held(),
+        reportIds.size(),
+        reportIds.hashCode(),
+        unplanted,
+        incompleteChains,
+        gaps);
+    return unplanted == 0 && gaps == 0 && !reportIds.isEmpty() ? 0 : 1;
+  }
+
+  private boolean acts(int partition) {
+    return partition % monitors == 0;
+  }
+
+  private boolean holds(int partition) {
+    return partition % monitors < 3;
+  }
+
+  private void play(Tape tape, Engine engine) throws IOException {
+    List<NodeState> roster = Rig.roster(nodes, VirtualRun.START_MICROS);
+    engine.roster(roster, VirtualRun.START_MICROS);
+    List<byte[]> round = new ArrayList<>();
+    long now = VirtualRun.START_MICROS;
+    Meter line = new Meter(engine);
+    Meter whole = new Meter(engine);
+    for (byte[] batch = tape.next(); batch != null; batch = tape.next()) {
+      if (BatchHeader.read(batch).watermark() > now + ROUND_MICROS) {
+        now += ROUND_MICROS;
+        engine.roster(roster, now);
+        standBy(engine);
+        long before = Rig.threadNanos();
+        engine.ingest(round);
+        long between = Rig.threadNanos();
+        take(engine.advance());
+        line.add(between - before, Rig.threadNanos() - between);
+        whole.add(between - before, Rig.threadNanos() - between);
+        round.clear();
+        long elapsed = now - VirtualRun.START_MICROS;
+        if (elapsed % (SECONDS_PER_LINE * 1_000_000L) == 0) {
+          line.print("second " + elapsed / 1_000_000);
+          line = new Meter(engine);
+        }
+      }
+      round.add(batch);
+    }
+    whole.print("whole run");
+  }
+
+  private void standBy(Engine engine) {
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      if (holds(partition) && !acts(partition)) {
+        engine.standBy(partition, engine.progress() - LEDGER_DELAY_MICROS);
+      }
+    }
+  }
+
+  private void take(Findings findings) {
+    for (Report report : findings.reports()) {
+      if (reportIds.add(report.id())) {
+        unplanted += isPlanted(report) ? 0 : 1;
+        incompleteChains += report.complete() ? 0 : 1;
+      }
+    }
+    gaps += findings.gaps().size();
+    findings.counts().values().forEach(more -> counts = counts.plus(more));
+  }
+
+  /** A bay's rival holder has no script, so any shipment of the chain may show the bug. */
+  private static boolean isPlanted(Report report) {
+    return report.events().stream()
+        .map(event -> event.fields().get("shipment"))
+        .anyMatch(
+            number ->
+                number instanceof Long shipment
+                    && BUGS.stream()
+                        .anyMatch(bug -> bug.shipment(Script.flowOf(shipment)) == shipment));
+  }
+
+  /** The cost of a stretch of the run. */
+  private static final class Meter {
+    private final Engine engine;
+    private final long messagesBefore;
+    private final long processBefore = Rig.processNanos();
+    private long reading;
+    private long judging;
+
+    Meter(Engine engine) {
+      this.engine = engine;
+      messagesBefore = engine.messages();
+    }
+
+    void add(long readingNanos, long judgingNanos) {
+      reading += readingNanos;
+      judging += judgingNanos;
+    }
+
+    void print(String stretch) {
+      long messages = engine.messages() - messagesBefore;
+      System.out.printf(
+          "%s: reading_ns=%d judging_ns=%d process_ns=%d step_log_s=%d state_mb=%d%n",
+          stretch,
+          reading / messages,
+          judging / messages,
+          (Rig.processNanos() - processBefore) / messages,
+          engine.stepLogMicros() / 1_000_000,
+          engine.stateBytes() >> 20);
+    }
+  }
+}
