@@ -28,7 +28,7 @@ final class Ingestion {
   private final FleetGaps gaps;
   private final Matcher matcher;
   private final Team team;
-  private final ChildLinker linker;
+  private final ChildLinker[] linkers;
   private final Reading[] readings;
   private boolean joinsMidRun = true;
 
@@ -47,7 +47,8 @@ final class Ingestion {
     this.gaps = gaps;
     this.matcher = matcher;
     this.team = team;
-    linker = new ChildLinker(log);
+    linkers = new ChildLinker[team.size()];
+    Arrays.setAll(linkers, stripe -> new ChildLinker(log));
     readings = new Reading[team.size()];
     Arrays.setAll(readings, thread -> new Reading(log, index, matcher.router(thread), team.size()));
   }
@@ -99,11 +100,11 @@ final class Ingestion {
   private void link(int stripe, Iterable<NodeLog> senders) {
     for (NodeLog sender : senders) {
       if (sender.id % team.size() == stripe) {
-        linker.retry(sender);
+        linkers[stripe].retry(sender);
       }
     }
     for (Reading reading : readings) {
-      linker.link(reading.children[stripe]);
+      linkers[stripe].link(reading.children[stripe]);
       index
           .incarnations(stripe)
           .add(reading.lifecycles[stripe], coverage.clocks.skewSince(coverage.complete()));
@@ -167,7 +168,7 @@ final class Ingestion {
           index.purge(stripe);
           log.nodes().stream()
               .filter(node -> node.id % team.size() == stripe)
-              .forEach(linker::retry);
+              .forEach(linkers[stripe]::retry);
         });
   }
 }

@@ -186,6 +186,11 @@ public final class BatchReader {
     return firstRecord;
   }
 
+  /** Whether {@link #step} is the same whatever it is given. */
+  public boolean givesStep() {
+    return step >= 0;
+  }
+
   /** The actor's step, given the step of {@link #sameActorAs}. */
   public long step(long stepOfActorsLast) {
     return step >= 0 ? step : stepOfActorsLast + (kind() == RecordKind.STEP ? 1 : 0);

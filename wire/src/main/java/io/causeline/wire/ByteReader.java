@@ -1,5 +1,8 @@
 package io.causeline.wire;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +11,9 @@ import java.util.function.Function;
 
 /** Reads what {@link ByteWriter} wrote. Any bad input throws {@link WireException}. */
 public final class ByteReader {
+  static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private byte[] bytes;
   private int position;
 
@@ -48,23 +54,22 @@ public final class ByteReader {
   }
 
   public long int64() {
-    long value = 0;
-    for (int i = 0; i < Long.BYTES; i++) {
-      value = value << Byte.SIZE | int8();
-    }
-    return value;
+    skip(Long.BYTES);
+    return Long.reverseBytes((long) WORDS.get(bytes, position - Long.BYTES));
   }
 
   public long varint() {
-    int first = int8();
-    if (first < 0x80) {
-      return first;
-    }
-    long value = first & 0x7F;
-    for (int shift = 7; shift < Long.SIZE; shift += 7) {
-      int next = int8();
+    byte[] from = bytes;
+    int at = position;
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      if (at >= from.length) {
+        throw new WireException("input ends too early");
+      }
+      byte next = from[at++];
       value |= (long) (next & 0x7F) << shift;
-      if (next < 0x80) {
+      if (next >= 0) {
+        position = at;
         return value;
       }
     }
@@ -78,6 +83,9 @@ public final class ByteReader {
 
   /** A varint that is an int and not negative. */
   public int count() {
+    if (position < bytes.length && bytes[position] >= 0) {
+      return bytes[position++];
+    }
     long value = varint();
     if (value < 0 || value > Integer.MAX_VALUE) {
       throw new WireException("a count is out of range");

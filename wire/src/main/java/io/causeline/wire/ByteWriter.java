@@ -6,8 +6,16 @@ import java.util.List;
 
 /** A growing array of varints, big-endian numbers and text. */
 public final class ByteWriter {
-  private byte[] bytes = new byte[256];
+  private byte[] bytes;
   private int size;
+
+  public ByteWriter() {
+    this(256);
+  }
+
+  public ByteWriter(int expectedSize) {
+    bytes = new byte[expectedSize];
+  }
 
   public int size() {
     return size;
@@ -28,20 +36,23 @@ public final class ByteWriter {
   }
 
   public ByteWriter int64(long value) {
-    for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-      int8((int) (value >>> shift));
-    }
+    reserve(Long.BYTES);
+    ByteReader.WORDS.set(bytes, size, Long.reverseBytes(value));
+    size += Long.BYTES;
     return this;
   }
 
   public ByteWriter varint(long value) {
     reserve(10);
+    byte[] into = bytes;
+    int at = size;
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
-      bytes[size++] = (byte) (rest | 0x80);
+      into[at++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    bytes[size++] = (byte) rest;
+    into[at] = (byte) rest;
+    size = at + 1;
     return this;
   }
 

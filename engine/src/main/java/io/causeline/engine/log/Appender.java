@@ -10,6 +10,10 @@ import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import io.causeline.wire.WireException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Decodes batches into the step log. One thread uses it, for nodes that no other is writing. */
@@ -29,16 +33,40 @@ public final class Appender {
     void abandonedEntities(long clock);
   }
 
+  /** Records are decoded so many at a time, so that their actors' last ones are fetched at once. */
+  private static final int DECODED_AT_ONCE = 64;
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  /** A record as its batch gives it, before what it takes from its actor's last record. */
+  private static final class Decoded {
+    final Vertex record = new Vertex();
+    long sameActorAs;
+    boolean givesStep;
+    int idOffset;
+    int idLength;
+    int valuesOffset;
+    int valuesLength;
+  }
+
+  /** Keeps the compiler from dropping the reads that warm the cache. */
+  long warmth;
+
   private final StepLog log;
+  private final Records records;
   private final Consumer<Vertex> listener;
   private final Trouble trouble;
-  private final Vertex record = new Vertex();
+  private final Decoded[] decoded = new Decoded[DECODED_AT_ONCE];
+  private final int[] earlierPlaces = new int[DECODED_AT_ONCE];
   private final ByteReader idReader = new ByteReader(new byte[0]);
 
   public Appender(StepLog log, Consumer<Vertex> listener, Trouble trouble) {
     this.log = log;
     this.listener = listener;
     this.trouble = trouble;
+    records = log.records;
+    Arrays.setAll(decoded, unused -> new Decoded());
   }
 
   /** The key of an entity, and the address of any actor by one of its kinds. */
@@ -104,52 +132,97 @@ public final class Appender {
       node.epochKindCodes.clear();
       node.epochShapes.clear();
     }
-    BatchReader reader = node.reader;
-    reader.open(batch);
+    node.reader.open(batch);
     node.endSeq = header.firstSeq();
-    while (reader.next()) {
-      write(node, reader, batch);
-      node.endSeq++;
-      node.latestClock = Math.max(node.latestClock, record.clock);
-      if (record.cause == Stamp.UNKNOWN || record.previous == Stamp.UNKNOWN) {
-        trouble.brokenLink(record.clock);
+    for (int count = decode(node, batch); count > 0; count = decode(node, batch)) {
+      warmth += records.touch(earlierPlaces, count);
+      for (int at = 0; at < count; at++) {
+        write(node, decoded[at], batch);
       }
-      listener.accept(record);
     }
   }
 
-  private void write(NodeLog node, BatchReader reader, byte[] batch) {
-    record.id = reader.record();
-    record.clock = reader.clock();
-    record.kind = reader.kind();
-    record.onStrand = reader.onStrand();
-    record.previous = reader.previous();
-    record.cause = reader.cause();
-    record.causeIndex = reader.causeIndex();
-    record.shape = shapeNumber(node, reader);
-    long idHolder =
-        reader.sameActorAs() == Stamp.NONE ? define(node, reader, batch) : inherit(node, reader);
+  private int decode(NodeLog node, byte[] batch) {
+    BatchReader reader = node.reader;
+    int count = 0;
+    for (; count < DECODED_AT_ONCE && reader.next(); count++) {
+      Decoded next = decoded[count];
+      Vertex record = next.record;
+      record.id = reader.record();
+      record.clock = reader.clock();
+      record.kind = reader.kind();
+      record.onStrand = reader.onStrand();
+      record.previous = reader.previous();
+      record.cause = reader.cause();
+      record.causeIndex = reader.causeIndex();
+      record.shape = shapeNumber(node, reader);
+      record.step = reader.step(0);
+      next.givesStep = reader.givesStep();
+      next.sameActorAs = reader.sameActorAs();
+      next.valuesOffset = reader.valuesOffset();
+      next.valuesLength = reader.valuesLength();
+      if (next.sameActorAs == Stamp.NONE) {
+        define(node, next, batch);
+      }
+      earlierPlaces[count] = node.place(Math.max(next.sameActorAs, record.previous));
+    }
+    return count;
+  }
+
+  private void write(NodeLog node, Decoded next, byte[] batch) {
+    Vertex record = next.record;
+    long idHolder = next.sameActorAs == Stamp.NONE ? record.id : inherit(node, next);
     if (record.kind == RecordKind.START || record.kind == RecordKind.STOP) {
-      countEntity(node);
+      countEntity(node, record);
     }
-
     Page page = node.pageToWrite(record.id, log.pool);
-    long bytes = page.bytes();
-    page.put(record, idHolder);
-    if (idHolder == record.id) {
-      page.addDetail(batch, reader.idOffset(), reader.idLength());
+    records.put(page.place(record.id), record, idHolder, addDetail(page, next, batch));
+    page.latestClock = Math.max(page.latestClock, record.clock);
+    int before = Stamp.isRecord(record.previous) ? node.place(record.previous) : Records.NOWHERE;
+    if (before != Records.NOWHERE) {
+      records.setNext(before, record.previous, record.id);
     }
-    page.addDetail(batch, reader.valuesOffset(), reader.valuesLength());
-    if (page.bytes() != bytes) {
-      log.pool.grew(page.bytes() - bytes);
+    node.endSeq++;
+    node.latestClock = Math.max(node.latestClock, record.clock);
+    if (record.cause == Stamp.UNKNOWN || record.previous == Stamp.UNKNOWN) {
+      trouble.brokenLink(record.clock);
     }
-    Page before = Stamp.isRecord(record.previous) ? node.page(record.previous) : null;
-    if (before != null) {
-      before.setNext(record.previous, record.id);
+    listener.accept(record);
+  }
+
+  /** Returns the detail's offset. */
+  private int addDetail(Page page, Decoded next, byte[] batch) {
+    int idLength = next.sameActorAs == Stamp.NONE ? next.idLength : 0;
+    int length = idLength + next.valuesLength;
+    if (page.detailSize + length + Long.BYTES <= Page.DETAIL_BYTES) {
+      byte[] details = records.details(page.firstPlace);
+      int offset = Records.detailStart(page.firstPlace) + page.detailSize;
+      copy(batch, next.idOffset, details, offset, idLength);
+      copy(batch, next.valuesOffset, details, offset + idLength, next.valuesLength);
+      page.detailSize += length;
+      return offset;
+    }
+    int grown = page.reserveOverflow(length);
+    if (grown != 0) {
+      log.pool.grew(grown);
+    }
+    int offset = page.overflowSize;
+    System.arraycopy(batch, idLength == 0 ? 0 : next.idOffset, page.overflow, offset, idLength);
+    System.arraycopy(batch, next.valuesOffset, page.overflow, offset + idLength, next.valuesLength);
+    page.overflowSize += length;
+    return Records.OVERFLOW + offset;
+  }
+
+  /** Most details are a few bytes, which one word copies. It may write up to a word too much. */
+  private static void copy(byte[] from, int start, byte[] to, int at, int length) {
+    if (length <= Long.BYTES && start + Long.BYTES <= from.length) {
+      LONGS.set(to, at, (long) LONGS.get(from, start));
+    } else if (length > 0) {
+      System.arraycopy(from, start, to, at, length);
     }
   }
 
-  private void countEntity(NodeLog node) {
+  private void countEntity(NodeLog node, Vertex record) {
     if (log.roles.get(record.role).nature() == Role.Nature.ENTITY) {
       node.liveEntities += record.kind == RecordKind.START ? 1 : -1;
       // An entity starts because a relay needs it, and relays order nothing.
@@ -157,14 +230,17 @@ public final class Appender {
     }
   }
 
-  private long define(NodeLog node, BatchReader reader, byte[] batch) {
+  private void define(NodeLog node, Decoded next, byte[] batch) {
+    BatchReader reader = node.reader;
+    Vertex record = next.record;
+    next.idOffset = reader.idOffset();
+    next.idLength = reader.idLength();
     Role role = reader.role();
     if (reader.roleIndex() == node.epochRoles.size()) {
       node.epochRoles.add(log.roles.numberOf(role));
       node.epochKindCodes.add(Keys.code(role.kind()));
     }
     record.role = node.epochRoles.getInt(reader.roleIndex());
-    record.step = reader.step(0);
     record.actor =
         switch (role.nature()) {
           case ENTITY ->
@@ -174,19 +250,18 @@ public final class Appender {
           case THREAD -> Keys.code(record.id);
           case PLAIN, OPAQUE -> Keys.code(reader.firstRecord());
         };
-    return record.id;
   }
 
-  private long inherit(NodeLog node, BatchReader reader) {
-    long same = reader.sameActorAs();
-    Page page = node.page(same);
-    if (page == null || !page.has(same)) {
+  /** Fills in what the actor's last record knows, and returns the record that holds its id. */
+  private long inherit(NodeLog node, Decoded next) {
+    int same = node.place(next.sameActorAs);
+    if (!records.has(same)) {
       throw new WireException("the step log is shorter than an epoch");
     }
-    record.role = page.role(same);
-    record.actor = page.actor(same);
-    record.step = reader.step(page.step(same));
-    return page.idHolder(same);
+    next.record.role = records.role(same);
+    next.record.actor = records.actor(same);
+    next.record.step += next.givesStep ? 0 : records.step(same);
+    return records.idHolder(same, next.sameActorAs);
   }
 
   private int shapeNumber(NodeLog node, BatchReader reader) {

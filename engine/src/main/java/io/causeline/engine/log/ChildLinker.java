@@ -8,28 +8,33 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * separately, and then waits with the sender's log. One thread links for each sending node.
  */
 public final class ChildLinker {
-  private static final int WARMED_AT_ONCE = 64;
+  private static final int LINKED_AT_ONCE = 128;
 
   /** Keeps the compiler from dropping the reads that warm the cache. */
   long warmth;
 
   private final StepLog log;
+  private final Records records;
+  private final int[] parents = new int[LINKED_AT_ONCE];
+  private final long[] children = new long[LINKED_AT_ONCE];
+  private int count;
 
   public ChildLinker(StepLog log) {
     this.log = log;
+    records = log.records;
   }
 
   /** Takes pairs of a send's record and its receive. */
   public void link(LongArrayList pairs) {
     long[] ids = pairs.elements();
     for (int at = 0; at < pairs.size(); at += 2) {
-      warm(ids, at, pairs.size());
       NodeLog sender = log.find(Stamp.node(ids[at]));
-      if (sender != null && !link(sender, ids[at], ids[at + 1])) {
+      if (sender != null && !offer(sender, ids[at], ids[at + 1])) {
         sender.earlyChildren.add(ids[at]);
         sender.earlyChildren.add(ids[at + 1]);
       }
     }
+    flush();
   }
 
   /** Links the receives that were waiting for this node's records, and forgets expired ones. */
@@ -37,45 +42,41 @@ public final class ChildLinker {
     long[] ids = sender.earlyChildren.elements();
     int kept = 0;
     for (int at = 0; at < sender.earlyChildren.size(); at += 2) {
-      warm(ids, at, sender.earlyChildren.size());
-      if (!link(sender, ids[at], ids[at + 1]) && !log.isExpired(ids[at + 1])) {
+      if (!offer(sender, ids[at], ids[at + 1]) && !log.isExpired(ids[at + 1])) {
         ids[kept++] = ids[at];
         ids[kept++] = ids[at + 1];
       }
     }
     sender.earlyChildren.size(kept);
+    flush();
   }
 
-  /** Reads the next few sends in a loop with no branch on them, so that their misses overlap. */
-  private void warm(long[] ids, int from, int end) {
-    if (from % WARMED_AT_ONCE != 0) {
-      return;
-    }
-    long sum = 0;
-    for (int at = from; at < Math.min(end, from + WARMED_AT_ONCE); at += 2) {
-      NodeLog sender = log.find(Stamp.node(ids[at]));
-      Page page = sender == null ? null : sender.page(ids[at]);
-      sum += page == null ? 0 : page.words[page.base(ids[at]) + Page.FIRST_CHILD];
-    }
-    warmth = sum;
-  }
-
-  private boolean link(NodeLog sender, long parent, long child) {
+  /** Returns false if the send has not been read yet. */
+  private boolean offer(NodeLog sender, long parent, long child) {
     if (Stamp.seq(parent) >= sender.endSeq) {
       return false;
     }
-    Page parentPage = sender.page(parent);
-    if (parentPage != null) {
-      int first = parentPage.base(parent) + Page.FIRST_CHILD;
-      long sibling = parentPage.words[first];
-      Page childPage = sibling == Stamp.NONE ? null : log.pageWith(child);
-      if (childPage != null) {
-        childPage.words[childPage.base(child) + Page.NEXT_SIBLING] = sibling;
-      }
-      if (childPage != null || sibling == Stamp.NONE) {
-        parentPage.words[first] = child;
-      }
+    parents[count] = sender.place(parent);
+    children[count] = child;
+    if (parents[count] != Records.NOWHERE && ++count == LINKED_AT_ONCE) {
+      flush();
     }
     return true;
+  }
+
+  private void flush() {
+    warmth += records.touch(parents, count);
+    for (int at = 0; at < count; at++) {
+      long sibling = records.firstChild(parents[at]);
+      if (sibling != Stamp.NONE) {
+        int child = log.place(children[at]);
+        if (child == Records.NOWHERE) {
+          continue;
+        }
+        records.setNextSibling(child, sibling);
+      }
+      records.setFirstChild(parents[at], children[at]);
+    }
+    count = 0;
   }
 }

@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored form of the few records that a long-lived event keeps when the step log moves on. */
 public final class Excerpt {
+  private static final int USUAL_FACT_BYTES = 48;
+
   private Excerpt() {}
 
   public static byte[] encode(List<Fact> facts) {
-    ByteWriter out = new ByteWriter();
+    ByteWriter out = new ByteWriter(USUAL_FACT_BYTES * facts.size());
     out.varint(facts.size());
     long clock = 0;
     for (Fact fact : facts) {

@@ -6,7 +6,6 @@ import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +15,6 @@ import org.jspecify.annotations.Nullable;
  * has kept of expired ones. So one search and one chain builder serve old and new events alike.
  */
 public final class Graph {
-  /** Keeps the compiler from dropping the reads that warm the cache. */
-  long warmth;
-
-  private @Nullable Page[] warming = new Page[0];
   private final StepLog log;
   private final ByteReader in = new ByteReader(new byte[0]);
   private Long2ObjectOpenHashMap<Fact> kept = new Long2ObjectOpenHashMap<>();
@@ -50,26 +45,6 @@ public final class Graph {
       into.set(fact.vertex());
     }
     return fact != null;
-  }
-
-  /** Brings records and then their values into the cache, in loops whose misses overlap. */
-  public void warm(LongArrayList ids) {
-    warming = warming.length < ids.size() ? new Page[2 * ids.size()] : warming;
-    long sum = 0;
-    for (int at = 0; at < ids.size(); at++) {
-      NodeLog node = log.find(Stamp.node(ids.getLong(at)));
-      Page page = node == null ? null : node.page(ids.getLong(at));
-      warming[at] = page;
-      sum += page == null ? 0 : page.touch(ids.getLong(at));
-    }
-    for (int at = 0; at < ids.size(); at++) {
-      Page page = warming[at];
-      sum +=
-          page == null
-              ? 0
-              : page.detail[Math.min(page.detailOffset(ids.getLong(at)), page.detail.length - 1)];
-    }
-    warmth = sum;
   }
 
   public @Nullable Vertex vertex(long id) {

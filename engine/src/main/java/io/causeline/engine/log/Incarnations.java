@@ -2,7 +2,6 @@ package io.causeline.engine.log;
 
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -21,7 +20,7 @@ public final class Incarnations {
   public final LongArrayList closeCalls = new LongArrayList();
 
   private final StepLog log;
-  private final Long2LongOpenHashMap latest = new Long2LongOpenHashMap();
+  private final RecordIndex latest = new RecordIndex();
   private final Long2ObjectOpenHashMap<LongArrayList> several = new Long2ObjectOpenHashMap<>();
 
   /** Entities that may once have lived twice at one time. This outlives the records of it. */
@@ -35,6 +34,7 @@ public final class Incarnations {
   public void add(LongArrayList pairs, long skew) {
     long[] words = pairs.elements();
     for (int at = 0; at < pairs.size(); at += 2) {
+      latest.fetchAhead(pairs, at);
       long entity = words[at];
       long record = words[at + 1];
       long known = latest.put(entity, record);

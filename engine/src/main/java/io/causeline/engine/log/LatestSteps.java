@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 /** The latest step of each actor that a step window could name, for one stripe of addresses. */
 public final class LatestSteps {
   private final StepLog log;
-  private final Long2LongOpenHashMap latest = new Long2LongOpenHashMap();
+  private final RecordIndex latest = new RecordIndex();
   private final Long2LongOpenHashMap sharedUntil = new Long2LongOpenHashMap();
   private final Vertex known = new Vertex();
   private final Vertex added = new Vertex();
@@ -20,6 +20,7 @@ public final class LatestSteps {
   public void add(LongArrayList pairs) {
     long[] words = pairs.elements();
     for (int at = 0; at < pairs.size(); at += 2) {
+      latest.fetchAhead(pairs, at);
       long step = Math.abs(words[at + 1]);
       long before = latest.put(words[at], step);
       boolean surelySame = words[at + 1] > 0 && Stamp.node(before) == Stamp.node(step);

@@ -47,7 +47,11 @@ public final class NodeLog {
 
   long expiredSeq;
   long endSeq;
-  private @Nullable Page[] pages = new Page[4];
+
+  /** Each page's first place, in a ring by its number. */
+  private int[] pages = new int[4];
+
+  private @Nullable Page lastPage;
   private long firstPage;
   private long endPage;
 
@@ -69,17 +73,24 @@ public final class NodeLog {
     return endSeq;
   }
 
-  @Nullable Page page(long record) {
+  /** {@link Records#NOWHERE} if the log has no page for the record. */
+  int place(long record) {
     long number = Stamp.seq(record) >>> Page.BITS;
-    return number < firstPage || number >= endPage ? null : pages[(int) number & pages.length - 1];
+    int page = number < firstPage || number >= endPage ? Records.NOWHERE : pages[at(number)];
+    return page == Records.NOWHERE ? page : page | (int) record & Page.RECORDS - 1;
   }
 
+  private int at(long number) {
+    return (int) number & pages.length - 1;
+  }
+
+  /** Records are written in the order of their ids. */
   Page pageToWrite(long record, PagePool pool) {
-    Page page = page(record);
-    if (page != null) {
-      return page;
-    }
     long number = Stamp.seq(record) >>> Page.BITS;
+    return lastPage != null && number == endPage - 1 ? lastPage : addPage(number, pool);
+  }
+
+  private Page addPage(long number, PagePool pool) {
     while (firstPage < endPage && number - firstPage >= PAGES_MAX) {
       dropFirstPage(pool);
     }
@@ -88,14 +99,15 @@ public final class NodeLog {
       endPage = number;
     }
     if (number - firstPage >= pages.length) {
-      @Nullable Page[] more = new Page[Integer.highestOneBit((int) (number - firstPage)) * 2];
-      for (long at = firstPage; at < endPage; at++) {
-        more[(int) at & more.length - 1] = pages[(int) at & pages.length - 1];
+      int[] more = new int[Integer.highestOneBit((int) (number - firstPage)) * 2];
+      for (long kept = firstPage; kept < endPage; kept++) {
+        more[(int) kept & more.length - 1] = pages[at(kept)];
       }
       pages = more;
     }
-    page = pool.take();
-    pages[(int) number & pages.length - 1] = page;
+    Page page = pool.take();
+    lastPage = page;
+    pages[at(number)] = page.firstPlace;
     endPage = number + 1;
     return page;
   }
@@ -103,12 +115,12 @@ public final class NodeLog {
   /** Drops the pages whose records are all this old. */
   void expire(long through, PagePool pool) {
     for (long number = firstPage; number < endPage; number++) {
-      Page page = pages[(int) number & pages.length - 1];
-      if (page != null && page.latestClock > through) {
+      int page = pages[at(number)];
+      if (page != Records.NOWHERE && pool.pageOf(page).latestClock > through) {
         return;
       }
       // A hole goes only with the page after it, which bounds the clocks of what the hole lacks.
-      while (page != null && firstPage <= number) {
+      while (page != Records.NOWHERE && firstPage <= number) {
         dropFirstPage(pool);
         expiredSeq = Math.max(expiredSeq, Math.min(endSeq, firstPage << Page.BITS));
       }
@@ -116,11 +128,11 @@ public final class NodeLog {
   }
 
   private void dropFirstPage(PagePool pool) {
-    int at = (int) firstPage++ & pages.length - 1;
-    Page page = pages[at];
-    if (page != null) {
-      pool.give(page);
-      pages[at] = null;
+    int at = at(firstPage++);
+    if (pages[at] != Records.NOWHERE) {
+      pool.give(pool.pageOf(pages[at]));
+      pages[at] = Records.NOWHERE;
     }
+    lastPage = firstPage == endPage ? null : lastPage;
   }
 }

@@ -1,14 +1,27 @@
 package io.causeline.engine.log;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 
 /** Reuses pages, so that the step log makes no garbage, and counts their memory. */
 final class PagePool {
-  private static final int SLAB_PAGES_MAX = 256;
+  private static final int SLAB_PAGES_MAX = 1 << Records.SLAB_BITS - Page.BITS;
 
-  private int slabPages = 1;
+  private final Records records;
   private final ArrayDeque<Page> free = new ArrayDeque<>();
+  private int slabPages = 1;
   private long bytesInUse;
+
+  @SuppressWarnings("VolatileArray") // Replaced whole, never changed in place.
+  private volatile Page[][] bySlab = {{new Page(Records.NOWHERE)}};
+
+  PagePool(Records records) {
+    this.records = records;
+  }
+
+  Page pageOf(int place) {
+    return bySlab[place >>> Records.SLAB_BITS][place >>> Page.BITS & SLAB_PAGES_MAX - 1];
+  }
 
   Page take() {
     Page page;
@@ -19,17 +32,19 @@ final class PagePool {
       page = free.pop();
       bytesInUse += page.bytes();
     }
+    records.clear(page.firstPlace, Page.RECORDS);
     page.clear();
     return page;
   }
 
-  /** With arrays of their own, each look at a cold record would miss the cache on their lengths. */
   private void addSlab() {
-    long[] words = new long[slabPages * Page.PAGE_WORDS];
-    byte[] detail = new byte[slabPages * Page.DETAIL_BYTES];
-    for (int number = 0; number < slabPages; number++) {
-      free.add(new Page(words, detail, number));
-    }
+    int firstPlace = records.addSlab(slabPages * Page.RECORDS);
+    Page[] pages = new Page[slabPages];
+    Arrays.setAll(pages, number -> new Page(firstPlace + number * Page.RECORDS));
+    free.addAll(Arrays.asList(pages));
+    Page[][] more = Arrays.copyOf(bySlab, bySlab.length + 1);
+    more[more.length - 1] = pages;
+    bySlab = more;
     slabPages = Math.min(SLAB_PAGES_MAX, 2 * slabPages);
   }
 

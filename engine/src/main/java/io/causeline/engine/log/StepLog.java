@@ -23,7 +23,8 @@ public final class StepLog {
 
   public final Names<Role> roles = new Names<>(Role.THREAD);
   public final Names<Shape> shapes = new Names<>(Shape.builtIn("none"));
-  final PagePool pool = new PagePool();
+  final Records records = new Records();
+  final PagePool pool = new PagePool(records);
 
   private final long bytesMax;
   private final long microsMax;
@@ -76,40 +77,43 @@ public final class StepLog {
   }
 
   public boolean load(long id, Vertex into) {
-    Page page = pageWith(id);
-    if (page != null) {
-      page.load(id, into);
+    int place = place(id);
+    boolean present = records.has(place);
+    if (present) {
+      records.load(place, id, into);
     }
-    return page != null;
+    return present;
   }
 
-  @Nullable Page pageWith(long id) {
+  int place(long id) {
     NodeLog node = find(Stamp.node(id));
-    Page page = node == null ? null : node.page(id);
-    return page != null && page.has(id) ? page : null;
+    return node == null ? Records.NOWHERE : node.place(id);
   }
 
   /** Points {@code in} at the id of a record's actor, if that is still here. */
   public boolean seekActorId(long id, ByteReader in) {
-    Page page = pageWith(id);
-    long holder = page == null ? Stamp.NONE : page.idHolder(id);
-    Page holderPage = holder == id ? page : pageWith(holder);
-    if (holderPage != null) {
-      in.reset(holderPage.detail, holderPage.detailOffset(holder));
-    }
-    return holderPage != null;
+    int place = place(id);
+    return records.has(place) && seekDetail(place(records.idHolder(place, id)), in);
   }
 
   /** Points {@code in} at a record's values. */
   public boolean seekValues(long id, ByteReader in) {
-    Page page = pageWith(id);
-    if (page != null) {
-      in.reset(page.detail, page.detailOffset(id));
-      if (page.idHolder(id) == id) {
-        Values.skip(in);
-      }
+    int place = place(id);
+    boolean present = seekDetail(place, in);
+    if (present && records.idHolder(place, id) == id) {
+      Values.skip(in);
     }
-    return page != null;
+    return present;
+  }
+
+  private boolean seekDetail(int place, ByteReader in) {
+    int offset = records.detailOffset(place);
+    if (offset < Records.OVERFLOW) {
+      in.reset(records.details(place), offset);
+    } else {
+      in.reset(pool.pageOf(place).overflow, offset - Records.OVERFLOW);
+    }
+    return records.has(place);
   }
 
   /** Notes that records up to this time were never read, as when a monitor starts mid-run. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Picks the records that show a violation: for its report, or to keep in case there is one. */
 final class Evidence {
-  private static final int FOOTHOLDS = 14;
+  static final int FOOTHOLDS = 14;
   private static final int STEPS_SHOWN_FOR_A_DEADLINE = 10;
   private static final int CALLBACK_LOOK_AHEAD = 32;
 

@@ -87,7 +87,7 @@ final class Partition {
     long lostTo = 0;
     for (int at = 0; at < entries.size(); at += Router.ENTRY) {
       if (at % (KeyedCells.WARMED_AT_ONCE * Router.ENTRY) == 0) {
-        cells.warm(words, at, entries.size(), Router.ENTRY);
+        cells.warmToAdd(words, at, entries.size(), Router.ENTRY);
       }
       long record = words[at + 2];
       long clock = words[at + 3];
@@ -119,7 +119,7 @@ final class Partition {
     long expires =
         slot.lookBack == Slot.FOREVER
             ? KeyedCells.NEVER
-            : clock + Math.min(slot.lookBack, Visit.PARKED_AT_LEAST) + Visit.TIDY_DELAY;
+            : Visit.tidyTime(clock + Math.min(slot.lookBack, Visit.PARKED_AT_LEAST));
     return cells.add(key, slot.id, flags, record, clock, trigger, expires, slot.needsOrder());
   }
 

@@ -104,7 +104,11 @@ final class Plan {
       Check check = new Check(checksEver++, installed, clause, when, target, unless, until);
       slots.stream()
           .filter(slot -> slot.name.startsWith(prefix))
-          .forEach(slot -> slot.check = check);
+          .forEach(
+              slot -> {
+                slot.check = check;
+                slot.wants = Foresight.wantsOf(check, slot);
+              });
       compiled.add(check);
     }
     return compiled;

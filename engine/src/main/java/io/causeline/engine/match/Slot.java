@@ -47,6 +47,9 @@ final class Slot {
   /** Null for a history's slots, which rules share. */
   @Nullable Check check;
 
+  /** What judging usually reads around its events, as a {@code Lookahead} takes it. */
+  int wants;
+
   List<String> rules = List.of();
   int since;
   boolean retired;

@@ -11,7 +11,7 @@ import java.util.List;
 /** One look at one key: judges its triggers, drops what none can need, and says when to return. */
 final class Visit {
   /** Tidying is never urgent, and a later visit often does it for nothing. */
-  static final long TIDY_DELAY = 500_000;
+  private static final long TIDY_DELAY = 1 << 19;
 
   /** A timer is never cancelled, so a far one is set in stages that double with the key's age. */
   static final long PARKED_AT_LEAST = 40_000_000;
@@ -53,6 +53,11 @@ final class Visit {
     this.view = view;
     this.prosecutor = prosecutor;
     this.coverage = coverage;
+  }
+
+  /** A little after a time, and the same for many keys, so that they share a timer's list. */
+  static long tidyTime(long after) {
+    return after + TIDY_DELAY - after % (TIDY_DELAY / 2);
   }
 
   void visit(Partition partition, long key, Reason reason) {
@@ -218,7 +223,7 @@ final class Visit {
     if (sequenceAges && hasTrigger) {
       due = Math.min(due, keepSequences());
     }
-    due = Math.min(due, tidyAt == KeyedCells.NEVER ? tidyAt : Math.max(tidyAt, now) + TIDY_DELAY);
+    due = Math.min(due, tidyAt == KeyedCells.NEVER ? tidyAt : tidyTime(Math.max(tidyAt, now)));
     if (due != KeyedCells.NEVER) {
       due = Math.max(now + 1, Math.min(due, now + Math.max(PARKED_AT_LEAST, now - newest)));
     }

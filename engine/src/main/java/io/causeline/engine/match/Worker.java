@@ -27,7 +27,7 @@ final class Worker {
   final Routes routes;
   final Router router;
   final Output output = new Output();
-  private final Graph graph;
+  private final Foresight foresight;
   private final Visit visit;
   private final Coverage coverage;
 
@@ -39,7 +39,8 @@ final class Worker {
       Partition[] partitions,
       int searchBudget) {
     this.coverage = coverage;
-    graph = new Graph(log);
+    Graph graph = new Graph(log);
+    foresight = new Foresight(plan, log);
     HandOffs handOffs = new HandOffs(graph, index, coverage);
     Search search = new Search(graph, handOffs, coverage, searchBudget);
     Orders orders = new Orders(graph, search, new Causes(graph, searchBudget), new Effects(graph));
@@ -59,6 +60,7 @@ final class Worker {
     long frontier = coverage.frontier();
     visit.now = partition.acting ? frontier : Math.min(frontier, partition.covered);
     visit.agedThrough = agedThrough;
+    foresight.agedThrough = agedThrough;
     visit.forgetBefore = 0;
     partition.retiredThrough =
         Math.max(partition.retiredThrough, Math.min(visit.now, coverage.complete()));
@@ -81,8 +83,9 @@ final class Worker {
       partition.cells.forEachWithTrigger(key -> visit.visit(partition, key, Reason.SWEEP));
     }
     partition.cells.forEachDue(
-        visit.now, graph::warm, key -> visit.visit(partition, key, Reason.DUE));
-    partition.cells.forEachAgeing(agedThrough, key -> visit.visit(partition, key, Reason.DUE));
+        visit.now, foresight, key -> visit.visit(partition, key, Reason.DUE));
+    partition.cells.forEachAgeing(
+        agedThrough, foresight, key -> visit.visit(partition, key, Reason.DUE));
     if (partition.outOfMemory) {
       forgetOlderHalf(partition);
     }

@@ -2,7 +2,9 @@ package io.causeline.engine.state;
 
 import io.causeline.engine.StateMemory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 
@@ -23,6 +25,21 @@ public final class Arena {
     Arrays.setAll(
         WORDS, size -> 1 + Cells.WORDS * (size < 2 ? size + 1 : (2 + size % 2) << size / 2));
   }
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  private static final int LINE_WORDS = 8;
+  private static final int WARMED_WORDS_MAX = 10 * LINE_WORDS;
+  private static final int FREE_BLOCKS_WARMED = 16;
+
+  /** Keeps the compiler from dropping the reads that warm the cache. */
+  long warmth;
+
+  private final IntArrayList lines = new IntArrayList();
+
+  /** By size: free blocks below this place in the list are probably not in the cache. */
+  private final int[] coldBelow = new int[WORDS.length];
 
   private final StateMemory memory;
   private final IntArrayList[] free = new IntArrayList[WORDS.length];
@@ -62,9 +79,50 @@ public final class Arena {
 
   /** Returns {@link #NONE} if memory has run out. */
   int allocate(int size) {
+    if (free[size].size() <= coldBelow[size]) {
+      warmFree(size);
+    }
     int address = free[size].isEmpty() ? cut(size) : free[size].popInt();
     wordsHeld += address == NONE ? 0 : WORDS[size];
     return address;
+  }
+
+  /** Says that other work has had the cache since the last call. */
+  void cool() {
+    Arrays.setAll(coldBelow, size -> free[size].size());
+  }
+
+  private void warmFree(int size) {
+    coldBelow[size] = Math.max(0, free[size].size() - FREE_BLOCKS_WARMED);
+    for (int at = coldBelow[size]; at < free[size].size(); at++) {
+      want(free[size].getInt(at), WORDS[size]);
+    }
+    fetchWanted();
+  }
+
+  /** Notes words, all in one block, for {@link #fetchWanted}. */
+  public void want(int address, int words) {
+    int last = address + Math.min(words, WARMED_WORDS_MAX) - 1;
+    for (int at = address; at < last; at += LINE_WORDS) {
+      lines.add(at);
+    }
+    lines.add(last);
+  }
+
+  /** Brings the wanted words into the cache, in a loop so short that their misses overlap. */
+  public void fetchWanted() {
+    int[] addresses = lines.elements();
+    long sum = 0;
+    for (int at = 0; at < lines.size(); at++) {
+      sum += get(addresses[at]);
+    }
+    warmth += sum;
+    lines.clear();
+  }
+
+  /** Notes stored bytes for {@link #fetchWanted}. Their length must be in the cache. */
+  public void wantBytes(int address) {
+    want(address, 1 + wordsFor((int) get(address)));
   }
 
   void free(int address, int size) {
@@ -138,21 +196,22 @@ public final class Arena {
     int words = wordsFor(bytes.length);
     int address = 1 + words > WORDS[WORDS.length - 1] ? NONE : allocate(sizeFor(1 + words));
     if (address != NONE) {
-      long[] padded = new long[words];
-      ByteBuffer.wrap(Arrays.copyOf(bytes, words * Long.BYTES)).asLongBuffer().get(padded);
+      byte[] padded = Arrays.copyOf(bytes, words * Long.BYTES);
       put(address, bytes.length);
-      write(address + 1, padded, words);
+      for (int at = 0; at < words; at++) {
+        put(address + 1 + at, (long) LONGS.get(padded, at * Long.BYTES));
+      }
     }
     return address;
   }
 
   public byte[] getBytes(int address) {
     int length = (int) get(address);
-    long[] padded = new long[wordsFor(length)];
-    read(address + 1, padded, padded.length);
-    ByteBuffer bytes = ByteBuffer.allocate(padded.length * Long.BYTES);
-    bytes.asLongBuffer().put(padded);
-    return Arrays.copyOf(bytes.array(), length);
+    byte[] padded = new byte[wordsFor(length) * Long.BYTES];
+    for (int at = 0; at < wordsFor(length); at++) {
+      LONGS.set(padded, at * Long.BYTES, get(address + 1 + at));
+    }
+    return Arrays.copyOf(padded, length);
   }
 
   public void freeBytes(int address) {

@@ -1,8 +1,7 @@
 package io.causeline.engine.state;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -16,10 +15,15 @@ public final class KeyedCells {
   /** A key is visited up to this much later than it is due. */
   public static final long TICK_MICROS = 1 << 13;
 
-  public static final int WARMED_AT_ONCE = 32;
+  public static final int WARMED_AT_ONCE = 64;
   public static final int CELLS_MAX = (1 << 17) - 1;
 
-  private static final int CELLS_WARMED = 12;
+  private static final int CELLS_WARMED = 16;
+
+  /** A timer further off than this goes off early, with others, so that there are few lists. */
+  private static final int NEAR_TICKS = 256;
+
+  private static final int FAR_TICKS_TOGETHER = 32;
   private static final long AGEING_TICK_MICROS = 1 << 17;
   private static final long NO_TICK = (1L << 39) - 1;
   private static final int TICK_SHIFT = 25;
@@ -30,18 +34,20 @@ public final class KeyedCells {
   private static final int AGEING = 1;
 
   private final Arena arena;
-  private final Long2IntOpenHashMap blocks = new Long2IntOpenHashMap();
+  private final BlockIndex blocks = new BlockIndex();
   private final Wheel due = new Wheel();
   private final Wheel ageing = new Wheel();
   private final Cells moving = new Cells();
-  private final int[] warming = new int[WARMED_AT_ONCE];
-
-  /** Keeps the compiler from dropping the reads that warm the cache. */
-  long warmth;
-
-  private final LongArrayList records = new LongArrayList();
+  private final IntArrayList warming = new IntArrayList();
   private int loaded;
   private long visitedThrough;
+
+  /** Is shown the next few keys before they are visited, to fetch what the visits will read. */
+  public interface Preview {
+    void see(Cells cells, Arena arena);
+
+    void fetch(Arena arena);
+  }
 
   public KeyedCells(Arena arena) {
     this.arena = arena;
@@ -124,19 +130,29 @@ public final class KeyedCells {
   }
 
   /**
-   * Brings some keys' blocks into the cache. Most are cold, and in these short loops the misses
-   * overlap, where in the work that follows each would wait for the last.
+   * Brings into the cache what {@link #add} needs for the next few keys, which are every {@code
+   * stride}th word. Most are cold, and fetched together they cost a twentieth as much.
    */
-  public void warm(long[] words, int from, int end, int stride) {
-    int count = 0;
-    for (int at = from; at < end && count < WARMED_AT_ONCE; at += stride) {
-      warming[count++] = blocks.get(words[at]);
+  public void warmToAdd(long[] words, int from, int end, int stride) {
+    if (from == 0) {
+      arena.cool();
     }
-    for (int at = 0; at < count; at++) {
-      if (warming[at] != Arena.NONE) {
-        warmth += arena.get(warming[at]) + arena.get(warming[at] + Cells.WORDS);
-      }
+    fetchHeaders(words, from, end, stride);
+    for (int at = 0; at < warming.size(); at++) {
+      int block = warming.getInt(at);
+      int capacity = Arena.words(size(arena.get(block)));
+      int skipped = Math.max(0, count(arena.get(block)) - CELLS_WARMED) * Cells.WORDS;
+      arena.want(block + skipped, capacity - skipped);
     }
+    arena.fetchWanted();
+  }
+
+  private void fetchHeaders(long[] words, int from, int end, int stride) {
+    blocks.getAll(words, from, Math.min(end, from + WARMED_AT_ONCE * stride), stride, warming);
+    for (int at = 0; at < warming.size(); at++) {
+      arena.want(warming.getInt(at), 1);
+    }
+    arena.fetchWanted();
   }
 
   /** Copies a key's cells out. {@link #store} then refers to this key. */
@@ -203,14 +219,14 @@ public final class KeyedCells {
   }
 
   /** Visits each key that is due by {@code now}. A visit must leave it due later than that. */
-  public void forEachDue(long now, Consumer<LongArrayList> warmRecords, LongConsumer visit) {
+  public void forEachDue(long now, Preview preview, LongConsumer visit) {
     long tick = now / TICK_MICROS;
     visitedThrough = Math.max(visitedThrough, tick);
+    arena.cool();
     for (LongArrayList keys = due.poll(tick); keys != null; keys = due.poll(tick)) {
       for (int at = 0; at < keys.size(); at++) {
         if (at % WARMED_AT_ONCE == 0) {
-          warm(keys.elements(), at, keys.size(), 1);
-          warmRecords.accept(recordsToJudge(Math.min(WARMED_AT_ONCE, keys.size() - at), tick));
+          warmToVisit(keys, at, tick, preview);
         }
         int block = blocks.get(keys.getLong(at));
         if (block != Arena.NONE && arena.get(block) >>> TICK_SHIFT <= tick) {
@@ -220,30 +236,13 @@ public final class KeyedCells {
     }
   }
 
-  /** The latest records of the keys just warmed that are due and have a trigger. */
-  private LongArrayList recordsToJudge(int keys, long tick) {
-    records.clear();
-    for (int at = 0; at < keys; at++) {
-      long header = warming[at] == Arena.NONE ? 0 : arena.get(warming[at]);
-      if ((header & HAS_TRIGGER) != 0 && header >>> TICK_SHIFT <= tick) {
-        for (int cell = Math.max(0, count(header) - CELLS_WARMED); cell < count(header); cell++) {
-          long record = arena.get(warming[at] + 1 + cell * Cells.WORDS + 1);
-          if (records.isEmpty() || records.topLong() != record) {
-            records.add(record);
-          }
-        }
-      }
-    }
-    return records;
-  }
-
   /** Visits each key with an event this old. A visit must age all such events. */
-  public void forEachAgeing(long clock, LongConsumer visit) {
+  public void forEachAgeing(long clock, Preview preview, LongConsumer visit) {
     long tick = clock / AGEING_TICK_MICROS;
     for (LongArrayList keys = ageing.poll(tick); keys != null; keys = ageing.poll(tick)) {
       for (int at = 0; at < keys.size(); at++) {
         if (at % WARMED_AT_ONCE == 0) {
-          warm(keys.elements(), at, keys.size(), 1);
+          warmToVisit(keys, at, NO_TICK, preview);
         }
         int block = blocks.get(keys.getLong(at));
         if (block != Arena.NONE && (arena.get(block) & AGEING) != 0) {
@@ -254,6 +253,29 @@ public final class KeyedCells {
     }
   }
 
+  /** Fetches the cells of the next few keys that are due by a tick, and shows the latest ones. */
+  private void warmToVisit(LongArrayList keys, int from, long tick, Preview preview) {
+    fetchHeaders(keys.elements(), from, keys.size(), 1);
+    int kept = 0;
+    for (int at = 0; at < warming.size(); at++) {
+      int block = warming.getInt(at);
+      if (arena.get(block) >>> TICK_SHIFT <= tick) {
+        arena.want(block, 1 + count(arena.get(block)) * Cells.WORDS);
+        warming.set(kept++, block);
+      }
+    }
+    arena.fetchWanted();
+    for (int at = 0; at < kept; at++) {
+      int block = warming.getInt(at);
+      int count = count(arena.get(block));
+      moving.resize(Math.min(count, CELLS_WARMED));
+      arena.read(
+          block + 1 + (count - moving.size) * Cells.WORDS, moving.words, moving.size * Cells.WORDS);
+      preview.see(moving, arena);
+    }
+    preview.fetch(arena);
+  }
+
   public void forEachWithTrigger(LongConsumer visit) {
     for (long key : keys()) {
       if ((arena.get(blocks.get(key)) & HAS_TRIGGER) != 0) {
@@ -262,8 +284,11 @@ public final class KeyedCells {
     }
   }
 
-  private long withDue(long key, long header, long tick) {
+  private long withDue(long key, long header, long dueTick) {
+    long tick = dueTick;
     if (tick != NO_TICK) {
+      tick -=
+          visitedThrough > 0 && tick > visitedThrough + NEAR_TICKS ? tick % FAR_TICKS_TOGETHER : 0;
       due.add(tick, key);
     }
     return tick << TICK_SHIFT | header & (1L << TICK_SHIFT) - 1;

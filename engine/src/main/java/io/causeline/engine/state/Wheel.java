@@ -1,5 +1,6 @@
 package io.causeline.engine.state;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keys by the tick at which they are due, at eight bytes each. Nothing is ever cancelled. */
 final class Wheel {
-  private static final int RECENT = 64;
+  private static final int RECENT = 128;
 
   /** Most keys go to one of a few ticks. Tick 0 is never used. */
   private final long[] recentTicks = new long[RECENT];
@@ -18,7 +19,7 @@ final class Wheel {
   private final LongHeapPriorityQueue ticks = new LongHeapPriorityQueue();
 
   void add(long tick, long key) {
-    int at = (int) tick & RECENT - 1;
+    int at = placeOf(tick);
     LongArrayList keys = recentTicks[at] == tick ? recent[at] : null;
     if (keys == null) {
       keys = keysByTick.get(tick);
@@ -40,8 +41,13 @@ final class Wheel {
     if (ticks.isEmpty() || ticks.firstLong() > tick) {
       return null;
     }
-    recentTicks[(int) ticks.firstLong() & RECENT - 1] = 0;
+    recentTicks[placeOf(ticks.firstLong())] = 0;
     return keysByTick.remove(ticks.dequeueLong());
+  }
+
+  /** Far ticks are multiples of a power of two, which must not all take one place. */
+  private static int placeOf(long tick) {
+    return (int) HashCommon.mix(tick) & RECENT - 1;
   }
 
   void clear() {
