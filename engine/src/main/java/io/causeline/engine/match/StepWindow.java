@@ -171,6 +171,10 @@ final class StepWindow {
       // With a close hand-off, the latest step by the clock need not be in the last incarnation.
       handOffs.edges(latest.actor).forEach(edge -> ends.add(lastOfLife(edge, until)));
       ends.add(latest);
+      latest(address).ofNamesakes(address).stream()
+          .map(graph::vertex)
+          .filter(Objects::nonNull)
+          .forEach(ends::add);
     }
     Set<Vertex> known =
         new TreeSet<>(
