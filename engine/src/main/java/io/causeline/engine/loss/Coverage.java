@@ -18,6 +18,7 @@ public final class Coverage {
 
   long complete;
   long frontier;
+  private long latestLossStart;
   private LongArrayList newLosses = new LongArrayList();
 
   /**
@@ -107,6 +108,12 @@ public final class Coverage {
 
   void noteNewLoss(long from) {
     newLosses.add(from);
+    latestLossStart = Math.max(latestLossStart, from);
+  }
+
+  /** It may lie ahead of the frontier. */
+  public long latestLossStart() {
+    return latestLossStart;
   }
 
   /** The starts of the losses that are new since the last call. */

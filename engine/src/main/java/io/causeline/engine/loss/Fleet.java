@@ -139,10 +139,11 @@ public final class Fleet {
     }
     // What a departed node did send may still be on its way here from another monitor.
     long lag = (anyLive ? frontier : rosterTime) - node.watermark;
+    boolean othersHaveMore = Math.max(node.watermark, node.joinedAt) < state.since();
     return switch (state.status()) {
       case LIVE -> true;
       case EXITED -> lag < PATIENCE;
-      case SILENT -> lag < (node.watermark < state.since() ? PATIENCE : PATIENCE_WITH_THE_DEPARTED);
+      case SILENT -> lag < (othersHaveMore ? PATIENCE : PATIENCE_WITH_THE_DEPARTED);
       case GONE -> lag < PATIENCE_WITH_THE_DEPARTED;
     };
   }

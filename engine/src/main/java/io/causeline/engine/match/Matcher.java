@@ -184,6 +184,7 @@ public final class Matcher {
       throw unreadable;
     }
     partition.held = true;
+    partition.oweSweepsForKnownLosses(coverage.latestLossStart());
     holes.forEach(partition::cover);
     standBy(number, checkedThrough);
   }

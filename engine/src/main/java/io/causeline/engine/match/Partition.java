@@ -154,6 +154,12 @@ final class Partition {
     }
   }
 
+  /** For a new copy, which missed the news of losses that its frontier has yet to reach. */
+  void oweSweepsForKnownLosses(long latestOfFleet) {
+    oweSweep(true, Math.max(latestOfFleet, losses.latestStart()));
+    lossesBySlot.values().forEach(own -> oweSweep(true, own.latestStart()));
+  }
+
   void cover(Blanket blanket) {
     blankets.add(blanket);
     if (blankets.size() > BLANKETS_MAX) {
