@@ -12,12 +12,15 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.report.NodeState.Status;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
 import java.nio.LongBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +64,28 @@ class LimitsTest {
   }
 
   @Test
+  void matchesThatCannotCountABusyActorsStepsDoNotUseUpTheBudget() throws RuleException {
+    Scene scene = new Scene(CONFIRMED);
+    Entity dock = scene.east.start("Dock", 1);
+    Entity truck = scene.east.start("Truck", 7);
+    scene.west.becomes(Status.SILENT);
+    scene.pass(ofSeconds(8));
+    for (int nth = 0; nth < 40; nth++) {
+      dock.wakes().sends(new Release(7));
+    }
+    for (int round = 0; round < 100; round++) {
+      for (int step = 0; step < 15; step++) {
+        truck.wakes();
+      }
+      dock.wakes().sends(new Release(sharingAPartitionWith7(round)));
+      scene.pass(ofMillis(100));
+    }
+
+    assertThat(scene.counts("confirmed").unchecked()).isGreaterThan(40);
+    assertThat(scene.gaps()).noneMatch(gap -> gap.reason().contains("budget"));
+  }
+
+  @Test
   void whenStateMemoryRunsOutEachViolationHasAReportOrAGap() throws RuleException {
     Scene scene = new Scene(withStateLongs(30_000), CONFIRMED);
     Entity dock = scene.east.start("Dock", 1);
@@ -97,6 +122,15 @@ class LimitsTest {
 
     assertThat(scene.reports()).isEmpty();
     assertThat(scene.gaps()).anyMatch(gap -> gap.reason().contains("room"));
+  }
+
+  private static long sharingAPartitionWith7(int nth) {
+    int partition = Keys.partition("confirmed", List.of(7L));
+    return LongStream.iterate(8, id -> id + 1)
+        .filter(id -> Keys.partition("confirmed", List.of(id)) == partition)
+        .skip(nth)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static EngineConfig withStateLongs(long limit) {

@@ -233,10 +233,28 @@ final class Prosecutor {
     if (!ruling.closed) {
       open = true;
       due = Math.min(due, ruling.closesAt);
-      if (trial.check.hasSteps()) {
+      if (isCountLost(trial)) {
+        retryLater(trial.cell, trial.clock);
+      } else if (trial.check.hasSteps()) {
         awaitStep(trial);
       }
     }
+  }
+
+  /** Such a match would walk all of a busy actor's steps again at each new one, to no end. */
+  private boolean isCountLost(Trial trial) {
+    return trial.check.hasSteps()
+        && !(ruling.stepsKnown && trial.check.clause.negated())
+        && ruling.doubt == Doubt.LOST
+        && (!view.partition.acting || view.cells.is(trial.cell, Cells.FLAGGED));
+  }
+
+  /** Judges a trigger again in case records have come, ever more rarely. */
+  private void retryLater(int cell, long inDoubtSince) {
+    open = true;
+    view.cells.set(cell, Cells.UNSURE, true);
+    long waited = coverage.frontier() - inDoubtSince;
+    due = Math.min(due, coverage.frontier() + Math.max(SUSPECT_RETRY_MICROS, waited / 4));
   }
 
   private long conclude(Check check, int cell, boolean isTrigger) {
@@ -355,10 +373,7 @@ final class Prosecutor {
       if (suspect
           && coverage.awaitsSilentNode(bare.from, ruling.settledAt)
           && coverage.frontier() < ruling.settledAt + SUSPECT_KEPT_MICROS) {
-        open = true;
-        view.cells.set(bare.cell, Cells.UNSURE, true);
-        long waited = coverage.frontier() - ruling.settledAt;
-        due = Math.min(due, coverage.frontier() + Math.max(SUSPECT_RETRY_MICROS, waited / 4));
+        retryLater(bare.cell, ruling.settledAt);
       }
     }
   }
