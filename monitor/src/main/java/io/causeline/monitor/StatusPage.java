@@ -8,6 +8,7 @@ import io.causeline.ledger.View;
 import io.causeline.monitor.check.Checker;
 import io.causeline.monitor.check.Surroundings;
 import io.causeline.monitor.intake.Exchange;
+import io.causeline.monitor.intake.Watchdog;
 import io.causeline.monitor.log.NodeLog;
 import io.causeline.monitor.peer.PeerMessage.Heartbeat;
 import io.causeline.monitor.peer.Peers;
@@ -53,7 +54,7 @@ final class StatusPage {
     return new Status(
         peers.self(),
         Times.instant(now),
-        view.clusterId() == 0 ? null : Times.instant(view.overallCheckedThrough()),
+        view.clusterId() == 0 ? null : Times.instant(Watchdog.checkedThrough(view)),
         problem(view),
         view.health().warning() != null ? view.health().warning() : tooFewCopies(now),
         view.reports(),

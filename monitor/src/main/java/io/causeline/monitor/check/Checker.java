@@ -150,7 +150,7 @@ public final class Checker {
     tellRoster(current, view);
     current.partitions.standBy(view);
     if (peers.inTouchFor(0)) {
-      Standing own = publish(current, ready);
+      Standing own = publish(current, view, ready);
       Map<String, Standing> standings = new HashMap<>(Map.of(peers.self(), own));
       live.forEach(peer -> standings.put(peer.name(), peer.standing()));
       long firstJoin = view.roster().isEmpty() ? now : view.roster().get(0).joinedAt();
@@ -168,7 +168,7 @@ public final class Checker {
 
     readMail(current, view, now);
     current.partitions.checkpoint(view, current.feed.position(), now);
-    publish(current, ready);
+    publish(current, view, ready);
     long behindOthers = view.overallCheckedThrough() - current.feed.position();
     if (behindOthers > LOST_MICROS + current.replay
         || (current.feed.takeMissed() && behindOthers > 0)) {
@@ -231,6 +231,7 @@ public final class Checker {
                 position,
                 Long.bitCount(partitions.held()),
                 Long.bitCount(partitions.acting()),
+                Math.max(1, Keys.PARTITIONS / peers.members().size()),
                 ready && isNeeded(current, view, live, now),
                 live.stream().mapToLong(peer -> peer.standing().skippedTo()).max().orElse(0),
                 around.outages().microsSinceLast()));
@@ -246,16 +247,16 @@ public final class Checker {
     }
   }
 
-  /** Whether the ledger waits for this monitor in a partition that no current peer holds. */
+  /** Whether the ledger waits for this monitor in a partition that no current peer could take. */
   private static boolean isNeeded(Run current, View view, List<Peer> live, long now) {
     long heldElsewhere = 0;
     long aboutToBeTaken = 0;
     for (Peer peer : live) {
       heldElsewhere |= peer.standing().held();
-      aboutToBeTaken |= peer.standing().isCurrent(now) ? peer.standing().held() : 0;
+      aboutToBeTaken |= peer.standing().isCurrent(now) ? peer.standing().ready() : 0;
     }
     long own = (current.partitions.acting() | ~heldElsewhere) & ~aboutToBeTaken;
-    // The leader's gaps can take the ledger past what has been fed.
+    // One that still replays is needed too, once the ledger is overdue.
     long overdue = Math.max(current.feed.position(), now - Overload.SKIP_LAG_MICROS);
     return IntStream.range(0, Keys.PARTITIONS)
         .anyMatch(at -> Standing.has(own, at) && view.checkedThrough().get(at) <= overdue);
@@ -284,16 +285,20 @@ public final class Checker {
     return Math.max(notBefore, start - (stepLogMicros > 0 ? stepLogMicros : stepLogMicrosMax));
   }
 
-  private Standing publish(Run current, boolean ready) {
+  private Standing publish(Run current, View view, boolean ready) {
     Partitions partitions = current.partitions;
     needsFrom = current.feed.from();
+    long actingElsewhere = 0;
+    for (Peer peer : peers.live()) {
+      actingElsewhere |= peer.standing().acting();
+    }
     standing =
         new Standing(
             current.feed.position(),
             current.engine.progress(),
             ready && !outbox.stuck(around.monotonic().getAsLong()),
             partitions.held(),
-            partitions.ready(),
+            partitions.ready(view, current.skippedTo, actingElsewhere),
             partitions.acting(),
             partitions.shed(),
             current.skippedTo,

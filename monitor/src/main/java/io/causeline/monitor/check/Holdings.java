@@ -100,7 +100,9 @@ final class Holdings {
       return Move.of(Kind.START_FROM_LOG);
     }
     if (best != null) {
-      boolean near = own.position() >= best.position() - NEAR_MICROS;
+      long ahead = own.position() - best.position();
+      // A snapshot leans on two thirds of a step log before it, which must still be here.
+      boolean near = ahead >= -NEAR_MICROS && (ahead < own.stepLogMicros() / 3 || !best.able());
       boolean free = afforded && !situation.behind();
       boolean standsIn =
           unattendedFor >= STAND_IN_MICROS && self.equals(standIn(partition, placement, live, now));

@@ -16,10 +16,7 @@ final class Overload {
   private static final long CALM_LAG_MICROS = 1_000_000;
   private static final long LIGHTEN_LAG_MICROS = 1_500_000;
   private static final long SHED_LAG_MICROS = 2_500_000;
-
-  /** A wait is how long the batch that comes now will lie unread, at the present pace. */
   private static final long LIGHTEN_WAIT_MICROS = 4_000_000;
-
   private static final long SHED_WAIT_MICROS = 5_000_000;
 
   /** With less, the monitor is waiting for batches, and giving something up would not help. */
@@ -33,7 +30,7 @@ final class Overload {
   /** A lag that will be made up this soon is not worth a skip, which flags every open match. */
   private static final long CATCH_UP_MICROS = 5_000_000;
 
-  private static final long RECOVERY_MICROS = 30_000_000;
+  private static final long RECOVERY_MICROS = 45_000_000;
 
   /** After an outage the pace is uneven, as agents return and partitions are adopted. */
   private static final long RECOVERY_STRETCH_MICROS = 4_000_000;
@@ -49,6 +46,7 @@ final class Overload {
    * @param position the time up to which the engine has been fed
    * @param held how many partitions it holds
    * @param acting how many of them it acts for
+   * @param share how many it acts for when all monitors are well
    * @param needed whether the ledger waits for it, and no other monitor is about to step in
    * @param peersSkippedTo the latest time that a live peer has skipped to
    * @param sinceOutage see {@link Outages}
@@ -58,6 +56,7 @@ final class Overload {
       long position,
       int held,
       int acting,
+      int share,
       boolean needed,
       long peersSkippedTo,
       long sinceOutage) {
@@ -88,6 +87,10 @@ final class Overload {
     if (measured && !busy && lag < CALM_LAG_MICROS) {
       takeBack(look);
     }
+    boolean losesGround = measured && pace.known() && busy && pace.value() < 1;
+    if (losesGround) {
+      lighten(look);
+    }
     if (!look.needed()) {
       // What those who act have skipped is under a gap already.
       boolean follows = look.peersSkippedTo() > look.position() && lag > SKIP_LAG_MICROS;
@@ -101,30 +104,40 @@ final class Overload {
       boolean catchesUp = (pace.value() - 1) * (double) time > (double) (lag - SKIP_LAG_MICROS);
       return catchesUp ? 0 : skip(look, look.now() - look.now() % BatchHeader.EPOCH_MICROS);
     }
-    if (measured && pace.value() < 1) {
-      giveUp(look);
+    if (losesGround) {
+      shed(look);
     }
     return 0;
   }
 
-  private void giveUp(Look look) {
-    long lag = look.lag();
-    double wait = (double) lag / pace.value();
-    int working = Math.min(capacity, look.held());
+  /** It keeps its own share even while others act for it, so as to take that back. */
+  private void lighten(Look look) {
+    int kept = Math.max(look.acting(), look.share());
+    boolean due = look.lag() > LIGHTEN_LAG_MICROS && waitMicros(look) > LIGHTEN_WAIT_MICROS;
+    if (due && working(look) > kept) {
+      cut(look, kept);
+    }
+  }
+
+  private void shed(Look look) {
+    int working = Math.min(working(look), look.acting());
     boolean shedding = working < look.acting();
     // Reading costs the same however few partitions are left, so the cut is deeper than the pace.
     int fewer = Math.max(1, (int) (working * Math.min(0.75, pace.value() * pace.value())));
-    if (working > look.acting()) {
-      if (lag > LIGHTEN_LAG_MICROS && wait > LIGHTEN_WAIT_MICROS) {
-        cut(look, Math.max(1, look.acting()));
-      }
-    } else if (fewer < working
-        && !sheddingIsFutile
-        && lag > SHED_LAG_MICROS
-        && (shedding || wait > SHED_WAIT_MICROS)) {
+    boolean due = look.lag() > SHED_LAG_MICROS && (shedding || waitMicros(look) > SHED_WAIT_MICROS);
+    if (due && fewer < working && !sheddingIsFutile) {
       paceBeforeShedding = shedding ? paceBeforeShedding : pace.value();
       cut(look, fewer);
     }
+  }
+
+  /** How long the batch that comes now will lie unread, at the present pace. */
+  private double waitMicros(Look look) {
+    return (double) look.lag() / pace.value();
+  }
+
+  private int working(Look look) {
+    return Math.min(capacity, look.held());
   }
 
   private void cut(Look look, int partitions) {
@@ -133,7 +146,7 @@ final class Overload {
   }
 
   private void takeBack(Look look) {
-    int working = Math.min(capacity, Math.max(1, look.held()));
+    int working = Math.max(1, working(look));
     double affordable = working * BUSY_SHARE_AIMED_AT / Math.max(0.01, pace.busyShare());
     capacity = Math.max(capacity, (int) Math.min(Keys.PARTITIONS, Math.ceil(affordable)));
     sheddingIsFutile = false;

@@ -51,10 +51,16 @@ final class Partitions {
     return held;
   }
 
-  long ready() {
-    long ready = acted;
+  /** Those that it could act for with no needless gap. */
+  long ready(View view, long skippedTo, long actingElsewhere) {
+    long ready = acting;
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      ready |= engine.ready(partition) ? 1L << partition : 0;
+      // What it has skipped, the one that acts may yet check.
+      boolean premature =
+          Standing.has(actingElsewhere, partition)
+              && view.checkedThrough().get(partition) < skippedTo;
+      boolean allSaid = Standing.has(acted, partition) || engine.ready(partition);
+      ready |= allSaid && !premature ? 1L << partition : 0;
     }
     return ready;
   }

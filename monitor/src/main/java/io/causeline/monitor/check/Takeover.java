@@ -28,15 +28,15 @@ final class Takeover {
 
   /**
    * Holders that hear different peers may each wait for another. So one that is not chosen acts all
-   * the same if the ledger falls this far behind its own progress, or thrice as far if it sees
-   * another at work.
+   * the same if the ledger stands still this far behind its own progress, or thrice as far if it
+   * sees another at work.
    */
   private static final long STALL_MICROS = 3_500_000;
 
   /** The time that a snapshot's maker gets to store its findings, before a gap stands for them. */
   private static final long UNREADY_MICROS = 3_000_000;
 
-  /** An engine that still works skips before it is this far behind. */
+  /** An engine that still works skips before it falls this far behind another. */
   private static final long STUCK_MICROS = Overload.SKIP_LAG_MICROS + 1_000_000;
 
   private static final long STALL_HOLD_MICROS = 5_000_000;
@@ -44,6 +44,7 @@ final class Takeover {
   private final String self;
   private final Timer[] chosen = Timer.array(Keys.PARTITIONS);
   private final Timer[] stalled = Timer.array(Keys.PARTITIONS);
+  private final long[] lastChecked = new long[Keys.PARTITIONS];
   private final long[] forcedUntil = new long[Keys.PARTITIONS];
 
   Takeover(String self) {
@@ -80,13 +81,15 @@ final class Takeover {
       boolean acts = holder.standing().acts(partition);
       anyActs |= acts;
       // Work passed between monitors that both lag only costs them more: each sheds or skips.
-      boolean copes = !own.isCurrent(now) && now - holder.standing().position() < STUCK_MICROS;
+      boolean copes = !own.isCurrent(now) && ownReach - holder.reach() < STUCK_MICROS;
       boolean near = ownReach - holder.reach() <= KEEPS_WITHIN_MICROS;
       inGoodHands |= acts && holder.standing().able() && (near || copes);
     }
     long patience = inGoodHands ? 3 * STALL_MICROS : STALL_MICROS;
+    boolean moved = checkedThrough != lastChecked[partition];
+    lastChecked[partition] = checkedThrough;
     boolean stalls =
-        own.able() && !own.acts(partition) && own.progress() - checkedThrough > patience;
+        !moved && own.able() && !own.acts(partition) && own.progress() - checkedThrough > patience;
     boolean ready = Standing.has(own.ready(), partition);
     if (stalled[partition].heldFor(stalls, now) >= (ready ? CONFIRM_MICROS : UNREADY_MICROS)) {
       forcedUntil[partition] = now + STALL_HOLD_MICROS;

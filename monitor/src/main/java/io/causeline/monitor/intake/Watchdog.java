@@ -13,7 +13,6 @@ import io.causeline.report.Times;
 import io.causeline.rules.Clause;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,11 +22,15 @@ import java.util.stream.IntStream;
 
 /**
  * The leader's duty of flagging what will not be checked in time. An engine that is too busy cannot
- * say so itself, so this runs on the network's thread and looks only at the ledger. What it flags
- * is covered, so {@code checkedThrough} moves on with it. Reports found later are stored all the
- * same.
+ * say so itself, so this runs on the network's thread and looks only at the ledger.
+ *
+ * <p>How far it has flagged is stored apart from the partitions' times. The engines go by those, so
+ * they still check late what was flagged, and store its reports.
  */
-final class Watchdog {
+public final class Watchdog {
+  /** The ledger's cursor that holds the time through which it has flagged. */
+  public static final String CURSOR = "watchdog";
+
   /** Any write shows that the ledger has a majority, and that this view of it is not just old. */
   private static final long RENEW_MICROS = 1_500_000;
 
@@ -36,12 +39,6 @@ final class Watchdog {
 
   /** A gap reaches this much further than it must, so that it need not be stated again at once. */
   private static final long AHEAD_MICROS = 1_500_000;
-
-  /**
-   * A monitor that takes on a partition reports nothing from long before {@code checkedThrough}. So
-   * after an outage that stays put for a while, and the outage can still be checked late.
-   */
-  private static final long CHECKED_LATE_MICROS = 18_000_000;
 
   /** More than the clocks' error. */
   private static final long MARGIN_MICROS = 250_000;
@@ -55,32 +52,36 @@ final class Watchdog {
     this.ledger = ledger;
   }
 
+  /** The time up to which every violation has a report or a gap. */
+  public static long checkedThrough(View view) {
+    return Math.max(view.overallCheckedThrough(), view.cursors().getOrDefault(CURSOR, 0L));
+  }
+
   /** Call it only while this monitor leads. {@code now} is cluster time. */
   void watch(View view, Rulebook.Edition rules, long now, long sinceOutage) {
     if (!write.isDone()) {
       return;
     }
-    long checked = view.overallCheckedThrough();
     if (now - view.rosterTime() > RENEW_MICROS) {
-      submit(List.of(), Map.of());
-    } else if (now - Math.max(checked, flaggedThrough) >= OVERDUE_MICROS
+      write = submit(List.of());
+    } else if (now - checkedThrough(view) >= OVERDUE_MICROS
         // What an outage has made late already gets the usual time from its end.
         && sinceOutage >= OVERDUE_MICROS
         && rules.version() == view.rules().version()) {
-      flag(view, rules.rules(), now - OVERDUE_MICROS + AHEAD_MICROS, sinceOutage);
+      flag(view, rules.rules(), now - OVERDUE_MICROS + AHEAD_MICROS);
     }
   }
 
-  private void submit(List<Gap> gaps, Map<Integer, Long> checkedThrough) {
-    write = ledger.submit(new Findings(List.of(), gaps, List.of(), checkedThrough, Map.of()));
+  private CompletableFuture<Void> submit(List<Gap> gaps) {
+    return ledger.submit(new Findings(List.of(), gaps, List.of(), Map.of(), Map.of()));
   }
 
-  private void flag(View view, List<InstalledRule> rules, long to, long sinceOutage) {
-    long from = view.overallCheckedThrough();
+  private void flag(View view, List<InstalledRule> rules, long to) {
+    long from = checkedThrough(view);
     if (view.roster().stream().noneMatch(node -> mayHaveRun(node, from, to))) {
       return;
     }
-    stalledAt = from > flaggedThrough ? from : stalledAt;
+    stalledAt = from == flaggedThrough ? stalledAt : from;
     flaggedThrough = to;
     List<Integer> late =
         IntStream.range(0, Keys.PARTITIONS)
@@ -95,11 +96,7 @@ final class Watchdog {
     }
     List<Gap> gaps = new ArrayList<>();
     byReach.forEach((reach, group) -> gaps.add(gap(group, reach, from, to, late)));
-    Map<Integer, Long> checkedThrough = new HashMap<>();
-    if (sinceOutage >= CHECKED_LATE_MICROS) {
-      late.forEach(partition -> checkedThrough.put(partition, to));
-    }
-    submit(gaps, checkedThrough);
+    write = CompletableFuture.allOf(submit(gaps), ledger.advanceCursor(CURSOR, to));
   }
 
   private Gap gap(List<InstalledRule> rules, long reach, long from, long to, List<Integer> late) {

@@ -95,13 +95,13 @@ class OverloadTest {
   }
 
   @Test
-  void aMonitorThatOthersCoverForGivesNothingUp() {
+  void aMonitorThatOthersCoverForGivesUpOnlyItsCopies() {
     needed = false;
 
     run(30, 5, 0);
 
     assertThat(skips).isEmpty();
-    assertThat(fewest).isEqualTo(HELD);
+    assertThat(fewest).isEqualTo(ACTING);
   }
 
   private void outage(int seconds) {
@@ -121,7 +121,15 @@ class OverloadTest {
       int held = Math.max(ACTING, working);
       long skipTo =
           overload.review(
-              new Overload.Look(now, position, held, ACTING, needed, 0, now - outageEndedAt));
+              new Overload.Look(
+                  now,
+                  position,
+                  held,
+                  needed ? ACTING : 0,
+                  ACTING,
+                  needed,
+                  0,
+                  now - outageEndedAt));
       if (skipTo > 0) {
         skips.add(skipTo);
         position = skipTo;

@@ -4,7 +4,6 @@ import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
 import io.causeline.monitor.sim.Workload.Shipment;
-import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
@@ -57,8 +56,8 @@ final class Oracle {
     this.world = world;
   }
 
-  void stored(Findings findings) {
-    findings.reports().forEach(this::checkIsTrue);
+  void stored(List<Report> reports) {
+    reports.forEach(this::checkIsTrue);
     noteNewViolations();
     long now = world.timeline.now();
     longestLag = Math.max(longestLag, checkedThrough == 0 ? 0 : now - checkedThrough);

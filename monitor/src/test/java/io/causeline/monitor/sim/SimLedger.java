@@ -6,6 +6,7 @@ import static io.causeline.monitor.sim.Timeline.SECOND;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
+import io.causeline.monitor.intake.Watchdog;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -40,6 +41,7 @@ final class SimLedger {
       new ArrayList<>(Collections.nCopies(Keys.PARTITIONS, 0L));
   private List<NodeState> roster = List.of();
   private final Map<String, Integer> nodeByRun = new HashMap<>();
+  private Map<String, Long> cursors = Map.of();
   private RuleSet rules = RuleSet.NONE;
   private long time;
   private @Nullable SimMonitor leader;
@@ -57,7 +59,7 @@ final class SimLedger {
   }
 
   long checkedThrough() {
-    return Collections.min(checkedThrough);
+    return Math.max(Collections.min(checkedThrough), cursors.getOrDefault(Watchdog.CURSOR, 0L));
   }
 
   List<NodeState> roster() {
@@ -114,7 +116,13 @@ final class SimLedger {
         .checkedThrough()
         .forEach(
             (at, through) -> checkedThrough.set(at, Math.max(checkedThrough.get(at), through)));
-    world.oracle.stored(findings);
+    world.oracle.stored(findings.reports());
+  }
+
+  private void storeCursor(String consumer, long value) {
+    cursors = new HashMap<>(cursors);
+    cursors.merge(consumer, value, Math::max);
+    world.oracle.stored(List.of());
   }
 
   private NodeState register(String run, String name) {
@@ -169,6 +177,11 @@ final class SimLedger {
     @Override
     public CompletableFuture<Void> setNodeStatus(int node, Status status, long since) {
       return write(() -> setStatus(node, status, since));
+    }
+
+    @Override
+    public CompletableFuture<Void> advanceCursor(String consumer, long sequence) {
+      return write(() -> storeCursor(consumer, sequence));
     }
 
     private CompletableFuture<Void> write(Runnable change) {
@@ -231,7 +244,7 @@ final class SimLedger {
           0,
           0,
           0,
-          Map.of(),
+          cursors,
           members,
           health);
     }

@@ -151,7 +151,10 @@ final class Simulation {
     pass(BURST);
     assertThat(world.oracle.uncheckedShare(start + PROMISE, timeline.now() - PROMISE))
         .as("unchecked share in the burst")
-        .isLessThan(0.95);
+        .isLessThan(0.85);
+    for (SimMonitor monitor : world.monitors) {
+      assertThat(monitor.counters.snapshot()).containsEntry("skipsTotal", 0L);
+    }
   }
 
   private void checkSettled(long mendedAt) {

@@ -52,11 +52,6 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> advanceCursor(String consumer, long sequence) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
   public CompletableFuture<Void> addMonitor(Member monitor) {
     throw new UnsupportedOperationException();
   }
