@@ -229,6 +229,7 @@ public final class Checker {
             new Overload.Look(
                 now,
                 position,
+                current.engine.progress(),
                 Long.bitCount(partitions.held()),
                 Long.bitCount(partitions.acting()),
                 Math.max(1, Keys.PARTITIONS / peers.members().size()),

@@ -44,6 +44,7 @@ final class Overload {
    * How a monitor stands. All times are cluster time.
    *
    * @param position the time up to which the engine has been fed
+   * @param progress the time through which it could vouch
    * @param held how many partitions it holds
    * @param acting how many of them it acts for
    * @param share how many it acts for when all monitors are well
@@ -54,6 +55,7 @@ final class Overload {
   record Look(
       long now,
       long position,
+      long progress,
       int held,
       int acting,
       int share,
@@ -79,61 +81,64 @@ final class Overload {
     long lag = look.lag();
     boolean recovering = look.sinceOutage() < RECOVERY_MICROS && lag > SKIP_LAG_MICROS;
     if (look.sinceOutage() == 0) {
-      pace.restart(look.now(), look.position());
+      pace.restart(look.now(), look.position(), look.progress());
     }
     long stretch = recovering ? RECOVERY_STRETCH_MICROS : STRETCH_MICROS;
-    boolean measured = pace.measure(look.now(), look.position(), stretch);
+    boolean measured = pace.measure(look.now(), look.position(), look.progress(), stretch);
     boolean busy = pace.busyShare() >= BUSY_SHARE;
     if (measured && !busy && lag < CALM_LAG_MICROS) {
       takeBack(look);
     }
-    boolean losesGround = measured && pace.known() && busy && pace.value() < 1;
-    if (losesGround) {
-      lighten(look);
-    }
+    boolean judged = busy && pace.known();
+    // The most that it can hope for, if all its time went on the partitions that it lets go.
+    double bestPace = judged && measured ? pace.value() * lighten(look) : pace.value();
     if (!look.needed()) {
       // What those who act have skipped is under a gap already.
       boolean follows = look.peersSkippedTo() > look.position() && lag > SKIP_LAG_MICROS;
       return follows ? skip(look, look.peersSkippedTo()) : 0;
     }
-    if (!pace.known() || !busy) {
-      return 0;
-    }
-    if (lag > SKIP_LAG_MICROS) {
+    if (judged && lag > SKIP_LAG_MICROS) {
       long time = Math.max(CATCH_UP_MICROS, RECOVERY_MICROS - look.sinceOutage());
-      boolean catchesUp = (pace.value() - 1) * (double) time > (double) (lag - SKIP_LAG_MICROS);
+      boolean catchesUp = (bestPace - 1) * (double) time > (double) (lag - SKIP_LAG_MICROS);
       return catchesUp ? 0 : skip(look, look.now() - look.now() % BatchHeader.EPOCH_MICROS);
     }
-    if (losesGround) {
-      shed(look);
+    if (judged && measured && bestPace < 1) {
+      shed(look, bestPace);
     }
     return 0;
   }
 
-  /** It keeps its own share even while others act for it, so as to take that back. */
-  private void lighten(Look look) {
+  /**
+   * Lets the copies go if that is due, and returns by what factor the partitions are fewer. It
+   * keeps its own share even while others act for that, so as to take it back.
+   */
+  private double lighten(Look look) {
+    int working = working(look);
     int kept = Math.max(look.acting(), look.share());
-    boolean due = look.lag() > LIGHTEN_LAG_MICROS && waitMicros(look) > LIGHTEN_WAIT_MICROS;
-    if (due && working(look) > kept) {
-      cut(look, kept);
+    boolean losesGround = pace.value() < 1 && look.lag() > LIGHTEN_LAG_MICROS;
+    if (!losesGround || working <= kept || waitMicros(look, pace.value()) <= LIGHTEN_WAIT_MICROS) {
+      return 1;
     }
+    cut(look, kept);
+    return (double) working / kept;
   }
 
-  private void shed(Look look) {
+  private void shed(Look look, double bestPace) {
     int working = Math.min(working(look), look.acting());
     boolean shedding = working < look.acting();
     // Reading costs the same however few partitions are left, so the cut is deeper than the pace.
-    int fewer = Math.max(1, (int) (working * Math.min(0.75, pace.value() * pace.value())));
-    boolean due = look.lag() > SHED_LAG_MICROS && (shedding || waitMicros(look) > SHED_WAIT_MICROS);
+    int fewer = Math.max(1, (int) (working * Math.min(0.75, bestPace * bestPace)));
+    boolean due =
+        look.lag() > SHED_LAG_MICROS && (shedding || waitMicros(look, bestPace) > SHED_WAIT_MICROS);
     if (due && fewer < working && !sheddingIsFutile) {
       paceBeforeShedding = shedding ? paceBeforeShedding : pace.value();
       cut(look, fewer);
     }
   }
 
-  /** How long the batch that comes now will lie unread, at the present pace. */
-  private double waitMicros(Look look) {
-    return (double) look.lag() / pace.value();
+  /** How long the batch that comes now will lie unread. */
+  private static double waitMicros(Look look, double pace) {
+    return (double) look.lag() / pace;
   }
 
   private int working(Look look) {
@@ -142,7 +147,7 @@ final class Overload {
 
   private void cut(Look look, int partitions) {
     capacity = partitions;
-    pace.restart(look.now(), look.position());
+    pace.restart(look.now(), look.position(), look.progress());
   }
 
   private void takeBack(Look look) {
@@ -157,7 +162,7 @@ final class Overload {
       sheddingIsFutile = true;
       capacity = look.acting();
     }
-    pace.restart(look.now(), time);
+    pace.restart(look.now(), time, time);
     return time;
   }
 }

@@ -7,6 +7,7 @@ package io.causeline.monitor.check;
 final class Pace {
   private long start;
   private long startPosition;
+  private long startProgress;
   private long idleMicros;
   private int stretches;
   private double latest;
@@ -19,26 +20,27 @@ final class Pace {
   }
 
   /** Returns true if this ends a stretch, which takes at least {@code micros}. */
-  boolean measure(long now, long position, long micros) {
+  boolean measure(long now, long position, long progress, long micros) {
     if (start == 0) {
-      begin(now, position);
+      begin(now, position, progress);
     }
     long length = now - start;
     if (length < micros) {
       return false;
     }
     earlier = latest;
-    latest = (double) (position - startPosition) / length;
+    // While a node that was waited for catches up, only the engine's progress moves.
+    latest = (double) Math.max(position - startPosition, progress - startProgress) / length;
     busyShare = Math.max(0, 1 - (double) idleMicros / length);
     stretches++;
-    begin(now, position);
+    begin(now, position, progress);
     return true;
   }
 
   /** Forgets what was measured, since the work has changed. */
-  void restart(long now, long position) {
+  void restart(long now, long position, long progress) {
     stretches = 0;
-    begin(now, position);
+    begin(now, position, progress);
   }
 
   boolean known() {
@@ -55,9 +57,10 @@ final class Pace {
     return busyShare;
   }
 
-  private void begin(long now, long position) {
+  private void begin(long now, long position, long progress) {
     start = now;
     startPosition = position;
+    startProgress = progress;
     idleMicros = 0;
   }
 }

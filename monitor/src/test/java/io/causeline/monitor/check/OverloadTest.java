@@ -124,6 +124,7 @@ class OverloadTest {
               new Overload.Look(
                   now,
                   position,
+                  position,
                   held,
                   needed ? ACTING : 0,
                   ACTING,

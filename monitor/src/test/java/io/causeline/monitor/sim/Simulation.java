@@ -147,12 +147,15 @@ final class Simulation {
 
   private void burst() {
     long start = timeline.now();
+    // One that lost messages have set back already may have no time left to shed.
+    List<SimMonitor> current =
+        world.monitors.stream().filter(it -> standing(it).isCurrent(start)).toList();
     faults.burst(BURST);
     pass(BURST);
     assertThat(world.oracle.uncheckedShare(start + PROMISE, timeline.now() - PROMISE))
         .as("unchecked share in the burst")
         .isLessThan(0.85);
-    for (SimMonitor monitor : world.monitors) {
+    for (SimMonitor monitor : current) {
       assertThat(monitor.counters.snapshot()).containsEntry("skipsTotal", 0L);
     }
   }
@@ -188,11 +191,15 @@ final class Simulation {
 
   private boolean allHoldTheirShare() {
     return world.monitors.stream()
-        .map(monitor -> Objects.requireNonNull(monitor.process).checker.standing())
+        .map(Simulation::standing)
         .allMatch(
             standing ->
                 Long.bitCount(standing.ready()) == 3 * Keys.PARTITIONS / world.monitors.size()
                     && standing.position() > timeline.now() - 2 * SECOND);
+  }
+
+  private static Standing standing(SimMonitor monitor) {
+    return Objects.requireNonNull(monitor.process).checker.standing();
   }
 
   private void pass(long micros) {
