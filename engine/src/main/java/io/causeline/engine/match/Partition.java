@@ -86,9 +86,7 @@ final class Partition {
     long lostFrom = Long.MAX_VALUE;
     long lostTo = 0;
     for (int at = 0; at < entries.size(); at += Router.ENTRY) {
-      if (at % (KeyedCells.WARMED_AT_ONCE * Router.ENTRY) == 0) {
-        cells.warmToAdd(words, at, entries.size(), Router.ENTRY);
-      }
+      cells.fetchAhead(words, at, entries.size(), Router.ENTRY);
       long record = words[at + 2];
       long clock = words[at + 3];
       if (!takenBefore.isEmpty() && Stamp.seq(record) < takenBefore.get(Stamp.node(record))) {

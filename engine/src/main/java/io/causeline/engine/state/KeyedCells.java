@@ -1,44 +1,27 @@
 package io.causeline.engine.state;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongConsumer;
 
-/**
- * One partition's state: for each key one block of {@link Cells}, and when to look at it next. A
- * block's first word is: due tick (39 bits), cells (17), size (6), has a trigger (1), is ageing
- * (1).
- */
+/** One partition's state: for each key one block of {@link Cells}, and when to look at it next. */
 public final class KeyedCells {
   public static final long NEVER = Long.MAX_VALUE;
 
   /** A key is visited up to this much later than it is due. */
   public static final long TICK_MICROS = 1 << 13;
 
-  public static final int WARMED_AT_ONCE = 64;
-  public static final int CELLS_MAX = (1 << 17) - 1;
-
-  private static final int CELLS_WARMED = 16;
-
   /** A timer further off than this goes off early, with others, so that there are few lists. */
   private static final int NEAR_TICKS = 256;
 
   private static final int FAR_TICKS_TOGETHER = 32;
   private static final long AGEING_TICK_MICROS = 1 << 17;
-  private static final long NO_TICK = (1L << 39) - 1;
-  private static final int TICK_SHIFT = 25;
-  private static final int COUNT_SHIFT = 8;
-  private static final int SIZE_SHIFT = 2;
-  private static final int SIZE_MASK = 63;
-  private static final int HAS_TRIGGER = 2;
-  private static final int AGEING = 1;
 
   private final Arena arena;
   private final BlockIndex blocks = new BlockIndex();
   private final Wheel due = new Wheel();
   private final Wheel ageing = new Wheel();
   private final Cells moving = new Cells();
-  private final IntArrayList warming = new IntArrayList();
+  private final BlockFetcher fetcher;
   private int loaded;
   private long visitedThrough;
 
@@ -51,6 +34,7 @@ public final class KeyedCells {
 
   public KeyedCells(Arena arena) {
     this.arena = arena;
+    fetcher = new BlockFetcher(arena, blocks);
   }
 
   public Arena arena() {
@@ -89,27 +73,27 @@ public final class KeyedCells {
       long expires,
       boolean ages) {
     int block = blocks.get(key);
-    long header = block == Arena.NONE ? NO_TICK << TICK_SHIFT : arena.get(block);
-    int count = count(header);
-    if (count == CELLS_MAX) {
+    long header = block == Arena.NONE ? Header.EMPTY : arena.get(block);
+    int count = Header.count(header);
+    if (count == Header.COUNT_MAX) {
       return false;
     }
-    if (block == Arena.NONE || Arena.words(size(header)) < 1 + (count + 1) * Cells.WORDS) {
-      int size = block == Arena.NONE ? 0 : size(header) + 1;
+    if (block == Arena.NONE || Arena.words(Header.size(header)) < 1 + (count + 1) * Cells.WORDS) {
+      int size = block == Arena.NONE ? 0 : Header.size(header) + 1;
       block = move(key, block, header, size);
       if (block == Arena.NONE) {
         return false;
       }
-      header = withSize(header, size);
+      header = Header.withSize(header, size);
     }
     int at = block + 1 + count * Cells.WORDS;
     arena.put(at, Cells.head(slot, flags, Arena.NONE));
     arena.put(at + 1, record);
     arena.put(at + 2, clock);
     arena.put(at + 3, 0);
-    header = header + (1 << COUNT_SHIFT) | (trigger ? HAS_TRIGGER : 0);
-    long tick = tick((header & HAS_TRIGGER) != 0 ? clock : expires);
-    if (tick < header >>> TICK_SHIFT) {
+    header = Header.withCount(header, count + 1) | (trigger ? Header.HAS_TRIGGER : 0);
+    long tick = tick((header & Header.HAS_TRIGGER) != 0 ? clock : expires);
+    if (tick < Header.tick(header)) {
       header = withDue(key, header, tick);
     }
     arena.put(block, ages ? withAgeing(key, header, clock) : header);
@@ -122,37 +106,21 @@ public final class KeyedCells {
       if (block != Arena.NONE) {
         read(block, header, moving);
         arena.write(moved + 1, moving.words, moving.size * Cells.WORDS);
-        arena.free(block, size(header));
+        arena.free(block, Header.size(header));
       }
       blocks.put(key, moved);
     }
     return moved;
   }
 
-  /**
-   * Brings into the cache what {@link #add} needs for the next few keys, which are every {@code
-   * stride}th word. Most are cold, and fetched together they cost a twentieth as much.
-   */
-  public void warmToAdd(long[] words, int from, int end, int stride) {
+  /** Call it before each {@link #add} of a list, whose keys are every {@code stride}th word. */
+  public void fetchAhead(long[] words, int from, int end, int stride) {
     if (from == 0) {
       arena.cool();
     }
-    fetchHeaders(words, from, end, stride);
-    for (int at = 0; at < warming.size(); at++) {
-      int block = warming.getInt(at);
-      int capacity = Arena.words(size(arena.get(block)));
-      int skipped = Math.max(0, count(arena.get(block)) - CELLS_WARMED) * Cells.WORDS;
-      arena.want(block + skipped, capacity - skipped);
+    if (from % (BlockFetcher.KEYS_AT_ONCE * stride) == 0) {
+      fetcher.forAdding(words, from, end, stride);
     }
-    arena.fetchWanted();
-  }
-
-  private void fetchHeaders(long[] words, int from, int end, int stride) {
-    blocks.getAll(words, from, Math.min(end, from + WARMED_AT_ONCE * stride), stride, warming);
-    for (int at = 0; at < warming.size(); at++) {
-      arena.want(warming.getInt(at), 1);
-    }
-    arena.fetchWanted();
   }
 
   /** Copies a key's cells out. {@link #store} then refers to this key. */
@@ -165,7 +133,7 @@ public final class KeyedCells {
   }
 
   private void read(int block, long header, Cells into) {
-    into.resize(count(header));
+    into.resize(Header.count(header));
     arena.read(block + 1, into.words, into.size * Cells.WORDS);
   }
 
@@ -178,17 +146,17 @@ public final class KeyedCells {
     long header = arena.get(loaded);
     cells.compact(arena);
     if (cells.size == 0) {
-      arena.free(loaded, size(header));
+      arena.free(loaded, Header.size(header));
       blocks.remove(key);
       return;
     }
     int size = Arena.sizeFor(1 + cells.size * Cells.WORDS);
-    int smaller = size < size(header) - 1 ? arena.allocate(size) : Arena.NONE;
+    int smaller = size < Header.size(header) - 1 ? arena.allocate(size) : Arena.NONE;
     if (smaller != Arena.NONE) {
-      arena.free(loaded, size(header));
+      arena.free(loaded, Header.size(header));
       blocks.put(key, smaller);
       loaded = smaller;
-      header = withSize(header, size);
+      header = Header.withSize(header, size);
     }
     write(key, header, cells, hasTrigger, dueAt, oldestUnaged);
   }
@@ -198,7 +166,7 @@ public final class KeyedCells {
     int size = Arena.sizeFor(1 + cells.size * Cells.WORDS);
     loaded = move(key, Arena.NONE, 0, size);
     if (loaded != Arena.NONE) {
-      write(key, withSize(NO_TICK << TICK_SHIFT, size), cells, true, 0, NEVER);
+      write(key, Header.withSize(Header.EMPTY, size), cells, true, 0, NEVER);
     }
     return loaded != Arena.NONE;
   }
@@ -207,11 +175,10 @@ public final class KeyedCells {
       long key, long old, Cells cells, boolean hasTrigger, long dueAt, long oldestUnaged) {
     arena.write(loaded + 1, cells.words, cells.size * Cells.WORDS);
     long header =
-        old & ~((long) CELLS_MAX << COUNT_SHIFT | HAS_TRIGGER)
-            | (long) cells.size << COUNT_SHIFT
-            | (hasTrigger ? HAS_TRIGGER : 0);
+        Header.withCount(old & ~Header.HAS_TRIGGER, cells.size)
+            | (hasTrigger ? Header.HAS_TRIGGER : 0);
     // A timer that is still to come and early enough serves as well as a new one.
-    long oldTick = header >>> TICK_SHIFT;
+    long oldTick = Header.tick(header);
     if (oldTick <= visitedThrough || oldTick > tick(dueAt)) {
       header = withDue(key, header, tick(dueAt));
     }
@@ -225,11 +192,11 @@ public final class KeyedCells {
     arena.cool();
     for (LongArrayList keys = due.poll(tick); keys != null; keys = due.poll(tick)) {
       for (int at = 0; at < keys.size(); at++) {
-        if (at % WARMED_AT_ONCE == 0) {
-          warmToVisit(keys, at, tick, preview);
+        if (at % BlockFetcher.KEYS_AT_ONCE == 0) {
+          fetcher.forVisits(keys, at, tick, preview);
         }
         int block = blocks.get(keys.getLong(at));
-        if (block != Arena.NONE && arena.get(block) >>> TICK_SHIFT <= tick) {
+        if (block != Arena.NONE && Header.tick(arena.get(block)) <= tick) {
           visit.accept(keys.getLong(at));
         }
       }
@@ -241,44 +208,21 @@ public final class KeyedCells {
     long tick = clock / AGEING_TICK_MICROS;
     for (LongArrayList keys = ageing.poll(tick); keys != null; keys = ageing.poll(tick)) {
       for (int at = 0; at < keys.size(); at++) {
-        if (at % WARMED_AT_ONCE == 0) {
-          warmToVisit(keys, at, NO_TICK, preview);
+        if (at % BlockFetcher.KEYS_AT_ONCE == 0) {
+          fetcher.forVisits(keys, at, Header.NO_TICK, preview);
         }
         int block = blocks.get(keys.getLong(at));
-        if (block != Arena.NONE && (arena.get(block) & AGEING) != 0) {
-          arena.put(block, arena.get(block) & ~AGEING);
+        if (block != Arena.NONE && (arena.get(block) & Header.AGEING) != 0) {
+          arena.put(block, arena.get(block) & ~Header.AGEING);
           visit.accept(keys.getLong(at));
         }
       }
     }
   }
 
-  /** Fetches the cells of the next few keys that are due by a tick, and shows the latest ones. */
-  private void warmToVisit(LongArrayList keys, int from, long tick, Preview preview) {
-    fetchHeaders(keys.elements(), from, keys.size(), 1);
-    int kept = 0;
-    for (int at = 0; at < warming.size(); at++) {
-      int block = warming.getInt(at);
-      if (arena.get(block) >>> TICK_SHIFT <= tick) {
-        arena.want(block, 1 + count(arena.get(block)) * Cells.WORDS);
-        warming.set(kept++, block);
-      }
-    }
-    arena.fetchWanted();
-    for (int at = 0; at < kept; at++) {
-      int block = warming.getInt(at);
-      int count = count(arena.get(block));
-      moving.resize(Math.min(count, CELLS_WARMED));
-      arena.read(
-          block + 1 + (count - moving.size) * Cells.WORDS, moving.words, moving.size * Cells.WORDS);
-      preview.see(moving, arena);
-    }
-    preview.fetch(arena);
-  }
-
   public void forEachWithTrigger(LongConsumer visit) {
     for (long key : keys()) {
-      if ((arena.get(blocks.get(key)) & HAS_TRIGGER) != 0) {
+      if ((arena.get(blocks.get(key)) & Header.HAS_TRIGGER) != 0) {
         visit.accept(key);
       }
     }
@@ -286,34 +230,22 @@ public final class KeyedCells {
 
   private long withDue(long key, long header, long dueTick) {
     long tick = dueTick;
-    if (tick != NO_TICK) {
+    if (tick != Header.NO_TICK) {
       tick -=
           visitedThrough > 0 && tick > visitedThrough + NEAR_TICKS ? tick % FAR_TICKS_TOGETHER : 0;
       due.add(tick, key);
     }
-    return tick << TICK_SHIFT | header & (1L << TICK_SHIFT) - 1;
+    return Header.withTick(header, tick);
   }
 
   private long withAgeing(long key, long header, long clock) {
-    if ((header & AGEING) == 0) {
+    if ((header & Header.AGEING) == 0) {
       ageing.add(clock / AGEING_TICK_MICROS + 1, key);
     }
-    return header | AGEING;
-  }
-
-  private static long withSize(long header, int size) {
-    return header & ~(SIZE_MASK << SIZE_SHIFT) | (long) size << SIZE_SHIFT;
+    return header | Header.AGEING;
   }
 
   private static long tick(long time) {
-    return Math.min(NO_TICK, Math.max(0, time - 1) / TICK_MICROS + 1);
-  }
-
-  private static int count(long header) {
-    return (int) (header >>> COUNT_SHIFT) & CELLS_MAX;
-  }
-
-  private static int size(long header) {
-    return (int) (header >>> SIZE_SHIFT) & SIZE_MASK;
+    return Math.min(Header.NO_TICK, Math.max(0, time - 1) / TICK_MICROS + 1);
   }
 }
