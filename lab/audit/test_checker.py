@@ -4,7 +4,7 @@ import unittest
 from datetime import UTC, datetime
 from typing import Any
 
-from audit.checker import FIGURES, WRONG, check
+from audit.checker import CLOSE_CALL, FIGURES, WRONG, check, check_no_gap
 from audit.client import Json
 from audit.history import History
 from audit.timing import Timing
@@ -40,6 +40,10 @@ def gap(**changes: Any) -> Json:
     return {"id": "g", "rules": ["paid"], "from": at(4), "to": at(6), "reason": "lost"} | changes
 
 
+def names(breaches: dict[str, list[str]]) -> set[str]:
+    return {name for name in breaches if breaches[name]}
+
+
 class CheckerTest(unittest.TestCase):
     """Three monitors are polled each second. A gap appears at second 10, and a report at 20."""
 
@@ -60,6 +64,8 @@ class CheckerTest(unittest.TestCase):
                 page = {"changes": changes.get(second, []), "next": after + (second in changes)}
                 self.add("feed", second, monitor, after=after, more=False, **page)
             self.add("sweep", END, monitor, changes=[[1, "g1"], [2, "r1"]])
+            self.add("report-sweep", END, monitor, changes=[[2, "r1"]])
+            self.add("gap-sweep", END, monitor, changes=[[1, "g1"]])
 
     def add(self, op: str, second: float, monitor: str = "a:1", **answer: Any) -> None:
         call = {"op": op, "monitor": monitor, "sent": second, "got": second + 0.1, "code": 200}
@@ -68,11 +74,16 @@ class CheckerTest(unittest.TestCase):
     def calls(self, op: str, start: float, end: float) -> list[Json]:
         return [line for line in self.lines if line["op"] == op and start <= line["sent"] <= end]
 
-    def expect(self, *broken: str) -> None:
+    def history(self) -> History:
         versions = [{"op": "version", "version": k} | v for k, v in self.versions.items()]
-        timing = Timing(History(self.lines + versions), self.outages, recovery=30, window=60)
-        breaches = check(timing, self.verdict).breaches
-        self.assertEqual({name for name in breaches if breaches[name]}, set(broken))
+        return History(self.lines + versions)
+
+    def expect(self, *broken: str) -> None:
+        timing = Timing(self.history(), self.outages, recovery=30, window=60)
+        self.assertEqual(names(check(timing, self.verdict).breaches), set(broken))
+
+    def expect_of_faultless_run(self, *broken: str) -> None:
+        self.assertEqual(names(check_no_gap(self.history(), self.verdict)), set(broken))
 
     def lose_majority(self) -> None:
         self.outages.append((40, 70))
@@ -107,6 +118,16 @@ class CheckerTest(unittest.TestCase):
     def test_items_gone_at_the_end(self) -> None:
         self.calls("sweep", END, END)[1]["changes"] = []
         self.expect("reports-stay", "gaps-stay")
+
+    def test_item_missing_from_its_own_feed(self) -> None:
+        self.calls("report-sweep", END, END)[1]["changes"] = []
+        self.expect("reports-stay")
+        self.calls("gap-sweep", END, END)[1]["changes"] = []
+        self.expect("reports-stay", "gaps-stay")
+
+    def test_part_of_the_feed_has_other_positions(self) -> None:
+        self.calls("report-sweep", END, END)[0]["changes"] = [[1, "r1"]]
+        self.expect("one-feed")
 
     def test_report_may_grow_but_not_shrink_again(self) -> None:
         self.versions["r2"] = {"report": report(events=["e0", "e1", "e2"])}
@@ -169,6 +190,28 @@ class CheckerTest(unittest.TestCase):
         self.versions["g2"] = {"gap": gap(id="late")}
         self.add("feed", END + 1, after=2, changes=[[3, "g2"]], next=3, more=False)
         self.expect("gaps-are-prompt")
+
+    def test_only_lifelong_rules_reach_back_over_a_shipments_life(self) -> None:
+        self.add("feed", END + 1, after=2, changes=[[3, "g2"]], next=3, more=False)
+        lifelong = ["picked-up", "billed-as-debited"]
+        for rules, earliest in [(lifelong, 9), ([*lifelong, "paid"], 29)]:
+            late = gap(id="late", rules=rules, to=at(END))
+            self.versions["g2"] = {"gap": late | {"from": at(earliest + 1)}}
+            self.expect()
+            self.versions["g2"] = {"gap": late | {"from": at(earliest - 1)}}
+            self.expect("gaps-are-prompt")
+
+    def test_faultless_run_may_have_only_close_calls(self) -> None:
+        self.expect_of_faultless_run("no-gap")
+        self.versions["g1"] = {"gap": gap(reason=CLOSE_CALL)}
+        self.expect_of_faultless_run()
+
+    def test_close_calls_must_be_rare(self) -> None:
+        self.versions["g1"] = {"gap": gap(reason=CLOSE_CALL)}
+        self.verdict["uncheckedShare"] = 0.99e-5
+        self.expect_of_faultless_run()
+        self.verdict["uncheckedShare"] = 1e-5
+        self.expect_of_faultless_run("close-calls-are-rare")
 
     def test_gap_left_open(self) -> None:
         self.versions["g1"] = {"gap": gap(to=None)}

@@ -5,11 +5,14 @@ from dataclasses import dataclass
 
 from . import safety
 from .client import Json
+from .history import History
 from .timing import Timing
 
 SHOWN = 5
 WRONG = ("missed", "false", "falseLinks", "shortChains", "changed")
 FIGURES = ("messages", "violations", "reported", "underGap", "uncheckedShare", "late", "delayMaxMs")
+CLOSE_CALL = "an event lies within the clocks' error of a deadline"
+CLOSE_CALL_SHARE = 1e-5
 
 
 @dataclass
@@ -59,6 +62,16 @@ def check(timing: Timing, verdict: Json) -> Outcome:
         "calls": sum("code" in call for calls in history.calls.values() for call in calls),
     }
     return Outcome({name: list(breaches) for name, breaches in checks.items()}, figures)
+
+
+def check_no_gap(history: History, verdict: Json) -> dict[str, list[str]]:
+    """Even a faultless run may leave a trigger unchecked that is too close to call."""
+    reasons = {sightings[0].item["reason"] for sightings in history.gaps.values()}
+    share = verdict["uncheckedShare"]
+    return {
+        "no-gap": sorted(reasons - {CLOSE_CALL}),
+        "close-calls-are-rare": [] if share < CLOSE_CALL_SHARE else [f"{share:.4%} are unchecked"],
+    }
 
 
 def ground_truth(timing: Timing, verdict: Json) -> Iterator[str]:

@@ -18,6 +18,8 @@ from .client import Client, Json
 
 FORMAT = 1
 RULES_MARK = "\n# audit "
+SWEEPS = {"sweep": "changes", "report-sweep": "changes/reports", "gap-sweep": "gaps"}
+"""The feed and its two parts, by the name that a full read of each has in the record."""
 
 
 class Recorder:
@@ -59,7 +61,8 @@ class Recorder:
         for thread in self.threads:
             thread.join()
         for monitor in self.monitors:
-            self.sweep(self.connect(monitor))
+            for op, path in SWEEPS.items():
+                self.sweep(self.connect(monitor), op, path)
         self.write({"op": "end", "got": self.now()})
         self.file.close()
 
@@ -90,11 +93,11 @@ class Recorder:
             call["changes"] = self.keep_changes(answer)
         self.write(call)
 
-    def sweep(self, client: Client) -> None:
-        call, page = self.ask(client, "sweep", "changes?after=0&limit=200")
+    def sweep(self, client: Client, op: str, path: str) -> None:
+        call, page = self.ask(client, op, f"{path}?after=0&limit=200")
         changes = self.keep_changes(page)
         while call["code"] == 200 and page["more"]:
-            later, page = self.ask(client, "sweep", f"changes?after={page['next']}&limit=200")
+            later, page = self.ask(client, op, f"{path}?after={page['next']}&limit=200")
             call = later | {"sent": call["sent"]}
             changes += self.keep_changes(page)
         self.write(call | {"changes": changes})

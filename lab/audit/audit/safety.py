@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from .client import NO_ANSWER, Json
 from .digest import fingerprint
 from .history import HighWater, History
+from .recorder import SWEEPS
 
 GROWING = ("events", "links", "matches")
 FIXED = ("rule", "clause", "summary", "bindings", "trigger", "settledAt", "acknowledgedAt")
@@ -20,15 +21,16 @@ def record_is_whole(history: History) -> Iterator[str]:
         yield "the recorder did not finish"
     if not history.reports:
         yield "no report was seen"
-    if len(history.answered("sweep")) < min(3, len(history.monitors)):
-        yield f"only {len(history.answered('sweep'))} monitors could be read at the end"
+    for op, path in SWEEPS.items():
+        if len(history.answered(op)) < min(3, len(history.monitors)):
+            yield f"only {len(history.answered(op))} monitors served {path} at the end"
 
 
 def reports_stay(history: History) -> Iterator[str]:
     for call in history.calls["report"]:
         if call["code"] == 404:
             yield f"{where(call)} denies report {call['id']}, which had been seen"
-    for call in history.answered("list", "sweep"):
+    for call in history.answered("list", "sweep", "report-sweep"):
         held = set(call["ids"]) if "ids" in call else ids_in(history, call)
         for report_id, sightings in history.reports.items():
             if sightings[0].got < call["sent"] and report_id not in held:
@@ -36,7 +38,7 @@ def reports_stay(history: History) -> Iterator[str]:
 
 
 def gaps_stay(history: History) -> Iterator[str]:
-    for call in history.answered("sweep"):
+    for call in history.answered("sweep", "gap-sweep"):
         held = ids_in(history, call)
         for gap_id, sightings in history.gaps.items():
             if sightings[0].got < call["sent"] and gap_id not in held:
@@ -84,7 +86,7 @@ def chains_are_graphs(history: History) -> Iterator[str]:
 
 def one_feed(history: History) -> Iterator[str]:
     at: dict[int, str] = {}
-    for call in history.answered("feed", "sweep"):
+    for call in history.answered("feed", *SWEEPS):
         last = call.get("after", 0)
         for position, version in call["changes"]:
             if position <= last:
@@ -152,7 +154,7 @@ def checked_through_is_true(history: History) -> Iterator[str]:
 
 
 def errors_are_documented(history: History) -> Iterator[str]:
-    for op in ("status", "feed", "sweep", "report", "list", "rules", "apply"):
+    for op in ("status", "feed", "report", "list", "rules", "apply", *SWEEPS):
         allowed = (NO_ANSWER, 200) if op == "status" else (NO_ANSWER, 200, 404, 503)
         for call in history.calls[op]:
             if call["code"] not in allowed or (call["code"] != 200 and not call["error"]):

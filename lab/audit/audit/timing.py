@@ -10,6 +10,10 @@ PROMISED_SECONDS = 10
 IN_FLIGHT_SECONDS = 1
 RECOVERY_SECONDS = 30
 WINDOW_SECONDS = 60
+LIFELONG_RULES = {"picked-up", "billed-as-debited"}
+"""The reference rules whose window is closed by their `history`, and not by a time."""
+LIFE_SECONDS = 80
+"""The reference load's longest shipment waits 71 s for its truck, and ends within 8.5 s more."""
 
 
 @dataclass(frozen=True)
@@ -20,7 +24,7 @@ class Timing:
     recovery: float
     """How long after an outage the cluster may take to keep its promises again."""
     window: float
-    """The longest time from a trigger to its verdict under the installed rules."""
+    """The longest time from a trigger to its verdict under all but the lifelong rules."""
 
     def excused(self, start: float, end: float) -> bool:
         return any(
@@ -45,12 +49,13 @@ class Timing:
                 yield f"checkedThrough stood at {through:.1f} until {until:.1f}"
 
     def gaps_are_prompt(self) -> Iterator[str]:
-        """A new gap may not reach behind `checkedThrough` by more than a rule's window."""
+        """A new gap may not reach behind `checkedThrough` by more than its rules' window."""
         for gap_id, sightings in self.history.gaps.items():
             first = sightings[0]
             through = self.history.checked_through.before(first.sent - PROMISED_SECONDS)
             start = self.history.time(first.item["from"])
-            if start < through - self.window:
+            lifelong = set(first.item["rules"]) <= LIFELONG_RULES
+            if start < through - (LIFE_SECONDS if lifelong else self.window):
                 yield (
                     f"gap {gap_id} starts at {start:.1f} but came at {first.got:.1f}, with "
                     f"checkedThrough past {through:.1f}: {first.item['reason']}"

@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from .checker import Outcome, check
+from .checker import Outcome, check, check_no_gap
 from .client import Json
 from .cluster import Cluster, wait_until
 from .history import History
@@ -64,12 +64,7 @@ class Trial:
         self.outcome.breaches[name] = [] if holds else [otherwise]
 
     def expect_no_gap(self) -> None:
-        """Even a faultless run may leave a trigger unchecked that is too close to call."""
-        reasons = {sightings[0].item["reason"] for sightings in self.history.gaps.values()}
-        reasons.discard("an event lies within the clocks' error of a deadline")
-        self.expect("no-gap", not reasons, "; ".join(sorted(reasons)))
-        share = self.outcome.figures["uncheckedShare"]
-        self.expect("close-calls-are-rare", share < 1e-5, f"{share:.4%} of triggers are unchecked")
+        self.outcome.breaches |= check_no_gap(self.history, self.outcome.figures)
 
     def expect_gaps_end_by(self, second: float) -> None:
         gaps = [sightings[-1].item for sightings in self.history.gaps.values()]
