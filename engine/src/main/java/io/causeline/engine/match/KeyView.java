@@ -26,6 +26,9 @@ final class KeyView {
   /** When its history first ended, or {@code Long.MAX_VALUE}. */
   long endedAt;
 
+  /** Then its end may have come first, and freed the key's events. */
+  private boolean startCameLate;
+
   private final Plan plan;
   private final Graph graph;
   private final Coverage coverage;
@@ -47,12 +50,14 @@ final class KeyView {
     graph.forgetExcerpts();
     excerptsRead.clear();
     starts = 0;
+    startCameLate = false;
     startedAt = Long.MAX_VALUE;
     endedAt = Long.MAX_VALUE;
     for (int cell = 0; cell < cells.size(); cell++) {
       Slot.Part part = slot(cell).part;
       if (part == Slot.Part.HISTORY_FROM) {
         starts++;
+        startCameLate |= cells.is(cell, Cells.LATE);
         startedAt = Math.min(startedAt, cells.clock(cell));
       } else if (part == Slot.Part.HISTORY_UNTIL) {
         endedAt = Math.min(endedAt, cells.clock(cell));
@@ -110,10 +115,11 @@ final class KeyView {
 
   /** Whether history leaves it in doubt that a trigger can see all of its key's earlier events. */
   Doubt pastInDoubt(Check check, long clock) {
-    if (check.rule.history() == null || (startedAt <= clock && (starts > 1 || endedAt >= clock))) {
-      return Doubt.NONE;
-    }
-    return coverage.unknownAt(clock);
+    boolean within = startedAt <= clock && (starts > 1 || endedAt >= clock);
+    boolean mayBeFreed = startCameLate && check.historyUntil != null;
+    return check.rule.history() == null || (within && !mayBeFreed)
+        ? Doubt.NONE
+        : coverage.unknownAt(clock);
   }
 
   /** No event of the key in this slot is earlier than this, by the author's word. */

@@ -113,7 +113,8 @@ final class Partition {
 
   private boolean add(long key, Slot slot, long record, long clock) {
     boolean trigger = slot.part == Slot.Part.TRIGGER;
-    int flags = Cells.FRESH | (trigger && clock <= retiredThrough ? Cells.LATE : 0);
+    boolean late = clock <= retiredThrough && (trigger || slot.part == Slot.Part.HISTORY_FROM);
+    int flags = Cells.FRESH | (late ? Cells.LATE : 0);
     long expires =
         slot.lookBack == Slot.FOREVER
             ? KeyedCells.NEVER

@@ -34,6 +34,7 @@ final class Prosecutor {
 
   private static final int SUSPECT_CHARGE = 3;
   private static final long CHAIN_AWAITED_MICROS = 7_000_000;
+  private static final LongArrayList TO_BE_SAID_AGAIN = LongArrayList.of(Stamp.UNKNOWN);
   private static final long SUSPECT_RETRY_MICROS = 1_000_000;
   private static final long SUSPECT_KEPT_MICROS = 60_000_000;
 
@@ -323,14 +324,15 @@ final class Prosecutor {
         return;
       }
       report = evidence.report(id, trial, ruling, matches, at);
-      if (report != null
-          && !report.complete()
-          && latestClock(report) > coverage.complete()
-          && (view.cells.is(bare.cell, Cells.SETTLED)
-              || coverage.frontier() < at + CHAIN_AWAITED_MICROS)) {
+      if (report != null && !report.complete() && latestClock(report) > coverage.complete()) {
         // The rest of the chain may be on its way from a node that lags.
-        await(bare.cell, at);
-        return;
+        boolean told = view.cells.is(bare.cell, Cells.SETTLED) || view.partition.hasReported(id);
+        boolean urgent = !told && coverage.frontier() >= at + CHAIN_AWAITED_MICROS;
+        await(bare.cell, told || urgent ? Long.MAX_VALUE : at);
+        if (!urgent) {
+          return;
+        }
+        content = TO_BE_SAID_AGAIN;
       }
       view.partition.said(id, content);
     }

@@ -20,7 +20,7 @@ public final class Cells {
   /** The trigger's verdict is final. It stays, until the time in its state, for late evidence. */
   public static final int SETTLED = 8;
 
-  /** The trigger came after older events of its key may have been dropped. */
+  /** The trigger, or start of history, came after other events of its key may have been dropped. */
   public static final int LATE = 16;
 
   /** The trigger is woken by its actor's next step. */
