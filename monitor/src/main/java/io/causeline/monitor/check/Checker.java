@@ -156,7 +156,13 @@ public final class Checker {
       long firstJoin = view.roster().isEmpty() ? now : view.roster().get(0).joinedAt();
       boolean logHasAll = firstJoin >= Math.max(current.feed.from(), now - own.stepLogMicros() / 2);
       boolean behind = own.acting() != 0 && now - own.position() > ROUND_MICROS_MAX;
-      var situation = new Holdings.Situation(current.overload.capacity(), behind, logHasAll);
+      var situation =
+          new Holdings.Situation(
+              current.overload.capacity(),
+              current.overload.shedding(),
+              behind,
+              logHasAll,
+              peers.justPaused());
       current.partitions.arrange(peers.members(), own, standings, situation, view, now);
     }
     relieve(current, view, live, ready, now);
@@ -234,6 +240,9 @@ public final class Checker {
                 Long.bitCount(partitions.acting()),
                 Math.max(1, Keys.PARTITIONS / peers.members().size()),
                 ready && isNeeded(current, view, live, now),
+                live.stream()
+                    .map(Peer::standing)
+                    .anyMatch(it -> it.isCurrent(now) && it.held() != it.acting()),
                 live.stream().mapToLong(peer -> peer.standing().skippedTo()).max().orElse(0),
                 around.outages().microsSinceLast()));
     if (skipTo > position) {

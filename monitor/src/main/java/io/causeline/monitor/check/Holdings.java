@@ -14,6 +14,12 @@ final class Holdings {
   /** How long a holder that is not heard is waited for, before making do with less than it has. */
   private static final long WAIT_MICROS = 2_000_000;
 
+  /**
+   * Under overload the holder is probably just slow, and making do reads the step log again, which
+   * would stall every other partition.
+   */
+  private static final long OVERLOADED_WAIT_MICROS = 15_000_000;
+
   private static final long STUCK_MICROS = 3_000_000;
 
   private static final long STAND_IN_MICROS = 500_000;
@@ -33,10 +39,13 @@ final class Holdings {
    * How this monitor's engine stands.
    *
    * @param capacity how many partitions it has time for
+   * @param shedding those that it acts for are limited to that number too
    * @param behind it acts and lags, so that taking on a partition must wait
    * @param logHasAll it has every record since the cluster began, and so needs no snapshot
+   * @param justPaused peers may seem dead only because it could not hear them
    */
-  record Situation(int capacity, boolean behind, boolean logHasAll) {}
+  record Situation(
+      int capacity, boolean shedding, boolean behind, boolean logHasAll, boolean justPaused) {}
 
   /** The choices. Those that adopt are in order of preference. */
   enum Kind {
@@ -110,7 +119,11 @@ final class Holdings {
           ? new Move(Kind.FETCH, source)
           : Move.of(Kind.NONE);
     }
-    boolean waited = unheldFor >= WAIT_MICROS || live.keySet().containsAll(holders);
+    boolean hasRoom = situation.capacity() > Long.bitCount(own.acting());
+    boolean waited =
+        hasRoom
+            ? unheldFor >= WAIT_MICROS || live.keySet().containsAll(holders)
+            : unheldFor >= OVERLOADED_WAIT_MICROS;
     if (!waited || !self.equals(rescuer(partition, placement, live))) {
       return Move.of(Kind.NONE);
     }

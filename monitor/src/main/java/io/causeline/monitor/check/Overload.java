@@ -16,6 +16,10 @@ final class Overload {
   private static final long CALM_LAG_MICROS = 1_000_000;
   private static final long LIGHTEN_LAG_MICROS = 1_500_000;
   private static final long SHED_LAG_MICROS = 2_500_000;
+
+  /** By then a peer that has room has copied the partitions, and stands in. */
+  private static final long HELP_AWAITED_LAG_MICROS = 5_000_000;
+
   private static final long LIGHTEN_WAIT_MICROS = 4_000_000;
   private static final long SHED_WAIT_MICROS = 5_000_000;
 
@@ -37,6 +41,7 @@ final class Overload {
 
   private final Pace pace = new Pace();
   private int capacity = Keys.PARTITIONS;
+  private boolean shedding;
   private double paceBeforeShedding;
   private boolean sheddingIsFutile;
 
@@ -49,6 +54,7 @@ final class Overload {
    * @param acting how many of them it acts for
    * @param share how many it acts for when all monitors are well
    * @param needed whether the ledger waits for it, and no other monitor is about to step in
+   * @param peerHasRoom whether a current peer still has time to stand by
    * @param peersSkippedTo the latest time that a live peer has skipped to
    * @param sinceOutage see {@link Outages}
    */
@@ -60,6 +66,7 @@ final class Overload {
       int acting,
       int share,
       boolean needed,
+      boolean peerHasRoom,
       long peersSkippedTo,
       long sinceOutage) {
     long lag() {
@@ -72,6 +79,11 @@ final class Overload {
     return capacity;
   }
 
+  /** Whether the capacity holds for those that it acts for too. A takeover alone sheds nothing. */
+  boolean shedding() {
+    return shedding;
+  }
+
   void idled(long micros) {
     pace.idled(micros);
   }
@@ -79,6 +91,7 @@ final class Overload {
   /** Returns the time to skip to, or 0. */
   long review(Look look) {
     long lag = look.lag();
+    capacity = shedding ? capacity : Math.max(capacity, look.acting());
     boolean recovering = look.sinceOutage() < RECOVERY_MICROS && lag > SKIP_LAG_MICROS;
     if (look.sinceOutage() == 0) {
       pace.restart(look.now(), look.position(), look.progress());
@@ -125,13 +138,14 @@ final class Overload {
 
   private void shed(Look look, double bestPace) {
     int working = Math.min(working(look), look.acting());
-    boolean shedding = working < look.acting();
     // Reading costs the same however few partitions are left, so the cut is deeper than the pace.
     int fewer = Math.max(1, (int) (working * Math.min(0.75, bestPace * bestPace)));
     boolean due =
-        look.lag() > SHED_LAG_MICROS && (shedding || waitMicros(look, bestPace) > SHED_WAIT_MICROS);
+        look.lag() > (look.peerHasRoom() ? HELP_AWAITED_LAG_MICROS : SHED_LAG_MICROS)
+            && (shedding || waitMicros(look, bestPace) > SHED_WAIT_MICROS);
     if (due && fewer < working && !sheddingIsFutile) {
       paceBeforeShedding = shedding ? paceBeforeShedding : pace.value();
+      shedding = true;
       cut(look, fewer);
     }
   }
@@ -154,13 +168,14 @@ final class Overload {
     int working = Math.max(1, working(look));
     double affordable = working * BUSY_SHARE_AIMED_AT / Math.max(0.01, pace.busyShare());
     capacity = Math.max(capacity, (int) Math.min(Keys.PARTITIONS, Math.ceil(affordable)));
+    shedding &= capacity < look.acting();
     sheddingIsFutile = false;
   }
 
   private long skip(Look look, long time) {
     if (capacity == 1 && look.acting() > 1 && paceBeforeShedding >= SKIPPING_PAYS_PACE) {
       sheddingIsFutile = true;
-      capacity = look.acting();
+      shedding = false;
     }
     pace.restart(look.now(), time, time);
     return time;

@@ -115,12 +115,15 @@ final class Partitions {
         case NONE -> {
           if (own.holds(partition)) {
             List<String> order = placement.order(partition);
-            setActing(partition, takeover.acts(partition, order, own, live, checked, now), checked);
+            setActing(
+                partition,
+                takeover.acts(partition, order, own, live, situation.justPaused(), checked, now),
+                checked);
           }
         }
       }
     }
-    shed(acting & ~afforded(situation.capacity()));
+    shed(situation.shedding() ? acting & ~afforded(situation.capacity()) : 0);
   }
 
   /**

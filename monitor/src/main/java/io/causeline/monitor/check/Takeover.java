@@ -56,6 +56,7 @@ final class Takeover {
    *
    * @param order the partition's monitors, best first
    * @param live the standing of each live monitor, this one included
+   * @param justPaused whether peers may be missing only because this monitor stood still
    * @param now cluster time
    */
   boolean acts(
@@ -63,6 +64,7 @@ final class Takeover {
       List<String> order,
       Standing own,
       Map<String, Standing> live,
+      boolean justPaused,
       long checkedThrough,
       long now) {
     List<Holder> holders = new ArrayList<>();
@@ -102,7 +104,8 @@ final class Takeover {
     }
     // Beginning unready makes a gap, and so may beginning with no way to the ledger.
     boolean mayBegin = own.able() && ready && (own.isCurrent(now) || !inGoodHands);
-    boolean due = !anyActs || chosenFor >= (inGoodHands ? HAND_BACK_MICROS : CONFIRM_MICROS);
+    boolean due =
+        (!anyActs && !justPaused) || chosenFor >= (inGoodHands ? HAND_BACK_MICROS : CONFIRM_MICROS);
     return own.acts(partition) || (mayBegin && due);
   }
 

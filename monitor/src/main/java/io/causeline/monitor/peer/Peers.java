@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Peers {
   public static final long LIVE_MICROS = 1_200_000;
 
+  private static final long PAUSE_MICROS = 400_000;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final String self;
@@ -26,6 +27,7 @@ public final class Peers {
   private volatile int voters;
   private volatile long inTouchSince = NEVER;
   private volatile long lastTick = NEVER;
+  private volatile long resumedAt = NEVER;
 
   /**
    * Another monitor. Times are on this monitor's monotonic clock.
@@ -77,7 +79,14 @@ public final class Peers {
     } else if (inTouchSince == NEVER || now - lastTick > LIVE_MICROS) {
       inTouchSince = now;
     }
+    resumedAt = now - lastTick > PAUSE_MICROS ? now : resumedAt;
     lastTick = now;
+  }
+
+  /** Whether this monitor stood still so lately that its peers have had no time to answer. */
+  public boolean justPaused() {
+    long now = monotonic.getAsLong();
+    return now - lastTick > PAUSE_MICROS || now - resumedAt < PAUSE_MICROS;
   }
 
   /** Whether this monitor has run, and heard a majority, without a break for this long. */

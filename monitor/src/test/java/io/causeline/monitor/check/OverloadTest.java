@@ -129,6 +129,7 @@ class OverloadTest {
                   needed ? ACTING : 0,
                   ACTING,
                   needed,
+                  false,
                   0,
                   now - outageEndedAt));
       if (skipTo > 0) {
