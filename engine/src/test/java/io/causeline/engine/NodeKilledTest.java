@@ -12,6 +12,7 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
 import java.time.Instant;
@@ -119,6 +120,26 @@ class NodeKilledTest {
         .containsExactly(List.of(Keys.partition("once", List.of(7L))));
     assertThat(scene.gaps()).hasSizeLessThan(5);
     assertThat(shipments(scene.reports())).containsExactly(8L);
+  }
+
+  @Test
+  void aCopyThatReplaysTheLossFlagsOnlyWhatOutlastsTheLedgersTime() throws RuleException {
+    Scene scene = new Scene(PICKED_UP);
+    long ledgerTime = Times.micros(scene.now().plusSeconds(20));
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      scene.engine.standBy(partition, ledgerTime);
+      scene.engine.act(partition);
+    }
+    Entity desk = scene.east.start("Desk", 1);
+    desk.wakes().sends(new Book(1));
+    desk.sends(new Book(2));
+    Instant booked = scene.now();
+    killWest(scene, 1);
+    desk.wakes().sends(new Delivered(1));
+    scene.pass(ofSeconds(14));
+
+    assertThat(scene.isUnderGap("picked-up", 1, booked)).isFalse();
+    assertThat(scene.isUnderGap("picked-up", 2, booked)).isTrue();
   }
 
   private static void killWest(Scene scene, int secondsUntilRemoval) {

@@ -122,6 +122,11 @@ final class Partition {
     return cells.add(key, slot.id, flags, record, clock, trigger, expires, slot.needsOrder());
   }
 
+  /** Whether this copy is behind the ledger, so that what looks open may have been dealt with. */
+  boolean isReplayingAt(long frontier) {
+    return frontier < coveredByOthers;
+  }
+
   void setShed(boolean on) {
     shed = on;
     shedFrom = on ? shedFrom : 0;

@@ -360,6 +360,9 @@ final class Prosecutor {
     } else if (!view.partition.acting) {
       view.cells.set(bare.cell, Cells.UNSURE, true);
       keepUntil(1);
+    } else if (!ruling.closed && view.partition.isReplayingAt(coverage.frontier())) {
+      view.cells.set(bare.cell, Cells.UNSURE, true);
+      due = Math.min(due, view.partition.coveredByOthers);
     } else if (!ruling.closed || ruling.settledAt > view.partition.coveredByOthers) {
       boolean suspect =
           ruling.closed
@@ -448,7 +451,8 @@ final class Prosecutor {
   private void flag(
       Check check, int cell, Cause cause, @Nullable Trial trial, @Nullable Report suspect) {
     boolean first = !view.cells.is(cell, Cells.FLAGGED);
-    if (view.partition.acting && (first || suspect != null)) {
+    boolean dealtWith = closesAt(check, cell) <= view.partition.coveredByOthers;
+    if (view.partition.acting && !dealtWith && (first || suspect != null)) {
       // In a flood, naming each key would cost more than checking did.
       boolean flood =
           output.keyBudget.isSpent(coverage.frontier())

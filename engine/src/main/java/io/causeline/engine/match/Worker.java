@@ -67,6 +67,7 @@ final class Worker {
 
     boolean sweeps =
         partition.acting
+            && !partition.isReplayingAt(frontier)
             && partition.sweepOwedFrom <= frontier
             && (frontier >= partition.sweptAt + SWEEP_EVERY
                 || partition.sweepOwedFrom < frontier - 2 * SWEEP_EVERY
