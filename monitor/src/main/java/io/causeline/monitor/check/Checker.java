@@ -287,8 +287,12 @@ public final class Checker {
     long start = checked;
     long[] times = checkpoints.times();
     for (int partition = 0; partition < times.length; partition++) {
-      boolean recent = times[partition] > checked - 2 * Partitions.CHECKPOINT_MICROS;
-      if (recent && !Standing.has(heldElsewhere, partition)) {
+      int at = partition;
+      boolean outdated =
+          peers.live().stream().anyMatch(it -> it.standing().checkpoints()[at] > times[at]);
+      if (Partitions.isRecent(times[at], checked)
+          && !outdated
+          && !Standing.has(heldElsewhere, at)) {
         start = Math.min(start, times[partition]);
       }
     }

@@ -97,6 +97,9 @@ public final class DiskCheckpoints implements Checkpoints {
       file.force(false);
     }
     Files.move(unfinished, path(partition), ATOMIC_MOVE);
+    try (FileChannel names = FileChannel.open(folder)) {
+      names.force(true);
+    }
   }
 
   private synchronized void setTime(int partition, long time) {

@@ -128,7 +128,11 @@ final class Holdings {
       return Move.of(Kind.NONE);
     }
     long checkpoint = own.checkpoints()[partition];
-    if (own.position() < (checkpoint > 0 ? checkpoint : checkedThrough) - NEAR_MICROS) {
+    // One from an earlier turn at acting must not get ahead of a better one that is unheard.
+    boolean latest =
+        Partitions.isRecent(checkpoint, checkedThrough)
+            || (checkpoint > 0 && live.keySet().containsAll(placement.members()));
+    if (own.position() < (latest ? checkpoint : checkedThrough) - NEAR_MICROS) {
       return Move.of(Kind.NONE);
     }
     return Move.of(checkpoint > 0 ? Kind.RESTORE_CHECKPOINT : Kind.START_FROM_LOG);

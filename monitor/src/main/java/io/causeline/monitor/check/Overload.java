@@ -36,6 +36,9 @@ final class Overload {
 
   private static final long RECOVERY_MICROS = 45_000_000;
 
+  /** Until then the pace says little: the code is cold, and the agents are still returning. */
+  private static final long RECOVERY_PATIENCE_MICROS = 20_000_000;
+
   /** After an outage the pace is uneven, as agents return and partitions are adopted. */
   private static final long RECOVERY_STRETCH_MICROS = 4_000_000;
 
@@ -113,7 +116,9 @@ final class Overload {
     if (judged && lag > SKIP_LAG_MICROS) {
       long time = Math.max(CATCH_UP_MICROS, RECOVERY_MICROS - look.sinceOutage());
       boolean catchesUp = (bestPace - 1) * (double) time > (double) (lag - SKIP_LAG_MICROS);
-      return catchesUp ? 0 : skip(look, look.now() - look.now() % BatchHeader.EPOCH_MICROS);
+      return catchesUp || look.sinceOutage() < RECOVERY_PATIENCE_MICROS
+          ? 0
+          : skip(look, look.now() - look.now() % BatchHeader.EPOCH_MICROS);
     }
     if (judged && measured && bestPace < 1) {
       shed(look, bestPace);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out, on one engine, what {@link Holdings}, {@link Takeover} and {@link Overload} say. */
 final class Partitions {
-  static final long CHECKPOINT_MICROS = 30_000_000;
+  private static final long CHECKPOINT_MICROS = 30_000_000;
 
   private static final int UNSAVED_MAX = 8;
 
@@ -45,6 +45,11 @@ final class Partitions {
     takeover = new Takeover(self);
     transfers = new Transfers(around.links());
     placement = new Placement(around.peers().members());
+  }
+
+  /** Whether a checkpoint is from one of the last two turns. */
+  static boolean isRecent(long checkpoint, long checkedThrough) {
+    return checkpoint > 0 && checkpoint > checkedThrough - 2 * CHECKPOINT_MICROS;
   }
 
   long held() {

@@ -27,20 +27,21 @@ class OverloadTest {
   void anOutageThatWouldTakeTooLongToWorkOffIsSkipped() {
     outage(60);
 
-    run(10, 0.7, 0);
+    run(21, 0.7, 0);
 
     assertThat(skips).hasSize(1);
   }
 
   @Test
   void anOutageIsCheckedLateIfThatIsSoonDone() {
-    outage(25);
+    outage(110);
 
-    run(3, 10, 0);
-    run(20, 0.3, 0);
+    run(10, 10, 0);
+    run(30, 0.1, 0);
 
     assertThat(skips).isEmpty();
-    assertThat(fewest).isEqualTo(HELD);
+    assertThat(now - position).isLessThan(SECOND);
+    assertThat(overload.capacity()).isGreaterThanOrEqualTo(HELD);
   }
 
   @Test

@@ -60,6 +60,20 @@ class TakeoverTest {
   }
 
   @Test
+  void anOldCheckpointIsNotRestoredEarlyWhileAPeerIsUnheard() {
+    Standing replaying = standing(90, 0, 0);
+    replaying.checkpoints()[0] = START - 400 * SECOND;
+    move(replaying, Map.of(), 60);
+    now += 3 * SECOND;
+    assertThat(move(replaying, Map.of(), 60)).isEqualTo(Kind.NONE);
+
+    Standing replayed = standing(0, 0, 0);
+    replayed.checkpoints()[0] = START - 400 * SECOND;
+
+    assertThat(move(replayed, Map.of(), 60)).isEqualTo(Kind.RESTORE_CHECKPOINT);
+  }
+
+  @Test
   void noSnapshotIsFetchedThatLeansOnRecordsWhichHaveExpiredHere() {
     Standing own = standing(0, 0, 0);
 
