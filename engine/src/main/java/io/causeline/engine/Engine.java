@@ -8,6 +8,7 @@ import io.causeline.engine.loss.FleetGaps;
 import io.causeline.engine.match.Matcher;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
+import io.causeline.report.OpenSince;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -116,6 +117,11 @@ public final class Engine {
   /** Keeps a partition's events and judges nothing. Call it again as the ledger's time moves on. */
   public void standBy(int partition, long checkedThrough) {
     matcher.standBy(partition, checkedThrough);
+  }
+
+  /** Takes what the ledger has stored of all monitors' findings. It keeps new gaps narrow. */
+  public void stored(OpenSince openSince) {
+    matcher.stored(openSince);
   }
 
   /** Judges everything in a partition that was settled after the last {@link #standBy} time. */

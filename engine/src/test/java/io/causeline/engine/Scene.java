@@ -7,6 +7,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
@@ -43,6 +44,7 @@ final class Scene {
   private final Map<String, Gap> gaps = new LinkedHashMap<>();
   private final Set<String> cleared = new HashSet<>();
   private final Map<String, RuleCounts> counts = new HashMap<>();
+  private OpenSince openSince = OpenSince.UNKNOWN;
   private CapturePlan plan = CapturePlan.EMPTY;
   private int serial;
   private long now = START;
@@ -115,6 +117,12 @@ final class Scene {
     findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));
     findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
     cleared.addAll(findings.cleared());
+    openSince = openSince.mergedWith(findings.openSince());
+    engine.stored(openSince);
+  }
+
+  OpenSince openSince() {
+    return openSince;
   }
 
   Instant now() {

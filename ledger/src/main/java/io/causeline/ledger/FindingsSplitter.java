@@ -61,7 +61,8 @@ final class FindingsSplitter {
             rest(gaps, g),
             rest(all.cleared(), c),
             all.checkedThrough(),
-            all.counts()),
+            all.counts(),
+            all.openSince()),
         commands);
   }
 

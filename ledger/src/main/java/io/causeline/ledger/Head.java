@@ -1,6 +1,7 @@
 package io.causeline.ledger;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import io.causeline.report.OpenSince;
 import io.causeline.report.RuleCounts;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ final class Head {
   boolean fleetOff;
   Set<String> nodesOff = Set.of();
   List<Long> checkedThrough = List.of();
+  OpenSince openSince = OpenSince.UNKNOWN;
   Map<String, RuleCounts> counts = Map.of();
   Map<String, Long> cursors = Map.of();
   Membership membership = Membership.NONE;

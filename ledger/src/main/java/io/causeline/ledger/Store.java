@@ -111,6 +111,7 @@ final class Store implements AutoCloseable {
             roster.list(),
             roster.idByRun(),
             head.checkedThrough,
+            head.openSince,
             head.counts,
             head.fleetOff,
             head.nodesOff,
@@ -222,6 +223,10 @@ final class Store implements AutoCloseable {
       counts.keySet().removeIf(rule -> rules.find(rule).isEmpty());
       head.counts = Map.copyOf(counts);
     }
+    head.openSince =
+        head.openSince
+            .mergedWith(findings.openSince())
+            .retaining(rule -> rules.find(rule).isPresent());
     List<Long> through = new ArrayList<>(head.checkedThrough);
     findings
         .checkedThrough()

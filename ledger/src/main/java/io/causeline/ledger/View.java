@@ -1,6 +1,7 @@
 package io.causeline.ledger;
 
 import io.causeline.report.NodeState;
+import io.causeline.report.OpenSince;
 import io.causeline.report.RuleCounts;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +32,7 @@ public record View(
     List<NodeState> roster,
     Map<String, Integer> nodeByRun,
     List<Long> checkedThrough,
+    OpenSince openSince,
     Map<String, RuleCounts> counts,
     boolean fleetOff,
     Set<String> nodesOff,

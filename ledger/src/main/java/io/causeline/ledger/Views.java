@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.report.OpenSince;
 import io.causeline.wire.Keys;
 import java.util.Collections;
 import java.util.List;
@@ -30,6 +31,7 @@ final class Views {
             List.of(),
             Map.of(),
             Collections.nCopies(Keys.PARTITIONS, 0L),
+            OpenSince.UNKNOWN,
             Map.of(),
             false,
             Set.of(),
@@ -79,6 +81,7 @@ final class Views {
             state.roster(),
             state.nodeByRun(),
             state.checkedThrough(),
+            state.openSince(),
             state.counts(),
             state.fleetOff(),
             state.nodesOff(),

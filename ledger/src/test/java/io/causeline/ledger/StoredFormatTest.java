@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
+import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -54,6 +55,7 @@ class StoredFormatTest {
           .hasSize(2);
       assertThat(view.rules().version()).isEqualTo(4);
       assertThat(view.nodesOff()).isEqualTo(Set.of("n0", "n1"));
+      assertThat(view.openSince()).isEqualTo(OpenSince.of("r1", 7, 6));
       assertThat(view.fleetOff()).isTrue();
       assertThat(view.cursors()).containsEntry("hook", 1L);
     }
@@ -111,7 +113,8 @@ class StoredFormatTest {
                     Samples.keyedGap("k", round, round + 2)),
                 List.of(Samples.id(9)),
                 Map.of(0, 1L),
-                Map.of()))
+                Map.of(),
+                OpenSince.of("r" + round, 7, 5 + round)))
         .get();
     ledger.deleteReports(List.of(Samples.id(2 * round + 2))).get();
   }

@@ -16,4 +16,15 @@ public record Findings(
     List<Gap> gaps,
     List<String> cleared,
     Map<Integer, Long> checkedThrough,
-    Map<String, RuleCounts> counts) {}
+    Map<String, RuleCounts> counts,
+    OpenSince openSince) {
+  /** Findings that say nothing of open matches. */
+  public Findings(
+      List<Report> reports,
+      List<Gap> gaps,
+      List<String> cleared,
+      Map<Integer, Long> checkedThrough,
+      Map<String, RuleCounts> counts) {
+    this(reports, gaps, cleared, checkedThrough, counts, OpenSince.UNKNOWN);
+  }
+}

@@ -4,6 +4,7 @@ import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.match.Output.Count;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.Pattern;
@@ -110,8 +111,8 @@ final class Collector {
     counts.merge(rule, more, RuleCounts::plus);
   }
 
-  Findings take(List<Gap> gaps, Map<Integer, Long> checkedThrough) {
-    Findings findings = new Findings(reports, gaps, cleared, checkedThrough, counts);
+  Findings take(List<Gap> gaps, Map<Integer, Long> checkedThrough, OpenSince openSince) {
+    Findings findings = new Findings(reports, gaps, cleared, checkedThrough, counts, openSince);
     reports = new ArrayList<>();
     cleared = new ArrayList<>();
     counts = new HashMap<>();

@@ -54,10 +54,13 @@ final class GapBook {
     Map<Long, List<String>> rulesByStart = new TreeMap<>();
     for (InstalledRule rule : plan.rules()) {
       long reach = plan.reach(rule) + coverage.clocks.skewSince(0);
-      long from =
-          Math.max(
-              blanket.from(),
-              Math.max(rule.installedAt(), partition == null ? 0 : partition.covered - reach));
+      long uncoveredFrom =
+          partition == null
+              ? 0
+              : Math.max(
+                  partition.covered - reach,
+                  plan.openSince.get(rule.rule().name(), partition.number));
+      long from = Math.max(blanket.from(), Math.max(rule.installedAt(), uncoveredFrom));
       if (from <= blanket.to()
           && (blanket.rules().isEmpty() || blanket.rules().contains(rule.rule().name()))) {
         rulesByStart.computeIfAbsent(from, unused -> new ArrayList<>()).add(rule.rule().name());

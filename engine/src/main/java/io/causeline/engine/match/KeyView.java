@@ -83,6 +83,12 @@ final class KeyView {
     return slot(cell).namesActorId ? graph.fact(record(cell)) : graph.anonymousFact(record(cell));
   }
 
+  /** Whether the ledger knows that a trigger is open no more, though this copy may think so. */
+  boolean isDealtWith(Check check, int cell) {
+    return cells.clock(cell) < plan.openSince.get(check.rule.name(), partition.number)
+        && !cells.is(cell, Cells.LATE);
+  }
+
   /** Whether the cell is of this slot, and old enough to be judged. */
   boolean isOf(int cell, Slot slot) {
     return cells.slot(cell) == slot.id && cells.clock(cell) <= coverage.frontier();

@@ -11,6 +11,7 @@ import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.KeyedCells;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.OpenSince;
 import io.causeline.wire.Keys;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -45,6 +46,7 @@ public final class Matcher {
   private final Adoptions adoptions;
   private final GapBook gapBook;
   private final Collector collector;
+  private final Census census = new Census(plan);
 
   public Matcher(
       EngineConfig config,
@@ -140,6 +142,7 @@ public final class Matcher {
         });
     Stream.of(workers).forEach(collector::afterRound);
     Map<Integer, Long> checkedThrough = new HashMap<>();
+    OpenSince openSince = OpenSince.UNKNOWN;
     for (Partition partition : partitions) {
       if (partition.acting) {
         partition.blankets.stream()
@@ -151,6 +154,8 @@ public final class Matcher {
                 partition.covered,
                 Math.min(progress(), Math.min(partition.sweepOwedFrom, partition.waitingFrom) - 1));
         checkedThrough.put(partition.number, partition.covered);
+        openSince =
+            openSince.mergedWith(census.take(partition, Math.min(partition.covered, progress())));
       }
     }
     List<Gap> gaps = new ArrayList<>(gapBook.take());
@@ -164,7 +169,7 @@ public final class Matcher {
     } else {
       gaps.addAll(fleetGaps.take());
     }
-    return collector.take(gaps, checkedThrough);
+    return collector.take(gaps, checkedThrough, openSince);
   }
 
   public long progress() {
@@ -210,6 +215,10 @@ public final class Matcher {
       partition.blankets.removeIf(
           blanket -> Math.min(blanket.mattersUntil(), blanket.to() + reach) <= partition.covered);
     }
+  }
+
+  public void stored(OpenSince openSince) {
+    plan.openSince = openSince;
   }
 
   public boolean ready(int number) {

@@ -3,6 +3,7 @@ package io.causeline.engine.match;
 import io.causeline.engine.InstalledRule;
 import io.causeline.engine.match.Slot.Filing;
 import io.causeline.engine.match.Slot.Part;
+import io.causeline.report.OpenSince;
 import io.causeline.rules.Clause;
 import io.causeline.rules.History;
 import io.causeline.rules.Rule;
@@ -26,6 +27,9 @@ final class Plan {
   private List<Check> checks = List.of();
   private Set<String> steppedKinds = Set.of();
   private int checksEver;
+
+  /** As the ledger has it. */
+  OpenSince openSince = OpenSince.UNKNOWN;
 
   /** Returns whether any rule went away. */
   boolean install(List<InstalledRule> installed) {
@@ -156,11 +160,12 @@ final class Plan {
     return steppedKinds;
   }
 
+  List<Check> checksOf(InstalledRule rule) {
+    return bySerial.getOrDefault(rule.serial(), List.of());
+  }
+
   /** How long after its trigger a violation of this rule can be settled. */
   long reach(InstalledRule rule) {
-    return bySerial.getOrDefault(rule.serial(), List.of()).stream()
-        .mapToLong(Check::reach)
-        .max()
-        .orElse(0);
+    return checksOf(rule).stream().mapToLong(Check::reach).max().orElse(0);
   }
 }

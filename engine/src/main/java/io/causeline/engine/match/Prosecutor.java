@@ -452,7 +452,9 @@ final class Prosecutor {
       Check check, int cell, Cause cause, @Nullable Trial trial, @Nullable Report suspect) {
     boolean first = !view.cells.is(cell, Cells.FLAGGED);
     boolean dealtWith = closesAt(check, cell) <= view.partition.coveredByOthers;
-    if (view.partition.acting && !dealtWith && (first || suspect != null)) {
+    if (first && view.isDealtWith(check, cell)) {
+      view.cells.set(cell, Cells.FLAGGED, true);
+    } else if (view.partition.acting && !dealtWith && (first || suspect != null)) {
       // In a flood, naming each key would cost more than checking did.
       boolean flood =
           output.keyBudget.isSpent(coverage.frontier())

@@ -1,6 +1,7 @@
 package io.causeline.engine.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** One partition's state: for each key one block of {@link Cells}, and when to look at it next. */
@@ -218,6 +219,11 @@ public final class KeyedCells {
         }
       }
     }
+  }
+
+  /** Shows the cells of each key that has a trigger. They are good only during the call. */
+  public void showAllWithTrigger(Consumer<Cells> reader) {
+    fetcher.showAllWithTrigger(reader);
   }
 
   public void forEachWithTrigger(LongConsumer visit) {

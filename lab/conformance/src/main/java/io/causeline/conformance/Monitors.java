@@ -8,6 +8,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.rules.RuleSet;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Drives the real engine in simulated time, and plays the parts of the ledger and of a watcher. */
 final class Monitors {
@@ -52,6 +54,7 @@ final class Monitors {
   private final long longestWindow;
   private final long[] checkedThrough = new long[Keys.PARTITIONS];
   private final long[] watermarks;
+  private OpenSince openSince = OpenSince.UNKNOWN;
   private List<NodeState> roster = new ArrayList<>();
   private long now = Agents.JOINED_AT;
   private final long handOverAt;
@@ -163,6 +166,7 @@ final class Monitors {
     }
     for (Engine each : engines) {
       each.roster(roster, now);
+      each.stored(openSince);
       each.ingest(List.copyOf(batches));
       store(each.advance());
     }
@@ -202,6 +206,9 @@ final class Monitors {
 
   private void store(Findings findings) {
     for (Report report : findings.reports()) {
+      if (gaps.isEmpty() && !reports.containsKey(report.id()) && wasDeclaredClosed(report)) {
+        faults.add("a match was declared closed: that of report " + report.id());
+      }
       if (gaps.isEmpty()
           && !reports.containsKey(report.id())
           && Times.micros(report.settledAt()) <= allCheckedThrough()) {
@@ -215,5 +222,18 @@ final class Monitors {
     findings
         .checkedThrough()
         .forEach((p, time) -> checkedThrough[p] = Math.max(checkedThrough[p], time));
+    openSince = openSince.mergedWith(findings.openSince());
+  }
+
+  private boolean wasDeclaredClosed(Report report) {
+    long closedBefore =
+        IntStream.range(0, Keys.PARTITIONS)
+            .mapToLong(partition -> openSince.get(report.rule(), partition))
+            .min()
+            .orElseThrow();
+    return report.events().stream()
+        .anyMatch(
+            event ->
+                event.id().equals(report.trigger()) && Times.micros(event.time()) < closedBefore);
   }
 }

@@ -3,6 +3,7 @@ package io.causeline.monitor.check;
 import io.causeline.ledger.Ledger;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import java.util.ArrayDeque;
@@ -43,6 +44,7 @@ final class Outbox {
   private final Map<Integer, Long> checkedThrough = new HashMap<>();
   private final Map<String, RuleCounts> counts = new HashMap<>();
 
+  private OpenSince openSince = OpenSince.UNKNOWN;
   private final Queue<Findings> parts = new ArrayDeque<>();
   private final Queue<Write> writes = new ArrayDeque<>();
   private final Flood flood = new Flood();
@@ -79,6 +81,7 @@ final class Outbox {
               gap.suspects().stream().filter(it -> flood.admitsSuspect(it, now)).toList()));
     }
     cleared.addAll(findings.cleared());
+    openSince = openSince.mergedWith(findings.openSince());
     findings.checkedThrough().forEach((at, time) -> checkedThrough.merge(at, time, Math::max));
     findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
   }
@@ -116,7 +119,8 @@ final class Outbox {
             part.gaps(),
             part.cleared(),
             part.checkedThrough(),
-            part.counts());
+            part.counts(),
+            part.openSince());
     reports.clear();
     long sent =
         all.reports().stream().mapToLong(Outbox::weight).sum()
@@ -154,7 +158,13 @@ final class Outbox {
     }
     parts.add(
         new Findings(
-            List.of(), part, List.copyOf(cleared), Map.copyOf(checkedThrough), Map.copyOf(counts)));
+            List.of(),
+            part,
+            List.copyOf(cleared),
+            Map.copyOf(checkedThrough),
+            Map.copyOf(counts),
+            openSince));
+    openSince = OpenSince.UNKNOWN;
     gaps.clear();
     cleared.clear();
     checkedThrough.clear();

@@ -156,6 +156,7 @@ final class Partitions {
 
   /** Tells the partitions that stand by how far others have checked them. */
   void standBy(View view) {
+    engine.stored(view.openSince());
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       if (Standing.has(held & ~acting, partition)) {
         engine.standBy(partition, view.checkedThrough().get(partition));

@@ -88,24 +88,27 @@ public final class Watchdog {
             .filter(partition -> view.checkedThrough().get(partition) < to)
             .boxed()
             .toList();
-    Map<Long, List<InstalledRule>> byReach = new TreeMap<>();
+    Map<Long, List<String>> rulesByStart = new TreeMap<>();
     for (InstalledRule rule : rules) {
-      if (rule.installedAt() <= to) {
-        byReach.computeIfAbsent(reach(rule), unused -> new ArrayList<>()).add(rule);
+      String name = rule.rule().name();
+      long openSince =
+          late.stream().mapToLong(part -> view.openSince().get(name, part)).min().orElse(0);
+      long start = Math.max(rule.installedAt(), Math.max(openSince, from - reach(rule)));
+      if (start <= to) {
+        rulesByStart.computeIfAbsent(start, unused -> new ArrayList<>()).add(name);
       }
     }
     List<Gap> gaps = new ArrayList<>();
-    byReach.forEach((reach, group) -> gaps.add(gap(group, reach, from, to, late)));
+    rulesByStart.forEach((start, names) -> gaps.add(gap(names, start, to, late)));
     write = CompletableFuture.allOf(submit(gaps), ledger.advanceCursor(CURSOR, to));
   }
 
-  private Gap gap(List<InstalledRule> rules, long reach, long from, long to, List<Integer> late) {
-    long installedAt = rules.stream().mapToLong(InstalledRule::installedAt).min().orElseThrow();
-    byte[] name = ("behind " + stalledAt + " " + reach).getBytes(UTF_8);
+  private Gap gap(List<String> rules, long from, long to, List<Integer> late) {
+    byte[] name = ("behind " + stalledAt + " " + rules).getBytes(UTF_8);
     return new Gap(
         UUID.nameUUIDFromBytes(name).toString().replace("-", ""),
-        rules.stream().map(rule -> rule.rule().name()).toList(),
-        Times.instant(Math.max(installedAt, from - reach) - MARGIN_MICROS),
+        rules,
+        Times.instant(from - MARGIN_MICROS),
         Times.instant(to),
         "checking fell over 8 s behind, so reports may come late",
         null,

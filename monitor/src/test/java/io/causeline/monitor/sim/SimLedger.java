@@ -11,6 +11,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.wire.Keys;
 import java.util.ArrayDeque;
@@ -42,6 +43,7 @@ final class SimLedger {
   private List<NodeState> roster = List.of();
   private final Map<String, Integer> nodeByRun = new HashMap<>();
   private Map<String, Long> cursors = Map.of();
+  private OpenSince openSince = OpenSince.UNKNOWN;
   private RuleSet rules = RuleSet.NONE;
   private long time;
   private @Nullable SimMonitor leader;
@@ -116,6 +118,7 @@ final class SimLedger {
         .checkedThrough()
         .forEach(
             (at, through) -> checkedThrough.set(at, Math.max(checkedThrough.get(at), through)));
+    openSince = openSince.mergedWith(findings.openSince());
     world.oracle.stored(findings.reports());
   }
 
@@ -237,6 +240,7 @@ final class SimLedger {
           nodes,
           nodeByRun,
           checked,
+          openSince,
           Map.of(),
           false,
           Set.of(),

@@ -1,0 +1,69 @@
+package io.causeline.engine;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Confirm;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.report.Times;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A rule with no time window has its gaps reach back to its oldest open match, and no further. */
+class OpenSinceTest {
+  private static final int PARTITION = Keys.partition("prompt", List.of(7L));
+
+  private final Scene scene =
+      new Scene(
+          """
+          rule prompt {
+            when Dock sends Release(shipment: s)
+            must be followed by Truck(s) sends Confirm(shipment: s) within 3 steps
+          }
+          """);
+  private final Entity dock = scene.east.start("Dock", 1);
+
+  OpenSinceTest() throws RuleException {}
+
+  @Test
+  void anOpenMatchHoldsItsPartitionBackUntilItCloses() {
+    scene.pass(ofMinutes(5));
+    Sent release = dock.wakes().sends(new Release(7));
+    Instant releasedAt = scene.now();
+    scene.pass(ofMinutes(5));
+
+    assertThat(openSince(PARTITION)).isEqualTo(releasedAt);
+    assertThat(openSince((PARTITION + 1) % Keys.PARTITIONS)).isAfter(scene.now().minusSeconds(30));
+
+    scene.west.start("Truck", 7).receives(release).sends(new Confirm(7));
+    scene.pass(ofSeconds(3));
+    assertThat(openSince(PARTITION)).isAfter(scene.now().minusSeconds(3));
+  }
+
+  @Test
+  void whenAPartitionIsLostItsGapBeginsWithTheOldestOpenMatch() {
+    Instant began = scene.now();
+    dock.wakes();
+    scene.pass(ofMinutes(5));
+    dock.wakes().sends(new Release(7));
+    Instant releasedAt = scene.now();
+    scene.pass(ofMinutes(5));
+
+    scene.engine.adopt(PARTITION, null, Times.micros(scene.now().minusSeconds(1)));
+    scene.engine.act(PARTITION);
+    scene.pass(ofSeconds(3));
+
+    assertThat(scene.isUnderGap("prompt", 7, releasedAt)).isTrue();
+    assertThat(scene.isUnderGap("prompt", 7, began.plusSeconds(290))).isFalse();
+  }
+
+  private Instant openSince(int partition) {
+    return Times.instant(scene.openSince().get("prompt", partition));
+  }
+}
