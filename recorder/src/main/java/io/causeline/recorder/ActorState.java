@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  * What is kept for one incarnation of an actor, and collected with it. It belongs to one recorder.
  * The actor runtime's own hand-over between threads is what publishes its fields.
  */
-public final class ActorState extends Actor {
-  final @Nullable String entityType;
-  final String id;
-  final Supplier<String> path;
+public class ActorState extends Actor {
+  @Nullable String entityType;
+  String id = "";
+  Supplier<String> path = () -> "";
   @Nullable Class<?> type;
   boolean opaque;
 
@@ -38,21 +38,30 @@ public final class ActorState extends Actor {
    */
   public ActorState(
       @Nullable String entityType, String id, @Nullable Class<?> type, Supplier<String> path) {
+    describe(entityType, id, type, path);
+  }
+
+  /**
+   * For a runtime that keeps its own state in the same object, which saves a cache miss a message.
+   * It must describe the actor before it records anything of it.
+   */
+  protected ActorState() {}
+
+  protected final void describe(
+      @Nullable String entityType, String id, @Nullable Class<?> type, Supplier<String> path) {
     this.entityType = entityType;
     this.id = id;
     this.type = type;
     this.path = path;
   }
 
-  /** Describes an actor for which it is unknown what causes its sends: a stream's interpreter. */
-  public static ActorState opaque(String id, @Nullable Class<?> type, Supplier<String> path) {
-    ActorState actor = new ActorState(null, id, type, path);
-    actor.opaque = true;
-    return actor;
+  /** Says that it is unknown what causes the actor's sends, as for a stream's interpreter. */
+  protected final void makeOpaque() {
+    opaque = true;
   }
 
   /** Replaces the actor's class, for runtimes that learn it only once the actor is set up. */
-  public void setType(Class<?> type) {
+  public final void setType(Class<?> type) {
     this.type = type;
     reader = null;
   }

@@ -4,7 +4,6 @@ import io.causeline.agent.trace.Cell.Role;
 import io.causeline.agent.trace.Frame.Mode;
 import io.causeline.agent.trace.Frame.Relays;
 import io.causeline.agent.trace.Messages.Kind;
-import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.wire.Stamp;
@@ -56,7 +55,7 @@ public final class Activation {
       // A selection's last hop calls the actor again, with a new envelope.
       Stamps.copy(outer, frame);
     }
-    if (cell.state == null) {
+    if (!cell.recorded) {
       return relay(frame, cell, message);
     }
     frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
@@ -74,7 +73,7 @@ public final class Activation {
     }
     if (cell.role == Role.UNIDENTIFIED) {
       return frame.push(Mode.LOST, Relays.NOTHING);
-    } else if (cell.state == null) {
+    } else if (!cell.recorded) {
       return frame.push(Mode.FRAMEWORK, Relays.SAME);
     }
     frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
@@ -89,7 +88,7 @@ public final class Activation {
 
   /** Goes on with an actor's creation, now that its class is known. */
   public static void identified(Frame frame, Cell cell) {
-    if (cell.state == null) {
+    if (!cell.recorded) {
       // A router's or a supervisor's children were spawned by whoever spawned it.
       Stamps.copy(cell, frame);
       frame.push(Mode.FRAMEWORK, Relays.SAME);
@@ -169,7 +168,7 @@ public final class Activation {
     settle();
     inStep = false;
     Node.recorder()
-        .enter(frame.context, state(), why, mark.causelineRecord(), mark.causelineTick());
+        .enter(frame.context, cell(), why, mark.causelineRecord(), mark.causelineTick());
   }
 
   /** Records a failure, once however many supervisors see it. */
@@ -177,7 +176,7 @@ public final class Activation {
     if (!failed) {
       open();
       failed = true;
-      Node.recorder().fail(frame.context, state(), failure);
+      Node.recorder().fail(frame.context, cell(), failure);
     }
   }
 
@@ -186,7 +185,7 @@ public final class Activation {
     if (!cell().stopped) {
       open();
       cell().stopped = true;
-      Node.recorder().stop(frame.context, state());
+      Node.recorder().stop(frame.context, cell());
     }
   }
 
@@ -226,7 +225,7 @@ public final class Activation {
   }
 
   void clear() {
-    owed = Owed.NOTHING;
+    oweNothing();
     inStep = false;
     failed = false;
     delivered = null;
@@ -270,7 +269,9 @@ public final class Activation {
     if (!cell.started) {
       start();
     }
-    frame.payload = payload;
+    if (frame.payload != payload) {
+      frame.payload = payload;
+    }
     delivered = message;
     inStep = true;
     failed = false;
@@ -282,7 +283,7 @@ public final class Activation {
   }
 
   private void recordStep() {
-    owed = Owed.NOTHING;
+    oweNothing();
     Object payload = Objects.requireNonNull(frame.payload);
     Context context = frame.context;
     cell().fixType();
@@ -290,7 +291,7 @@ public final class Activation {
       Node.recorder().root(context, FRAMEWORK_THREAD, payload);
       frame.causelineCarry(context.stampId(), context.stampBits(), payload);
     }
-    Node.recorder().step(context, state(), payload, frame.record, frame.tick);
+    Node.recorder().step(context, cell(), payload, frame.record, frame.tick);
     reached();
     Carrier place = stashed;
     if (place != null) {
@@ -309,7 +310,7 @@ public final class Activation {
       cell.causelineCarry(frame.context.stampId(), frame.context.stampBits(), null);
     }
     long spawn = cell.record == Stamp.NONE ? Stamp.UNKNOWN : cell.record;
-    Node.recorder().start(frame.context, state(), spawn, cell.tick);
+    Node.recorder().start(frame.context, cell(), spawn, cell.tick);
     reached();
   }
 
@@ -336,15 +337,21 @@ public final class Activation {
     enter(cell());
   }
 
-  private void enter(Slot cause) {
+  private void enter(Carrier cause) {
     stashed = null;
     inStep = false;
     if (cell().started) {
       owed = Owed.NOTHING;
-      long record = cause.record == Stamp.NONE ? Stamp.UNKNOWN : cause.record;
-      Node.recorder().enter(frame.context, state(), BuiltIn.SIGNAL, record, cause.tick);
+      long record = cause.causelineRecord() == Stamp.NONE ? Stamp.UNKNOWN : cause.causelineRecord();
+      Node.recorder().enter(frame.context, cell(), BuiltIn.SIGNAL, record, cause.causelineTick());
     } else {
       owed = Owed.START;
+    }
+  }
+
+  private void oweNothing() {
+    if (owed != Owed.NOTHING) {
+      owed = Owed.NOTHING;
     }
   }
 
@@ -354,9 +361,5 @@ public final class Activation {
 
   private Cell cell() {
     return Objects.requireNonNull(frame.cell);
-  }
-
-  private ActorState state() {
-    return Objects.requireNonNull(cell().state);
   }
 }

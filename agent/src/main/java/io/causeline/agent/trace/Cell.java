@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What the agent knows about one of the framework's actors. As a carrier, it holds the spawn, and
  * once the actor has started, the step that it has reached.
  */
-public final class Cell extends Slot implements Supplier<String> {
+public final class Cell extends ActorState implements Carrier, Supplier<String> {
   /** What an actor is, as far as recording goes. */
   enum Role {
     /** Its class is not known yet. */
@@ -54,9 +54,11 @@ public final class Cell extends Slot implements Supplier<String> {
 
   Role role = Role.UNIDENTIFIED;
 
-  /** Null unless the actor is recorded. */
-  @Nullable ActorState state;
+  long record;
+  long tick;
+  private @Nullable Object payload;
 
+  boolean recorded;
   boolean started;
   boolean stopped;
   boolean typed;
@@ -76,6 +78,28 @@ public final class Cell extends Slot implements Supplier<String> {
       entity = parent != null && parent.role == Role.BACKOFF ? parent.entity : null;
     }
     spawning.send(BuiltIn.SPAWN, this);
+  }
+
+  @Override
+  public long causelineRecord() {
+    return record;
+  }
+
+  @Override
+  public long causelineTick() {
+    return tick;
+  }
+
+  @Override
+  public @Nullable Object causelinePayload() {
+    return payload;
+  }
+
+  @Override
+  public void causelineCarry(long record, long tick, @Nullable Object payload) {
+    this.record = record;
+    this.tick = tick;
+    this.payload = payload;
   }
 
   public boolean is(Object reference) {
@@ -116,9 +140,9 @@ public final class Cell extends Slot implements Supplier<String> {
 
   /** Learns the class of a behavior object that a typed actor's set-up has made. */
   public void refine(Class<?> type) {
-    if (state != null && role == Role.APPLICATION && !typeIsFinal && !Framework.owns(type)) {
+    if (role == Role.APPLICATION && !typeIsFinal && !Framework.owns(type)) {
       typeIsFinal = true;
-      state.setType(Authors.named(type));
+      setType(Authors.named(type));
     }
   }
 
@@ -144,12 +168,16 @@ public final class Cell extends Slot implements Supplier<String> {
     role = artery ? Role.RELAY : found;
     if (role == Role.APPLICATION && entity != null) {
       Object entityType = Reflect.call(entity, "path", "parent", "parent", "name");
-      state = new ActorState(decode(entityType), decode(name(entity)), type, this);
+      describe(decode(entityType), decode(name(entity)), type, this);
     } else if (role == Role.APPLICATION) {
-      state = new ActorState(null, name(self), type, this);
+      describe(null, name(self), type, this);
     } else if (role == Role.OPAQUE) {
-      state = ActorState.opaque(name(self), type, this);
+      describe(null, name(self), type, this);
+      makeOpaque();
+    } else {
+      return;
     }
+    recorded = true;
   }
 
   private static String name(Object reference) {

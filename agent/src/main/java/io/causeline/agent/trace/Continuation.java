@@ -45,7 +45,7 @@ public final class Continuation extends Slot {
     this.zipped = frame.zipped;
     frame.sendBuiltIn(kind, this);
     if (frame.mode == Mode.ACTOR && frame.cell != null) {
-      owner = frame.cell.state;
+      owner = frame.cell;
     } else {
       owner = frame.continuation == null ? null : frame.continuation.owner;
     }

@@ -58,13 +58,13 @@ public final class Frame extends Slot {
   /** Whether the recorder's context was saved for this frame. */
   private boolean saved;
 
-  private final @Nullable Frame below;
-  private @Nullable Frame above;
+  /** Its place on the stack. The frame at 0 stands for the bare thread. */
+  final int depth;
 
-  Frame(Frames stack, @Nullable Frame below) {
+  Frame(Frames stack, int depth) {
     this.stack = stack;
     this.context = stack.context;
-    this.below = below;
+    this.depth = depth;
   }
 
   /** Starts on the transport of a message that has its stamp already. */
@@ -96,7 +96,7 @@ public final class Frame extends Slot {
 
   /** Ends a frame, and any above it that an error left behind. Null stands for no frame. */
   public static void leave(@Nullable Frame frame) {
-    if (frame == null || frame.below == null) {
+    if (frame == null || frame.depth == 0) {
       return;
     }
     try {
@@ -104,11 +104,7 @@ public final class Frame extends Slot {
         frame.activation.settle();
       }
     } finally {
-      Frame top = frame.stack.top();
-      frame.stack.setTop(frame.below);
-      for (Frame left = top; left != null && left != frame.below; left = left.below) {
-        left.clear();
-      }
+      frame.stack.popThrough(frame);
     }
   }
 
@@ -180,22 +176,19 @@ public final class Frame extends Slot {
 
   /** Gives up on this frame after an error. A bare thread has nothing that could be confused. */
   void lose() {
-    if (below != null) {
+    if (depth > 0) {
       mode = Mode.LOST;
       relays = Relays.NOTHING;
     }
   }
 
-  Frame above() {
-    if (above == null) {
-      above = new Frame(stack, this);
-    }
-    return above;
-  }
-
   Frame push(Mode mode, Relays relays) {
-    this.mode = mode;
-    this.relays = relays;
+    if (this.mode != mode) {
+      this.mode = mode;
+    }
+    if (this.relays != relays) {
+      this.relays = relays;
+    }
     stack.setTop(this);
     return this;
   }
@@ -245,7 +238,7 @@ public final class Frame extends Slot {
     out.causelineCarry(context.stampId(), context.stampBits(), content);
   }
 
-  private void clear() {
+  void clear() {
     if (saved) {
       saved = false;
       context.pop();

@@ -28,6 +28,8 @@ final class Grafts {
           Map.entry("persistence.Eventsourced$AsyncHandlerInvocation", Grafts::carrier),
           Map.entry("persistence.Eventsourced$StashingHandlerInvocation", Grafts::carrier),
           Map.entry("actor.ActorCell", Grafts::holder),
+          Map.entry("dispatch.MonitorableThreadFactory$PekkoForkJoinWorkerThread", Grafts::holder),
+          Map.entry("dispatch.MonitorableThreadFactory$AkkaForkJoinWorkerThread", Grafts::holder),
           Map.entry("actor.RepointableActorRef", Grafts::holder),
           Map.entry("remote.artery.Association", Grafts::holder),
           Map.entry("scala.concurrent.impl.Promise$Transformation", Grafts::holder),
