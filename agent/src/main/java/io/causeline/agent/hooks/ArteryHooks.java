@@ -2,6 +2,7 @@ package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.FrameBuffer;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
@@ -61,10 +62,10 @@ public final class ArteryHooks {
   @Hook(in = "remote.MessageSerializer$", method = "serializeForArtery")
   public static final class Encode {
     @OnMethodExit(inline = false, suppress = Throwable.class)
-    public static void exit(@Argument(1) Object envelope, @Argument(3) Object buffer) {
+    public static void exit(@Argument(1) Object envelope, @Argument(3) FrameBuffer buffer) {
       Recorder recorder = Node.recorder();
       if (recorder.nodeId() != StampEntry.NO_NODE && envelope instanceof Carrier stamp) {
-        StampEntry.write(bytesOf(buffer), recorder.clusterTag(), recorder.nodeId(), stamp);
+        StampEntry.write(buffer.byteBuffer(), recorder.clusterTag(), recorder.nodeId(), stamp);
       }
     }
   }
@@ -75,12 +76,12 @@ public final class ArteryHooks {
     public static void exit(
         @This Carrier envelope,
         @Argument(2) long peerUid,
-        @Argument(6) @Nullable Object buffer,
+        @Argument(6) @Nullable FrameBuffer buffer,
         @Argument(7) @Nullable Object association) {
       envelope.causelineCarry(Stamp.NONE, 0, null);
       // Until this node is registered its tag is 0, and every peer counts as unmonitored.
       if (buffer != null) {
-        ByteBuffer frame = bytesOf(buffer);
+        ByteBuffer frame = buffer.byteBuffer();
         int node = StampEntry.read(frame, Node.recorder().clusterTag(), envelope);
         Peer.heard(association, peerUid, node, frame.limit());
       }
@@ -131,9 +132,5 @@ public final class ArteryHooks {
               && !(Boolean) Reflect.call(watcher, "cluster", "isTerminated");
       Peer.removed((Long) Reflect.call(member, "uniqueAddress", "longUid"), forGood);
     }
-  }
-
-  private static ByteBuffer bytesOf(Object envelopeBuffer) {
-    return (ByteBuffer) Reflect.call(envelopeBuffer, "byteBuffer");
   }
 }

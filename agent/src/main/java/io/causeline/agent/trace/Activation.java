@@ -45,6 +45,8 @@ public final class Activation {
 
   /** Enters an actor to handle an envelope. {@code actorCell} is the framework's own object. */
   public static Frame receive(Object actorCell, Cell cell, Parcel envelope) {
+    // Read before the first store of a reference, whose fence would delay the cache miss.
+    boolean recorded = cell.recorded;
     Frames stack = Frames.current();
     Frame outer = stack.top();
     Frame frame = stack.next();
@@ -55,7 +57,7 @@ public final class Activation {
       // A selection's last hop calls the actor again, with a new envelope.
       Stamps.copy(outer, frame);
     }
-    if (!cell.recorded) {
+    if (!recorded) {
       return relay(frame, cell, message);
     }
     frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();

@@ -148,7 +148,9 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
 
   /** An actor keeps the kind with which it took its first step. */
   void fixType() {
-    typeIsFinal = true;
+    if (!typeIsFinal) {
+      typeIsFinal = true;
+    }
   }
 
   /** A typed system's guardian is set up only when the system has started. */

@@ -1,6 +1,7 @@
 package io.causeline.agent.weave;
 
 import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.FrameBuffer;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Outcomes;
 import io.causeline.agent.trace.Parcel;
@@ -24,6 +25,7 @@ final class Grafts {
           Map.entry("remote.artery.ReusableOutboundEnvelope", type -> parcel(type, "_message")),
           Map.entry("remote.artery.ReusableInboundEnvelope", type -> parcel(type, "_message")),
           Map.entry("dispatch.sysmsg.DeathWatchNotification", Grafts::carrier),
+          Map.entry("remote.artery.EnvelopeBuffer", type -> type.implement(FrameBuffer.class)),
           Map.entry("dispatch.sysmsg.Terminate", Grafts::carrier),
           Map.entry("persistence.Eventsourced$AsyncHandlerInvocation", Grafts::carrier),
           Map.entry("persistence.Eventsourced$StashingHandlerInvocation", Grafts::carrier),
