@@ -1,5 +1,6 @@
 package io.causeline.bench.agent;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -16,23 +17,25 @@ final class Lanes {
   static final int LOCAL_CORES = 4;
   static final int REMOTE_CORES = 6;
 
+  private static final int MACHINE_CORES = Runtime.getRuntime().availableProcessors();
+
   @Option(names = "--cores", description = "How many of the machine's cores to run on.")
-  int budget = Runtime.getRuntime().availableProcessors() - 2;
+  int budget = MACHINE_CORES - 2;
 
   interface Job<T> {
     T run(Jvm.Cores cores) throws Exception;
   }
 
   /** Uses the last cores, which leaves the first to this process and the kernel. */
-  <T> List<T> run(int width, List<Job<T>> jobs) throws InterruptedException, ExecutionException {
-    int cores = Runtime.getRuntime().availableProcessors();
-    int count = Math.min(budget, cores) / width;
+  <T> List<T> run(int width, List<Job<T>> jobs) throws IOException, InterruptedException, ExecutionException {
+    int count = Math.min(budget, MACHINE_CORES) / width;
     if (count < 1) {
       throw new IllegalArgumentException("a run needs " + width + " cores; see --cores");
     }
+    keepTo(new Jvm.Cores(0, Math.max(1, MACHINE_CORES - count * width)));
     BlockingQueue<Jvm.Cores> free = new LinkedBlockingQueue<>();
     for (int lane = 1; lane <= count; lane++) {
-      free.add(new Jvm.Cores(cores - lane * width, width));
+      free.add(new Jvm.Cores(MACHINE_CORES - lane * width, width));
     }
     ExecutorService threads = Executors.newFixedThreadPool(count);
     try {
@@ -43,6 +46,18 @@ final class Lanes {
       return results;
     } finally {
       threads.shutdown();
+    }
+  }
+
+  /** Linux would wake the stand-in for the monitors on the core of the agent that writes to it. */
+  private static void keepTo(Jvm.Cores cores) throws IOException, InterruptedException {
+    String self = String.valueOf(ProcessHandle.current().pid());
+    Process taskset =
+        new ProcessBuilder("taskset", "-a", "-p", "-c", cores.toString(), self)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    if (taskset.waitFor() != 0) {
+      throw new IOException("cannot keep this process to cores " + cores);
     }
   }
 
