@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 final class Encoder {
   private static final int BATCH_BYTES = 64 << 10;
   private static final int RELEASE_EVERY = 256;
+  private static final int GIVE_WAY_EVERY = 16;
 
   /** Leaves room for what is recorded while the sender notices. */
   private static final long SEQ_MAX = (1L << 40) - (1L << 30);
@@ -71,7 +72,7 @@ final class Encoder {
   }
 
   /** Encodes what is published, and returns how many records that was. */
-  int drain() {
+  int drain(Courtesy courtesy) {
     Ring ring = node.ring();
     // The time first: a record that is claimed after the tail is read has no earlier clock.
     long time = node.clock().now() - 1;
@@ -82,6 +83,9 @@ final class Encoder {
     }
     int count = 0;
     for (int slot; head != tail && (slot = ring.published(head)) >= 0; ) {
+      if (count % GIVE_WAY_EVERY == 0) {
+        courtesy.giveWay();
+      }
       if (count % Ring.FETCH_AHEAD == 0) {
         ring.fetchActors(head, tail);
       }

@@ -36,6 +36,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
 
   private final RecorderConfig config;
   private final Dialer dialer;
+  private final Courtesy courtesy;
   private final KeyedHash hash;
   private final Spool spool;
   private final Uplink uplink;
@@ -61,7 +62,8 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   private long drainAt = openedAt;
   private long batchAt = openedAt;
 
-  LiveNode(RecorderConfig config, Dialer dialer) throws IOException {
+  LiveNode(RecorderConfig config, Dialer dialer, Courtesy courtesy) throws IOException {
+    this.courtesy = courtesy;
     this.config = config;
     this.dialer = dialer;
     long fillNanos = config.ringRecords() * 1_000_000_000L / SUDDEN_RECORDS_PER_SECOND;
@@ -97,6 +99,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
         drain(encoder, now);
       }
     }
+    courtesy.giveWay();
     uplink.work(now);
     startIfReady();
     if (uplink.allFailed() && clock == null) {
@@ -124,22 +127,24 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   }
 
   private void drain(Encoder from, long now) {
-    int records = from.drain();
+    int records = from.drain(courtesy);
     // Aims to find the ring so empty that a tenfold burst fits.
     long suited = drainEvery * (config.ringRecords() / 32) / Math.max(1, records);
     drainEvery =
         Math.max(DRAIN_EVERY_MIN, Math.min(suited, Math.min(2 * drainEvery, drainEveryMax)));
     if (now - batchAt >= 0) {
       batchAt = now + BATCH_EVERY;
+      courtesy.giveWay();
       from.finishBatch(false);
     }
     drainAt = now + Math.min(drainEvery, batchAt - now);
   }
 
   private void store(byte[] batch) {
+    courtesy.giveWay();
     spool.add(batch);
     // A hole in the batches tells the monitors what this node lost, but nothing about its peers.
-    if (BatchHeader.read(batch).notices().stream().anyMatch(LiveNode::isAboutPeer)) {
+    if (isAboutPeer(batch)) {
       lastBatchAboutPeer = spool.next() - 1;
     } else if (lastBatchAboutPeer > uplink.acked() && lastBatchAboutPeer < spool.oldest()) {
       scribe.losses.repeatPeer();
@@ -149,8 +154,13 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
     }
   }
 
-  private static boolean isAboutPeer(Notice notice) {
-    return notice instanceof Notice.Loss loss && loss.scope() == Notice.Scope.PEER;
+  private static boolean isAboutPeer(byte[] batch) {
+    for (Notice notice : BatchHeader.read(batch).notices()) {
+      if (notice instanceof Notice.Loss loss && loss.scope() == Notice.Scope.PEER) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void startIfReady() {
@@ -170,7 +180,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   /** Makes the last batch, once no thread is in the middle of a record or time runs out. */
   private void finish(Encoder from, boolean outOfTime) {
     scribe.use(null);
-    from.drain();
+    from.drain(courtesy);
     if (!from.isDrained()) {
       if (!outOfTime) {
         return;

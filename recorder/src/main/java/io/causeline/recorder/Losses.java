@@ -88,7 +88,7 @@ final class Losses {
     boolean events = eventsDropped.getAndSet(false);
     String reason = other.getAndSet(null);
     String lasting = blindness;
-    String peer = unmonitored.stream().min(String::compareTo).orElse(null);
+    String peer = unmonitored.isEmpty() ? null : unmonitored.stream().min(String::compareTo).orElse(null);
     String departed = departedPeer.getAndSet(null);
     long to = Math.max(from, clock.now());
 
@@ -108,7 +108,7 @@ final class Losses {
       String named = "peer " + lastPeer + " has no agent";
       notices.add(new Notice.Loss(from, to, Scope.PEER, named));
     }
-    for (int node : List.copyOf(gone.keySet())) {
+    for (int node : gone.isEmpty() ? List.<Integer>of() : List.copyOf(gone.keySet())) {
       Long since = gone.remove(node);
       if (since != null) {
         notices.add(new Notice.Gone(node, since));

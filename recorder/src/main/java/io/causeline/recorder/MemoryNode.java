@@ -74,7 +74,7 @@ public final class MemoryNode {
   private synchronized void finish(boolean last) {
     if (!closed) {
       closed = last;
-      encoder.drain();
+      encoder.drain(new Courtesy());
       encoder.finishBatch(last);
     }
   }

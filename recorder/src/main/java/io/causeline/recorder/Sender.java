@@ -24,6 +24,7 @@ public final class Sender implements AutoCloseable {
   private final ThreadPoolExecutor lookUps;
   private final List<LiveNode> nodes = new CopyOnWriteArrayList<>();
   private final Map<Path, Credentials> credentialsByFolder = new HashMap<>();
+  private final Courtesy courtesy = new Courtesy();
   private volatile boolean closed;
 
   private Sender() throws IOException {
@@ -49,7 +50,7 @@ public final class Sender implements AutoCloseable {
   /** Returns at once, and connects in the background. */
   public Recorder open(RecorderConfig config) throws IOException {
     Dialer dialer = new Dialer(selector, lookUps, credentials(config.credentials()));
-    LiveNode node = new LiveNode(config, dialer);
+    LiveNode node = new LiveNode(config, dialer, courtesy);
     nodes.add(node);
     selector.wakeup();
     return new Recorder(node.scribe, node);
@@ -88,7 +89,9 @@ public final class Sender implements AutoCloseable {
         // The application may interrupt every thread, which would close the spool file.
         Thread.interrupted();
         long millis = Math.max(1, (wakeAt - System.nanoTime() + 999_999) / 1_000_000);
+        long sleptAt = System.nanoTime();
         selector.select(key -> ((Uplink) key.attachment()).socketReady(), millis);
+        courtesy.wokeUp(sleptAt);
       }
     } catch (IOException e) {
       Log.warn("the agent has stopped: " + e);
