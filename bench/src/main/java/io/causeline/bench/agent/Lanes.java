@@ -27,7 +27,8 @@ final class Lanes {
   }
 
   /** Uses the last cores, which leaves the first to this process and the kernel. */
-  <T> List<T> run(int width, List<Job<T>> jobs) throws IOException, InterruptedException, ExecutionException {
+  <T> List<T> run(int width, List<Job<T>> jobs)
+      throws IOException, InterruptedException, ExecutionException {
     int count = Math.min(budget, MACHINE_CORES) / width;
     if (count < 1) {
       throw new IllegalArgumentException("a run needs " + width + " cores; see --cores");

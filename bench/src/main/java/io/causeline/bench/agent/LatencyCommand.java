@@ -86,14 +86,13 @@ public final class LatencyCommand implements Callable<Integer> {
         int actors = remote ? 200 : 50_000;
         Trial steady = new Trial(remote, actors, 3_750, Treatment.AGENT, paired, seconds);
         cases.add(new Case(group + "steady", steady));
-        cases.add(
-            new Case(
-                group + "burst",
-                new Trial(remote, actors, 37_500, Treatment.AGENT, paired, seconds)));
+        Trial burst = new Trial(remote, actors, 37_500, Treatment.AGENT, paired, seconds);
+        cases.add(new Case(group + "burst", burst));
         cases.add(new Case(group + "stalled", steady.with(Treatment.AGENT_WITH_MONITORS_STALLED)));
         cases.add(new Case(group + "control", steady.with(Treatment.NONE)));
         if (paired) {
           cases.add(new Case(group + "delay", steady.with(Treatment.DELAY)));
+          cases.add(new Case(group + "burst-control", burst.with(Treatment.NONE)));
         }
       }
     }
