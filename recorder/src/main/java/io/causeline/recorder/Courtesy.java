@@ -2,7 +2,8 @@ package io.causeline.recorder;
 
 /**
  * Gives the sender's core to an application thread that wakes on it. Linux would have that thread
- * wait until the sender sleeps, and Java cannot lower a thread's priority there. Only a sender with time to spare gives way, and only for so long.
+ * wait until the sender sleeps, and Java cannot lower a thread's priority there. Only a sender with
+ * time to spare gives way, and only for so long.
  */
 final class Courtesy {
   private static final long RESTED_NANOS = 20_000_000;

@@ -88,7 +88,8 @@ final class Losses {
     boolean events = eventsDropped.getAndSet(false);
     String reason = other.getAndSet(null);
     String lasting = blindness;
-    String peer = unmonitored.isEmpty() ? null : unmonitored.stream().min(String::compareTo).orElse(null);
+    String peer =
+        unmonitored.isEmpty() ? null : unmonitored.stream().min(String::compareTo).orElse(null);
     String departed = departedPeer.getAndSet(null);
     long to = Math.max(from, clock.now());
 

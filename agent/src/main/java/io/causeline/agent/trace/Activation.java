@@ -169,8 +169,7 @@ public final class Activation {
   public void returnTo(Carrier mark, BuiltIn why) {
     settle();
     inStep = false;
-    Node.recorder()
-        .enter(frame.context, cell(), why, mark.causelineRecord(), mark.causelineTick());
+    Node.recorder().enter(frame.context, cell(), why, mark.causelineRecord(), mark.causelineTick());
   }
 
   /** Records a failure, once however many supervisors see it. */
