@@ -6,7 +6,7 @@
   </dependencySets>
   <fileSets>
     <fileSet><directory>src/dist</directory><outputDirectory>.</outputDirectory><includes><include>causeline</include></includes><fileMode>0755</fileMode></fileSet>
-    <fileSet><directory>src/dist</directory><outputDirectory>.</outputDirectory><includes><include>*.options</include></includes></fileSet>
+    <fileSet><directory>src/dist</directory><outputDirectory>.</outputDirectory><includes><include>*.options</include><include>*.directives</include></includes></fileSet>
     <fileSet>
       <directory>../agent/target</directory><outputDirectory>.</outputDirectory>
       <includes><include>causeline-agent.jar</include></includes>

@@ -41,6 +41,7 @@ record LocalMonitor(Path dir, MonitorAddress address) {
         new ArrayList<>(List.of("monitor", "--dir=" + dir, "--address=" + address));
     arguments.addAll(clusterArguments);
     List<String> options = new ArrayList<>(List.of(mark(), "@" + Home.file("monitor.options")));
+    options.add("-XX:CompilerDirectivesFile=" + Home.file("monitor.directives"));
     options.addAll(jvmOptions);
     List<String> command = new ArrayList<>(List.of("nohup"));
     command.addAll(Home.causeline(options, arguments));

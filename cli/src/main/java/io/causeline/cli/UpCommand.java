@@ -28,7 +28,7 @@ final class UpCommand implements Callable<Integer> {
   private static final int PORT_TRIES = 200;
   private static final int EPHEMERAL_PORTS = 32_768;
   private static final int LAST_PORT = 65_535;
-  private static final long HEAP_MIB_LEAST = 128;
+  private static final long HEAP_MIB_LEAST = 256;
   private static final long HEAP_MIB_USUAL_MOST = 2048;
 
   @Option(names = "--dir", paramLabel = "D", required = true, description = "Its folder.")
