@@ -149,6 +149,11 @@ public final class Engine {
     return matcher.ready(partition);
   }
 
+  /** Whether this copy of a partition has dropped events for lack of room. */
+  public boolean forgot(int partition) {
+    return matcher.forgot(partition);
+  }
+
   /** The bytes that open matches, look-back events and their excerpts take up. */
   public long stateBytes() {
     return matcher.stateBytes();

@@ -226,6 +226,10 @@ public final class Matcher {
         && partitions[number].covered >= partitions[number].judgedThrough;
   }
 
+  public boolean forgot(int number) {
+    return partitions[number].forgot;
+  }
+
   public void act(int number) {
     Partition partition = partitions[number];
     if (partition.held && !partition.acting) {

@@ -47,6 +47,9 @@ final class Partition {
   boolean shed;
   boolean outOfMemory;
 
+  /** It has dropped events for lack of room since it was adopted. */
+  boolean forgot;
+
   /** Violations that were settled by this time have a report or a gap. */
   long covered;
 

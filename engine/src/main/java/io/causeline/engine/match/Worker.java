@@ -124,5 +124,6 @@ final class Worker {
       }
     }
     partition.outOfMemory = false;
+    partition.forgot = true;
   }
 }

@@ -64,7 +64,7 @@ final class Holdings {
    * Decides for one partition.
    *
    * @param live the standing of each live monitor, this one included
-   * @param afforded whether this partition is among those that it has time for
+   * @param wanted whether it has time for this partition, and its copy, if any, is worth keeping
    */
   Move decide(
       int partition,
@@ -72,7 +72,7 @@ final class Holdings {
       Standing own,
       Map<String, Standing> live,
       Situation situation,
-      boolean afforded,
+      boolean wanted,
       long checkedThrough,
       long now) {
     List<String> holders = placement.holders(partition);
@@ -99,12 +99,12 @@ final class Holdings {
     boolean placed = holders.contains(self);
     if (own.holds(partition)) {
       boolean replaced = !placed && others.containsAll(holders);
-      boolean spare = covered && !own.acts(partition) && (!afforded || replaced);
+      boolean spare = covered && !own.acts(partition) && (!wanted || replaced);
       return Move.of(spare ? Kind.RELEASE : Kind.NONE);
     }
     if (placed
         && situation.logHasAll()
-        && afforded
+        && wanted
         && own.position() >= checkedThrough - NEAR_MICROS) {
       return Move.of(Kind.START_FROM_LOG);
     }
@@ -112,7 +112,7 @@ final class Holdings {
       long ahead = own.position() - best.position();
       // A snapshot leans on two thirds of a step log before it, which must still be here.
       boolean near = ahead >= -NEAR_MICROS && (ahead < own.stepLogMicros() / 3 || !best.able());
-      boolean free = afforded && !situation.behind();
+      boolean free = wanted && !situation.behind();
       boolean standsIn =
           unattendedFor >= STAND_IN_MICROS && self.equals(standIn(partition, placement, live, now));
       return (placed || standsIn) && near && free
@@ -140,12 +140,13 @@ final class Holdings {
 
   /**
    * How good a source of a snapshot a holder is. It should be current, or it may be stuck and never
-   * answer. If it acts and cannot reach the ledger, its snapshot lacks what it could not store.
+   * answer. If it acts and cannot reach the ledger, its snapshot lacks what it could not store. One
+   * that only stands by may be cut off by a full disk, and have forgotten events.
    */
   private static int worth(Standing holder, int partition, Standing own) {
-    int current = holder.position() > own.position() - STUCK_MICROS ? 1 : 0;
-    int whole = holder.able() || !holder.acts(partition) ? 2 : 0;
-    return whole + current;
+    int current = holder.position() > own.position() - STUCK_MICROS ? 2 : 0;
+    int whole = holder.able() || !holder.acts(partition) ? 4 : 0;
+    return whole + current + (holder.able() ? 1 : 0);
   }
 
   /** Who takes on a partition whose holders are all slow, or cut off from the ledger. */

@@ -8,6 +8,7 @@ import io.causeline.monitor.peer.PeerMessage.SnapshotWanted;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.wire.Keys;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** Carries out, on one engine, what {@link Holdings}, {@link Takeover} and {@link Overload} say. */
 final class Partitions {
   private static final long CHECKPOINT_MICROS = 30_000_000;
+
+  /** If room is short though the disk works, a fresh copy soon forgets too. */
+  private static final long RENEW_MICROS = 60_000_000;
 
   private static final int UNSAVED_MAX = 8;
 
@@ -32,6 +36,7 @@ final class Partitions {
   /** Those that it has acted for since it adopted them: what was judged in them, it has said. */
   private long acted;
 
+  private final long[] renewedAt = new long[Keys.PARTITIONS];
   private long checkpointTurn;
   private final ArrayDeque<Checkpoint> unsaved = new ArrayDeque<>();
 
@@ -94,24 +99,21 @@ final class Partitions {
       placement = new Placement(members);
     }
     transfers.expire(now);
+    if (!own.able()) {
+      Arrays.fill(renewedAt, 0);
+    }
     long afforded = afforded(situation.capacity());
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       long checked = view.checkedThrough().get(partition);
+      boolean wanted = Standing.has(afforded, partition) && !isSpoilt(partition, own, now);
       Holdings.Move move =
-          holdings.decide(
-              partition,
-              placement,
-              own,
-              live,
-              situation,
-              Standing.has(afforded, partition),
-              checked,
-              now);
+          holdings.decide(partition, placement, own, live, situation, wanted, checked, now);
       switch (move.kind()) {
         case FETCH -> transfers.fetch(move.peer(), partition, now);
         case RESTORE_CHECKPOINT -> restore(partition, view);
         case START_FROM_LOG -> adopt(partition, null, view);
         case RELEASE -> {
+          renewedAt[partition] = engine.forgot(partition) ? now : renewedAt[partition];
           engine.release(partition);
           held &= ~(1L << partition);
           acted &= held;
@@ -129,6 +131,11 @@ final class Partitions {
       }
     }
     shed(situation.shedding() ? acting & ~afforded(situation.capacity()) : 0);
+  }
+
+  /** A copy that had no room is dropped, and fetched again, once the disk works. */
+  private boolean isSpoilt(int partition, Standing own, long now) {
+    return engine.forgot(partition) && own.able() && now - renewedAt[partition] > RENEW_MICROS;
   }
 
   /**

@@ -72,6 +72,16 @@ final class Faults {
     }
   }
 
+  /** Two monitors leave the ledger, and once others act for them their state cannot grow. */
+  void fillDisks(long lasting) {
+    for (SimMonitor victim : world.monitors.subList(0, 2)) {
+      during(
+          victim, "cannot vote", lasting, it -> it.cannotVote = true, it -> it.cannotVote = false);
+      timeline.after(lasting / 2, () -> victim.outOfRoom = true);
+      timeline.after(lasting, () -> victim.outOfRoom = false);
+    }
+  }
+
   /** Stops every engine, so that none can say that it is behind. */
   void stallEngines(long lasting) {
     tell("all engines stall", lasting);

@@ -97,6 +97,8 @@ final class SimLedger {
   private boolean linked(SimMonitor one, SimMonitor other) {
     return one.running()
         && other.running()
+        && !one.cannotVote
+        && !other.cannotVote
         && world.reaches(one.name, other.name)
         && world.reaches(other.name, one.name);
   }

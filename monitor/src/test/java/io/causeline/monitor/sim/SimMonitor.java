@@ -19,6 +19,7 @@ import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Standing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -38,6 +39,12 @@ final class SimMonitor {
 
   /** How much longer it takes for each partition that it holds and does not shed. */
   long microsPerPartition;
+
+  /** Its disk is so full that it has left the ledger. */
+  boolean cannotVote;
+
+  /** The engine's state cannot grow. */
+  boolean outOfRoom;
 
   private final World world;
   private final Timeline timeline;
@@ -169,7 +176,10 @@ final class SimMonitor {
 
     private Engine newEngine() {
       engine =
-          new Engine(EngineConfig.inMemory(64 << 20).withStepLogMicros(Workload.STEP_LOG_MICROS));
+          new Engine(
+              EngineConfig.inMemory(64 << 20)
+                  .withStepLogMicros(Workload.STEP_LOG_MICROS)
+                  .withStateMemory(longs -> outOfRoom ? null : LongBuffer.allocate(longs)));
       messagesPaidFor = 0;
       return engine;
     }

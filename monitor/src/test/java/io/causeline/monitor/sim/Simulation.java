@@ -34,7 +34,9 @@ final class Simulation {
     /** Matching is too slow for half a minute: some keys are checked whole all the same. */
     BURST,
     /** Nodes return to monitors that have no time for their backlog: it must not last. */
-    BACKLOG
+    BACKLOG,
+    /** Two monitors have no room for their partitions' state for a while: no gap. */
+    FULL_DISKS
   }
 
   /** What came of a run. The same seed gives an equal one. */
@@ -132,6 +134,10 @@ final class Simulation {
           faults.overload(lasting);
         }
       }
+      case FULL_DISKS -> {
+        lasting = FAULT_MAX;
+        faults.fillDisks(lasting);
+      }
       case BURST -> burst();
       case BACKLOG -> faults.backlog(lasting);
       case DISASTER -> {
@@ -172,7 +178,7 @@ final class Simulation {
     if (scenario != Scenario.BACKLOG) {
       assertThat(allHoldTheirShare()).as("three current copies of each partition").isTrue();
     }
-    if (scenario == Scenario.TWO_MONITORS) {
+    if (scenario == Scenario.TWO_MONITORS || scenario == Scenario.FULL_DISKS) {
       assertThat(world.ledger.gaps.keySet()).as("gaps").isEmpty();
     }
     if (scenario != Scenario.DISASTER) {
