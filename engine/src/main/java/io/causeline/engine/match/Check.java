@@ -35,7 +35,7 @@ final class Check {
   final boolean hasEarlierVariables;
 
   /** Events in chains. A rule that is broken all the time must not crowd out the others. */
-  final Budget chainBudget = new Budget(5_000, 10);
+  final Budget chainBudget = new Budget(5_000, 5);
 
   /** In a flood of suspects the first few say it all: one costs three seconds' worth. */
   final Budget suspectBudget = new Budget(1, 60);
