@@ -8,14 +8,12 @@ import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Peers.Peer;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.Keys;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,7 +163,7 @@ public final class Checker {
               peers.justPaused());
       current.partitions.arrange(peers.members(), own, standings, situation, view, now);
     }
-    relieve(current, view, live, ready, now);
+    relieve(current, Load.of(around, publish(current, view, ready), view, ready, now));
 
     // Out of touch, nothing arrives, and reading on would only make the monitor look current.
     boolean more = peers.inTouchFor(0) && !outbox.full() && feed(current, live, view, now);
@@ -227,49 +225,19 @@ public final class Checker {
     return true;
   }
 
-  private void relieve(Run current, View view, List<Peer> live, boolean ready, long now) {
-    long position = current.feed.position();
-    Partitions partitions = current.partitions;
-    long skipTo =
-        current.overload.review(
-            new Overload.Look(
-                now,
-                position,
-                current.engine.progress(),
-                Long.bitCount(partitions.held()),
-                Long.bitCount(partitions.acting()),
-                Math.max(1, Keys.PARTITIONS / peers.members().size()),
-                ready && isNeeded(current, view, live, now),
-                live.stream()
-                    .map(Peer::standing)
-                    .anyMatch(it -> it.isCurrent(now) && it.held() != it.acting()),
-                live.stream().mapToLong(peer -> peer.standing().skippedTo()).max().orElse(0),
-                around.outages().microsSinceLast()));
+  private void relieve(Run current, Load load) {
+    long position = load.position();
+    long skipTo = current.overload.review(load);
     if (skipTo > position) {
       around
           .counters()
           .warn(
               Count.SKIPS,
               "checking is %d ms behind: skipping %d ms"
-                  .formatted((now - position) / 1000, (skipTo - position) / 1000));
+                  .formatted(load.lag() / 1000, (skipTo - position) / 1000));
       current.feed.skipTo(skipTo);
       current.skippedTo = skipTo;
     }
-  }
-
-  /** Whether the ledger waits for this monitor in a partition that no current peer could take. */
-  private static boolean isNeeded(Run current, View view, List<Peer> live, long now) {
-    long heldElsewhere = 0;
-    long aboutToBeTaken = 0;
-    for (Peer peer : live) {
-      heldElsewhere |= peer.standing().held();
-      aboutToBeTaken |= peer.standing().isCurrent(now) ? peer.standing().ready() : 0;
-    }
-    long own = (current.partitions.acting() | ~heldElsewhere) & ~aboutToBeTaken;
-    // One that still replays is needed too, once the ledger is overdue.
-    long overdue = Math.max(current.feed.position(), now - Overload.SKIP_LAG_MICROS);
-    return IntStream.range(0, Keys.PARTITIONS)
-        .anyMatch(at -> Standing.has(own, at) && view.checkedThrough().get(at) <= overdue);
   }
 
   /**

@@ -48,35 +48,6 @@ final class Overload {
   private double paceBeforeShedding;
   private boolean sheddingIsFutile;
 
-  /**
-   * How a monitor stands. All times are cluster time.
-   *
-   * @param position the time up to which the engine has been fed
-   * @param progress the time through which it could vouch
-   * @param held how many partitions it holds
-   * @param acting how many of them it acts for
-   * @param share how many it acts for when all monitors are well
-   * @param needed whether the ledger waits for it, and no other monitor is about to step in
-   * @param peerHasRoom whether a current peer still has time to stand by
-   * @param peersSkippedTo the latest time that a live peer has skipped to
-   * @param sinceOutage see {@link Outages}
-   */
-  record Look(
-      long now,
-      long position,
-      long progress,
-      int held,
-      int acting,
-      int share,
-      boolean needed,
-      boolean peerHasRoom,
-      long peersSkippedTo,
-      long sinceOutage) {
-    long lag() {
-      return now - position;
-    }
-  }
-
   /** How many partitions this monitor can afford to work on. */
   int capacity() {
     return capacity;
@@ -92,36 +63,36 @@ final class Overload {
   }
 
   /** Returns the time to skip to, or 0. */
-  long review(Look look) {
-    long lag = look.lag();
-    capacity = shedding ? capacity : Math.max(capacity, look.acting());
-    boolean recovering = look.sinceOutage() < RECOVERY_MICROS && lag > SKIP_LAG_MICROS;
-    if (look.sinceOutage() == 0) {
-      pace.restart(look.now(), look.position(), look.progress());
+  long review(Load load) {
+    long lag = load.lag();
+    capacity = shedding ? capacity : Math.max(capacity, load.acting());
+    boolean recovering = load.sinceOutage() < RECOVERY_MICROS && lag > SKIP_LAG_MICROS;
+    if (load.sinceOutage() == 0) {
+      pace.restart(load.now(), load.position(), load.progress());
     }
     long stretch = recovering ? RECOVERY_STRETCH_MICROS : STRETCH_MICROS;
-    boolean measured = pace.measure(look.now(), look.position(), look.progress(), stretch);
+    boolean measured = pace.measure(load.now(), load.position(), load.progress(), stretch);
     boolean busy = pace.busyShare() >= BUSY_SHARE;
     if (measured && !busy && lag < CALM_LAG_MICROS) {
-      takeBack(look);
+      takeBack(load);
     }
     boolean judged = busy && pace.known();
     // The most that it can hope for, if all its time went on the partitions that it lets go.
-    double bestPace = judged && measured ? pace.value() * lighten(look) : pace.value();
-    if (!look.needed()) {
+    double bestPace = judged && measured ? pace.value() * lighten(load) : pace.value();
+    if (!load.needed()) {
       // What those who act have skipped is under a gap already.
-      boolean follows = look.peersSkippedTo() > look.position() && lag > SKIP_LAG_MICROS;
-      return follows ? skip(look, look.peersSkippedTo()) : 0;
+      boolean follows = load.peersSkippedTo() > load.position() && lag > SKIP_LAG_MICROS;
+      return follows ? skip(load, load.peersSkippedTo()) : 0;
     }
     if (judged && lag > SKIP_LAG_MICROS) {
-      long time = Math.max(CATCH_UP_MICROS, RECOVERY_MICROS - look.sinceOutage());
+      long time = Math.max(CATCH_UP_MICROS, RECOVERY_MICROS - load.sinceOutage());
       boolean catchesUp = (bestPace - 1) * (double) time > (double) (lag - SKIP_LAG_MICROS);
-      return catchesUp || look.sinceOutage() < RECOVERY_PATIENCE_MICROS
+      return catchesUp || load.sinceOutage() < RECOVERY_PATIENCE_MICROS
           ? 0
-          : skip(look, look.now() - look.now() % BatchHeader.EPOCH_MICROS);
+          : skip(load, load.now() - load.now() % BatchHeader.EPOCH_MICROS);
     }
     if (judged && measured && bestPace < 1) {
-      shed(look, bestPace);
+      shed(load, bestPace);
     }
     return 0;
   }
@@ -130,59 +101,59 @@ final class Overload {
    * Lets the copies go if that is due, and returns by what factor the partitions are fewer. It
    * keeps its own share even while others act for that, so as to take it back.
    */
-  private double lighten(Look look) {
-    int working = working(look);
-    int kept = Math.max(look.acting(), look.share());
-    boolean losesGround = pace.value() < 1 && look.lag() > LIGHTEN_LAG_MICROS;
-    if (!losesGround || working <= kept || waitMicros(look, pace.value()) <= LIGHTEN_WAIT_MICROS) {
+  private double lighten(Load load) {
+    int working = working(load);
+    int kept = Math.max(load.acting(), load.share());
+    boolean losesGround = pace.value() < 1 && load.lag() > LIGHTEN_LAG_MICROS;
+    if (!losesGround || working <= kept || waitMicros(load, pace.value()) <= LIGHTEN_WAIT_MICROS) {
       return 1;
     }
-    cut(look, kept);
+    cut(load, kept);
     return (double) working / kept;
   }
 
-  private void shed(Look look, double bestPace) {
-    int working = Math.min(working(look), look.acting());
+  private void shed(Load load, double bestPace) {
+    int working = Math.min(working(load), load.acting());
     // Reading costs the same however few partitions are left, so the cut is deeper than the pace.
     int fewer = Math.max(1, (int) (working * Math.min(0.75, bestPace * bestPace)));
     boolean due =
-        look.lag() > (look.peerHasRoom() ? HELP_AWAITED_LAG_MICROS : SHED_LAG_MICROS)
-            && (shedding || waitMicros(look, bestPace) > SHED_WAIT_MICROS);
+        load.lag() > (load.peerHasRoom() ? HELP_AWAITED_LAG_MICROS : SHED_LAG_MICROS)
+            && (shedding || waitMicros(load, bestPace) > SHED_WAIT_MICROS);
     if (due && fewer < working && !sheddingIsFutile) {
       paceBeforeShedding = shedding ? paceBeforeShedding : pace.value();
       shedding = true;
-      cut(look, fewer);
+      cut(load, fewer);
     }
   }
 
   /** How long the batch that comes now will lie unread. */
-  private static double waitMicros(Look look, double pace) {
-    return (double) look.lag() / pace;
+  private static double waitMicros(Load load, double pace) {
+    return (double) load.lag() / pace;
   }
 
-  private int working(Look look) {
-    return Math.min(capacity, look.held());
+  private int working(Load load) {
+    return Math.min(capacity, load.held());
   }
 
-  private void cut(Look look, int partitions) {
+  private void cut(Load load, int partitions) {
     capacity = partitions;
-    pace.restart(look.now(), look.position(), look.progress());
+    pace.restart(load.now(), load.position(), load.progress());
   }
 
-  private void takeBack(Look look) {
-    int working = Math.max(1, working(look));
+  private void takeBack(Load load) {
+    int working = Math.max(1, working(load));
     double affordable = working * BUSY_SHARE_AIMED_AT / Math.max(0.01, pace.busyShare());
     capacity = Math.max(capacity, (int) Math.min(Keys.PARTITIONS, Math.ceil(affordable)));
-    shedding &= capacity < look.acting();
+    shedding &= capacity < load.acting();
     sheddingIsFutile = false;
   }
 
-  private long skip(Look look, long time) {
-    if (capacity == 1 && look.acting() > 1 && paceBeforeShedding >= SKIPPING_PAYS_PACE) {
+  private long skip(Load load, long time) {
+    if (capacity == 1 && load.acting() > 1 && paceBeforeShedding >= SKIPPING_PAYS_PACE) {
       sheddingIsFutile = true;
       shedding = false;
     }
-    pace.restart(look.now(), time, time);
+    pace.restart(load.now(), time, time);
     return time;
   }
 }

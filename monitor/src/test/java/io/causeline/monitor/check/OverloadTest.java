@@ -122,7 +122,7 @@ class OverloadTest {
       int held = Math.max(ACTING, working);
       long skipTo =
           overload.review(
-              new Overload.Look(
+              new Load(
                   now,
                   position,
                   position,
