@@ -47,6 +47,9 @@ The hints that the plan proposed for the stamp are measured in [hints-or-foothol
 
 ## What failed
 
+The rarest faults are in [last-wrong-answers.md](last-wrong-answers.md), and the cost of a loss in
+[node-killed.md](node-killed.md).
+
 The first run of the property test, against a verifier that was written without sight of the engine, failed 178 of
 3,000 cases. These faults, and those that fault tests found later, are worth remembering:
 

@@ -106,7 +106,7 @@ reports (two of them the verifier's mistake), a false link, a miss, a short chai
 reports and the link fixed, a third range had 5 in a million. Its two false reports have one cause: a forbidden order whose
 steps could not be counted stayed open without a gap, and once those steps expired the count went on without them. It now
 gets a gap. The reruns with that fix were cut off by a time limit, with no new failure by then. Each new
-range has shown a new fault, so there are probably more. [The manual](../docs/verifying.md) lists the open ones.
+range has shown a new fault, so there are probably more. [The next round](last-wrong-answers.md) found them.
 
 Two kinds were left failing on purpose. Where `history` is untrue and the early event was not recorded, the engine discounts
 the loss, as the statement asks, and so misses the violation; excusing that in the verifier would hide what an untrue
