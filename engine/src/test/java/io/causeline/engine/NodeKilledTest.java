@@ -19,6 +19,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the death of the west node leaves unchecked, and what it must not. */
 class NodeKilledTest {
@@ -35,10 +37,11 @@ class NodeKilledTest {
 
   record Delivered(long shipment) {}
 
-  @Test
-  void aSilenceThatEndsInRemovalIsOneGap() throws RuleException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9})
+  void aSilenceThatEndsInRemovalIsOneGap(int seconds) throws RuleException {
     Scene scene = new Scene(CONFIRMED);
-    killWest(scene, 9);
+    killWest(scene, seconds);
     assertThat(scene.gaps()).singleElement().matches(gap -> gap.to() != null);
   }
 
@@ -144,7 +147,7 @@ class NodeKilledTest {
 
   private static void killWest(Scene scene, int secondsUntilRemoval) {
     scene.pass(ofSeconds(1));
-    scene.west.becomes(Status.SILENT);
+    scene.west.fallsSilent();
     scene.pass(ofSeconds(secondsUntilRemoval));
     scene.west.becomes(Status.GONE);
     scene.pass(ofSeconds(5));

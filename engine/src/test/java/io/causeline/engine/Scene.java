@@ -15,6 +15,7 @@ import io.causeline.rules.Rule;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
+import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Keys;
 import java.time.Duration;
@@ -107,6 +108,7 @@ final class Scene {
       node.agent.setClock();
       if (node.state.status() == Status.LIVE && !node.delayed) {
         batches.addAll(node.unsent);
+        node.unsent.forEach(batch -> node.watermark = BatchHeader.read(batch).watermark());
         node.unsent.clear();
       }
     }
@@ -166,6 +168,7 @@ final class Scene {
     private final List<byte[]> unsent = new ArrayList<>();
     private final MemoryNode agent;
     private NodeState state;
+    private long watermark;
 
     /** Its batches are on their way, though it is live. */
     boolean delayed;
@@ -182,6 +185,11 @@ final class Scene {
     /** A node that is not live keeps its batches until it is again. */
     void becomes(Status status) {
       state = new NodeState(state.id(), state.name(), START, status, now);
+    }
+
+    /** As a ledger says it: silent since the watermark of its last batch. */
+    void fallsSilent() {
+      state = new NodeState(state.id(), state.name(), START, Status.SILENT, watermark);
     }
 
     Entity start(String kind, long id) {
