@@ -101,11 +101,7 @@ final class Evidence {
       Way way = wayToActor(trial, ruling, CALLBACK_LOOK_AHEAD);
       chain.addPath(way.path());
       chain.addSteps(way.steps(), ruling.stepsKnown);
-      chain.require(
-          !check.hasSteps()
-              || (ruling.stepsKnown
-                  && way.steps().size() == ruling.steps
-                  && (ruling.steps == 0 || !way.path().isEmpty())));
+      chain.require(isWhole(way, trial, ruling));
     }
     List<Event> matched = new ArrayList<>();
     for (long match : matches) {
@@ -136,6 +132,18 @@ final class Evidence {
         null,
         chain.events(),
         chain.links());
+  }
+
+  private boolean isWhole(Way way, Trial trial, Ruling ruling) {
+    if (trial.check.hasSteps()) {
+      return ruling.stepsKnown
+          && way.steps().size() == ruling.steps
+          && (ruling.steps == 0 || !way.path().isEmpty());
+    }
+    // A path that came about after the trigger's excerpt was made may have expired since.
+    return !way.path().isEmpty()
+        || trial.check.namedActors.isEmpty()
+        || !stepWindow.hasExpired(trial.clock);
   }
 
   private void addOrder(Chain chain, long earlier, long later) {

@@ -33,7 +33,10 @@ final class Prosecutor {
   private static final int EVENTS_CHARGED_MIN = 100;
 
   private static final int SUSPECT_CHARGE = 3;
-  private static final long CHAIN_AWAITED_MICROS = 7_000_000;
+
+  /** Short, since a node that falls silent just before its end adds over 5 s to the wait. */
+  private static final long CHAIN_AWAITED_MICROS = 2_000_000;
+
   private static final LongArrayList TO_BE_SAID_AGAIN = LongArrayList.of(Stamp.UNKNOWN);
   private static final long SUSPECT_RETRY_MICROS = 1_000_000;
   private static final long SUSPECT_KEPT_MICROS = 60_000_000;
