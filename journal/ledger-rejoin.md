@@ -49,6 +49,8 @@ Neither failure lost data; both left monitors stuck.
    and pausing two followers did not repeat it. Pausing the leader and a follower did, in one of three runs. Their logs
    ended exactly where the new leader's compacted log began. The sender threw ("Previous TermIndex not found"), and Ratis
    logged "skipping restart". Now a voter that can reach a leader, but has heard nothing from it for 4 s, ends its life.
+   Ratis's history later showed these as RATIS-2487 (the throw) and RATIS-2499 (no restart). They stall a follower and lose
+   nothing. Both are fixed in 3.3.0, which we took; the rule stays for any other stuck sender.
 2. *A leader with one follower led for a minute,* so the three that returned tried to join it instead of regrouping. Ratis
    checks its majority only when its event queue is idle and no peer is being staged. Now a leader resigns when entries
    have waited 2.5 s with no commit.

@@ -28,7 +28,7 @@ Five processes, 150 reports a second, ten seconds sampled 25 s after the start, 
 | 100 ms, housekeeping every 100 ms | 0.41 | 0.32 | 295 ms |
 
 100 ms was kept: the promise is ten seconds, and monitor CPU is the scarce thing. The JIT compiler took another 0.12 to
-0.25 cores at that age of the process.
+0.25 cores at that age of the process. [Rounds](ledger-rounds.md) later replaced this, and the empty entry below.
 
 ## A wrong guess about commits
 
@@ -56,3 +56,6 @@ index. A leader that reconnects to a follower with a stalled disk sends just suc
 | Refuse an append that overlaps one in flight | Needs a transport class of our own around the server |
 
 The first two were judged by reading. The third is `GuardedGrpc`.
+
+Ratis 3.3.0 runs appends in order with that code path off, so it is now off. The guard stays, because a repeat would still be
+answered before the first copy is synced.
