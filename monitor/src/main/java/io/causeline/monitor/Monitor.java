@@ -9,9 +9,9 @@ import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.RaftLedger;
 import io.causeline.monitor.check.Checker;
 import io.causeline.monitor.check.DiskCheckpoints;
-import io.causeline.monitor.check.MappedState;
 import io.causeline.monitor.check.Outages;
 import io.causeline.monitor.check.Rulebook;
+import io.causeline.monitor.check.SpillingState;
 import io.causeline.monitor.check.Surroundings;
 import io.causeline.monitor.intake.Exchange;
 import io.causeline.monitor.intake.LogUpkeep;
@@ -50,6 +50,9 @@ public final class Monitor implements AutoCloseable {
   private static final double LOG_MEMORY_SHARE = 0.125;
 
   private static final long LOG_MEMORY_BYTES_MAX = 512 << 20;
+
+  /** Off the heap, and taken only as it is needed. */
+  private static final double STATE_MEMORY_SHARE = 0.25;
 
   /**
    * The step log gets this share of a small heap, and of a large one all that the rest can spare.
@@ -207,8 +210,13 @@ public final class Monitor implements AutoCloseable {
   }
 
   private Checker checker(Surroundings around) throws IOException {
-    MappedState state =
-        keep(new MappedState(config.dir().resolve("state"), config.stateBytes(), counters));
+    SpillingState state =
+        keep(
+            new SpillingState(
+                config.dir().resolve("state"),
+                heapShare(STATE_MEMORY_SHARE),
+                config.stateBytes(),
+                counters));
     EngineConfig engine =
         EngineConfig.inMemory(
                 Math.max(

@@ -19,20 +19,27 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The engine's state in a mapped scratch file, so that the system pages out what is not in use. */
-public final class MappedState implements StateMemory, AutoCloseable {
+/**
+ * The engine's state: in memory up to a limit, and beyond it in a mapped scratch file, so that the
+ * system pages out what is not in use. Busy state must stay out of the file, since the system
+ * writes a changed page out again and again when memory is short.
+ */
+public final class SpillingState implements StateMemory, AutoCloseable {
   private static final int REGION_BYTES = 8 << 20;
 
   private final FileChannel file;
-  private final long bytesMax;
+  private final long memoryRegions;
+  private final long diskBytes;
   private final Counters counters;
   private final List<LongBuffer> regions = new ArrayList<>();
   private int region;
   private int used;
 
-  public MappedState(Path path, long bytesMax, Counters counters) throws IOException {
+  public SpillingState(Path path, long memoryBytes, long diskBytes, Counters counters)
+      throws IOException {
     file = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE);
-    this.bytesMax = bytesMax;
+    memoryRegions = memoryBytes / REGION_BYTES;
+    this.diskBytes = diskBytes;
     this.counters = counters;
   }
 
@@ -50,7 +57,7 @@ public final class MappedState implements StateMemory, AutoCloseable {
   }
 
   /** Takes everything back, for a new engine. */
-  public synchronized MappedState emptied() {
+  public synchronized SpillingState emptied() {
     region = 0;
     used = 0;
     return this;
@@ -61,9 +68,16 @@ public final class MappedState implements StateMemory, AutoCloseable {
     file.close();
   }
 
+  private boolean add(ByteBuffer region) {
+    return regions.add(region.order(ByteOrder.nativeOrder()).asLongBuffer());
+  }
+
   private boolean grow() {
-    long start = (long) regions.size() * REGION_BYTES;
-    if (start + REGION_BYTES > bytesMax) {
+    if (regions.size() < memoryRegions) {
+      return add(ByteBuffer.allocateDirect(REGION_BYTES));
+    }
+    long start = (regions.size() - memoryRegions) * REGION_BYTES;
+    if (start + REGION_BYTES > diskBytes) {
       return false;
     }
     try {
@@ -72,8 +86,7 @@ public final class MappedState implements StateMemory, AutoCloseable {
       for (long at = start; at < start + REGION_BYTES; ) {
         at += file.write(zeros.clear(), at);
       }
-      ByteBuffer mapped = file.map(FileChannel.MapMode.READ_WRITE, start, REGION_BYTES);
-      return regions.add(mapped.order(ByteOrder.nativeOrder()).asLongBuffer());
+      return add(file.map(FileChannel.MapMode.READ_WRITE, start, REGION_BYTES));
     } catch (IOException e) {
       counters.warn(Count.DISK_ERRORS, "cannot grow the file of open matches: " + e);
       return false;
