@@ -69,3 +69,12 @@ only reports has a feed of its own.
 
 Gaps that come while parts are going wait until the last part, which carries `checkedThrough`, has gone. Merging them into
 the queue would have let a steady stream of gaps hold progress back for ever.
+
+## Copies that fed an overload
+
+Three benches on four cores took 49 s, 59 s and over a minute to become ready, the old code among them. Our first guess was
+a clash of ports. Five ledgers on one core repeated it, and their logs showed a leader all along, with each write taking
+5 to 20 s. A batch was sent again every second until it was applied, so the slower the log, the more copies of each megabyte
+went into it. A batch that the leader has taken now waits 1, 2, 4 and then 8 s; a new leader or a failed call still gets it at
+once. On one core the old code was not ready within 60 s in two runs of two. The new was ready in 35 s, and then
+acknowledged in a median of about 200 ms.

@@ -28,6 +28,7 @@ final class Outbox {
   static final int COMMAND_BYTES_MAX = 3 << 20;
   static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(90);
   private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long RESEND_NANOS_MAX = TimeUnit.SECONDS.toNanos(8);
 
   /** The way to the leader. */
   interface Courier {
@@ -46,6 +47,7 @@ final class Outbox {
   private long number;
   private @Nullable Voter sentTo;
   private long sentAtNanos;
+  private long resendNanos;
   private boolean sentUrgently;
   private boolean full;
   private boolean holding;
@@ -97,6 +99,7 @@ final class Outbox {
   void pump() {
     Voter leader = courier.leader();
     if (leader == null) {
+      sentTo = null;
       queued.removeIf(write -> write.result().isDone());
       return;
     }
@@ -109,11 +112,14 @@ final class Outbox {
         !leader.equals(sentTo)
             || (urgent && !sentUrgently)
             || delivery.isCompletedExceptionally()
-            || System.nanoTime() - sentAtNanos > RESEND_NANOS;
+            || System.nanoTime() - sentAtNanos > resendNanos;
     if (due && !out.isEmpty()) {
       List<RawValue> commands = out.stream().map(write -> Codec.raw(write.json())).toList();
       byte[] batch =
           Codec.write(Map.of("session", session, "number", number, "commands", commands));
+      // A leader that took the batch is most likely slow, and each copy makes it slower.
+      boolean taken = leader.equals(sentTo) && !delivery.isCompletedExceptionally();
+      resendNanos = taken ? Math.min(2 * resendNanos, RESEND_NANOS_MAX) : RESEND_NANOS;
       sentTo = leader;
       sentAtNanos = System.nanoTime();
       sentUrgently = urgent;

@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,18 @@ class OutboxTest implements Outbox.Courier {
     add(true);
 
     assertThat(batchSizes).containsExactly(2);
+  }
+
+  @Test
+  void aSlowLeaderGetsCopiesEverLessOften() throws Exception {
+    long start = System.nanoTime();
+    add(true);
+    while (batchSizes.size() < 3) {
+      Thread.sleep(20);
+      outbox.pump();
+    }
+
+    assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofSeconds(3));
   }
 
   @Override
