@@ -57,21 +57,19 @@ public final class OpenMatchesCommand implements Callable<Integer> {
     }
     releases.idle(2);
     // Nothing has aged yet, so whatever state is added from here on is for chains.
-    double matches = (double) rig.engine.stateBytes() / open;
+    double matches = (double) rig.reservedBytes / open;
     long before = Rig.processNanos();
     releases.idle(PAST_STEP_LOG_SECONDS);
     long ageing = (Rig.processNanos() - before) / open;
     double heap = (double) (Rig.liveHeap() - emptyHeap - rig.stepLogPeak) / open;
-    double state = (double) rig.engine.stateBytes() / open;
+    double state = (double) rig.reservedBytes / open;
     System.out.printf(
-        "open=%d bytes_each=%.0f heap=%.0f state=%.0f chain_bytes_each=%.0f reserved_unused_mb=%d"
-            + " ns_per_chain_kept=%d%n",
+        "open=%d bytes_each=%.0f heap=%.0f state=%.0f chain_bytes_each=%.0f ns_per_chain_kept=%d%n",
         rig.openMatches(),
         heap + matches,
         heap,
         matches,
         state - matches,
-        (rig.reservedBytes - rig.engine.stateBytes()) >> 20,
         ageing);
   }
 

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 final class Rig {
   final Engine engine;
 
-  /** State memory that the engine has asked for. A monitor maps it from a sparse file. */
+  /** State memory that the engine has taken, used or not. A monitor's is off-heap or on disk. */
   long reservedBytes;
 
   /** The most heap that the step log has had. It keeps the pages that it has emptied. */

@@ -18,6 +18,11 @@ public final class Arena {
   private static final int CHUNKS_MAX = 1 << Integer.SIZE - 1 - OFFSET_BITS;
   private static final int FIRST_CHUNK = 128;
 
+  /** Chunks double up to this size. The last may be all but empty, so larger ones grow slowly. */
+  private static final int SMALL_CHUNK = 4096;
+
+  private static final int GROWTH_DIVISOR = 8;
+
   /** A header word, and 1, 2, 4, 6, 8, 12, 16, 24 and so on cells. */
   private static final int[] WORDS = new int[33];
 
@@ -144,11 +149,13 @@ public final class Arena {
   }
 
   private boolean grow(int words) {
-    int doubled = chunks.length == 0 ? FIRST_CHUNK : 2 * chunks[chunks.length - 1].capacity();
+    long reserved = Arrays.stream(chunks).mapToLong(LongBuffer::capacity).sum();
+    long doubled = Math.min(SMALL_CHUNK, FIRST_CHUNK + reserved);
+    long step = Math.max(doubled, Long.highestOneBit(reserved / GROWTH_DIVISOR));
     LongBuffer more =
         chunks.length == CHUNKS_MAX
             ? null
-            : memory.allocate(Math.min(1 << OFFSET_BITS, Math.max(doubled, 2 * words)));
+            : memory.allocate((int) Math.min(1 << OFFSET_BITS, Math.max(step, 2L * words)));
     if (more != null) {
       chunks = Arrays.copyOf(chunks, chunks.length + 1);
       chunks[chunks.length - 1] = more;
