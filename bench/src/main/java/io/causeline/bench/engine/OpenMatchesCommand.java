@@ -65,12 +65,7 @@ public final class OpenMatchesCommand implements Callable<Integer> {
     double state = (double) rig.reservedBytes / open;
     System.out.printf(
         "open=%d bytes_each=%.0f heap=%.0f state=%.0f chain_bytes_each=%.0f ns_per_chain_kept=%d%n",
-        rig.openMatches(),
-        heap + matches,
-        heap,
-        matches,
-        state - matches,
-        ageing);
+        rig.openMatches(), heap + matches, heap, matches, state - matches, ageing);
   }
 
   /** Shipments that are confirmed a second after their release. */

@@ -2,6 +2,7 @@ package io.causeline.verifier;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -32,10 +33,14 @@ public record Outcome(
     long delayMaxMs,
     boolean watched,
     List<RuleOutcome> rules,
+    List<LateSpan> lateSpans,
     List<String> details) {
 
   /** One rule's share. */
   public record RuleOutcome(String name, long triggers, long violations, long reported) {}
+
+  /** From a late violation's settling to the first word of it, in the log's time. */
+  public record LateSpan(Instant settledAt, Instant seenAt) {}
 
   @JsonIgnore
   public boolean passed() {

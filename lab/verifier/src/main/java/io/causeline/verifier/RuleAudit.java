@@ -1,6 +1,7 @@
 package io.causeline.verifier;
 
 import io.causeline.report.Report;
+import io.causeline.report.Times;
 import io.causeline.rules.Clause;
 import io.causeline.rules.History;
 import io.causeline.rules.Rule;
@@ -177,6 +178,7 @@ final class RuleAudit {
     long delay = toldAt - settledAt;
     if (delay > PROMISED_MICROS) {
       String what = report == null ? "its gap" : "report " + report.id();
+      tally.lateSpans.add(new Outcome.LateSpan(Times.instant(settledAt), Times.instant(toldAt)));
       tally.fail(
           Failure.LATE,
           () -> describe(clause, first) + ": " + what + " came after " + delay / 1_000 + " ms");

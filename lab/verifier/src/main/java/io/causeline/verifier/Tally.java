@@ -1,5 +1,6 @@
 package io.causeline.verifier;
 
+import io.causeline.verifier.Outcome.LateSpan;
 import io.causeline.verifier.Outcome.RuleOutcome;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class Tally {
   long doubtful;
   final LongArrayList delays = new LongArrayList();
   final List<RuleOutcome> rules = new ArrayList<>();
+  final List<LateSpan> lateSpans = new ArrayList<>();
   private final Map<Failure, Long> failures = new EnumMap<>(Failure.class);
   private final List<String> details = new ArrayList<>();
 
@@ -51,6 +53,7 @@ final class Tally {
         delayMillis(1),
         watched,
         List.copyOf(rules),
+        List.copyOf(lateSpans),
         details.stream().sorted().toList());
   }
 

@@ -144,7 +144,12 @@ class VerifierTest {
   void failsAReportThatAClientSawLate() throws RuleException {
     Report report = report("r1", 1);
     List<Sighting> seen = List.of(Sighting.of(START + 10 * SECOND + 1_000, report));
-    assertFails(check(new Claims(List.of(report), List.of(), seen, false)), Outcome::late, 1);
+    Outcome outcome = check(new Claims(List.of(report), List.of(), seen, false));
+    assertFails(outcome, Outcome::late, 1);
+    assertThat(outcome.lateSpans()).hasSize(1);
+    Outcome.LateSpan span = outcome.lateSpans().get(0);
+    assertThat(Times.micros(span.seenAt())).isEqualTo(seen.get(0).at());
+    assertThat(Times.micros(span.settledAt())).isBetween(START, START + 999);
   }
 
   @Test
