@@ -145,6 +145,18 @@ class LongLookBackTest {
     assertThat(scene.gaps()).isEmpty();
   }
 
+  @Test
+  void aMessageThatOutlastsItsSendStillLeadsToTheActor() throws RuleException {
+    Scene scene = new Scene(CONFIRMED.replace("5 steps or 1h", "5m"));
+    Sent release = scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.pass(ofSeconds(290));
+    scene.west.start("Truck", 7).receives(release);
+    scene.pass(ofSeconds(20));
+
+    assertThat(scene.reports()).hasSize(1);
+    assertThat(chain(scene.reports().get(0))).contains("Truck/7 RECEIVE Release");
+  }
+
   @ParameterizedTest(name = "it confirms in step {0}")
   @ValueSource(ints = {5, 6})
   void stepsMinutesApartAreAllCounted(int confirmsInStep) throws RuleException {

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  */
 public final class ChildLinker {
   private static final int LINKED_AT_ONCE = 128;
+  private static final int LATE_CHILDREN_KEPT = 2048;
 
   /** Keeps the compiler from dropping the reads that warm the cache. */
   long warmth;
@@ -58,10 +59,20 @@ public final class ChildLinker {
     }
     parents[count] = sender.place(parent);
     children[count] = child;
-    if (parents[count] != Records.NOWHERE && ++count == LINKED_AT_ONCE) {
+    if (parents[count] == Records.NOWHERE) {
+      noteLate(sender.lateChildren, parent, child);
+    } else if (++count == LINKED_AT_ONCE) {
       flush();
     }
     return true;
+  }
+
+  private static void noteLate(LongArrayList pairs, long parent, long child) {
+    if (pairs.size() == 2 * LATE_CHILDREN_KEPT) {
+      pairs.removeElements(0, LATE_CHILDREN_KEPT);
+    }
+    pairs.add(parent);
+    pairs.add(child);
   }
 
   private void flush() {

@@ -6,6 +6,7 @@ import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,28 @@ public final class Graph {
   /** Loads a receive from its sender's list. A list stays in the log or in the excerpts. */
   public boolean loadChild(Vertex sender, long id, Vertex into) {
     return sender.kept ? loadKept(id, into) : log.load(id, into);
+  }
+
+  /** Receives that a record's excerpt may lack, such as a long timer's, which came after it. */
+  public LongArrayList lateChildren(long id) {
+    LongArrayList children = new LongArrayList();
+    Vertex at = new Vertex();
+    // A page that expired half full is made again, and then has lists for records that it lacks.
+    int place = log.place(id);
+    long child = place == Records.NOWHERE ? Stamp.NONE : log.records.firstChild(place);
+    for (; log.load(child, at); child = at.nextSibling) {
+      if (!kept.containsKey(child)) {
+        children.add(child);
+      }
+    }
+    NodeLog sender = log.find(Stamp.node(id));
+    LongArrayList pairs = sender == null ? LongArrayList.of() : sender.lateChildren;
+    for (int pair = 0; pair < pairs.size(); pair += 2) {
+      if (pairs.getLong(pair) == id && log.load(pairs.getLong(pair + 1), at)) {
+        children.add(at.id);
+      }
+    }
+    return children;
   }
 
   /** Loads an excerpt's copy, even if the step log still has the record. */

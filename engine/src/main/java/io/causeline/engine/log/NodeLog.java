@@ -38,6 +38,9 @@ public final class NodeLog {
   /** Pairs of a send of this node that has not been read yet, and its receive. */
   final LongArrayList earlyChildren = new LongArrayList();
 
+  /** Pairs of a send of this node that had expired, and its receive. Only the latest are kept. */
+  final LongArrayList lateChildren = new LongArrayList();
+
   long nextBatch;
   boolean readable;
   public long latestClock;

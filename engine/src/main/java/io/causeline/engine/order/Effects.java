@@ -31,7 +31,8 @@ public final class Effects {
 
   /**
    * The path to the nearest effect that is a goal; empty if none is among the first few. A step's
-   * persistence callback is sought among {@code lookAhead} later records of its actor.
+   * persistence callback is sought among {@code lookAhead} later records of its actor. With 0,
+   * neither that nor a receive that came after its send's excerpt is sought.
    */
   public LongArrayList pathTo(long id, int limit, int lookAhead, Predicate<Vertex> goal) {
     LongArrayList path = new LongArrayList();
@@ -62,6 +63,9 @@ public final class Effects {
       }
       if (lookAhead > 0 && reached.size() < limit) {
         addCallbacks(at, lookAhead);
+        if (record.kept) {
+          addLateChildren(at);
+        }
       }
     }
     return -1;
@@ -75,6 +79,10 @@ public final class Effects {
       }
       later = effect.next;
     }
+  }
+
+  private void addLateChildren(int parent) {
+    graph.lateChildren(record.id).forEach((long child) -> add(child, parent));
   }
 
   private void add(long id, int parent) {
