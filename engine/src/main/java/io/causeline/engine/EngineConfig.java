@@ -9,12 +9,14 @@ import java.util.concurrent.Executor;
  * @param stepLogBytes heap for the step log; when it is used up, the log gets shorter
  * @param stepLogMicros how long the step log is kept if memory allows
  * @param searchBudget the most records that one search may visit
+ * @param chainEventsPerSecond what one clause's reports may hold; further violations get a gap
  * @param threads how many tasks the engine may give {@code executor} at once, counting the caller
  */
 public record EngineConfig(
     long stepLogBytes,
     long stepLogMicros,
     int searchBudget,
+    int chainEventsPerSecond,
     StateMemory stateMemory,
     int threads,
     Executor executor) {
@@ -22,22 +24,31 @@ public record EngineConfig(
   /** One thread, and all state on the heap. */
   public static EngineConfig inMemory(long stepLogBytes) {
     return new EngineConfig(
-        stepLogBytes, 60_000_000, 400_000, LongBuffer::allocate, 1, Runnable::run);
+        stepLogBytes, 60_000_000, 400_000, 5_000, LongBuffer::allocate, 1, Runnable::run);
   }
 
   public EngineConfig withStepLogMicros(long micros) {
-    return new EngineConfig(stepLogBytes, micros, searchBudget, stateMemory, threads, executor);
+    return new EngineConfig(
+        stepLogBytes, micros, searchBudget, chainEventsPerSecond, stateMemory, threads, executor);
   }
 
   public EngineConfig withSearchBudget(int budget) {
-    return new EngineConfig(stepLogBytes, stepLogMicros, budget, stateMemory, threads, executor);
+    return new EngineConfig(
+        stepLogBytes, stepLogMicros, budget, chainEventsPerSecond, stateMemory, threads, executor);
+  }
+
+  public EngineConfig withChainEventsPerSecond(int events) {
+    return new EngineConfig(
+        stepLogBytes, stepLogMicros, searchBudget, events, stateMemory, threads, executor);
   }
 
   public EngineConfig withStateMemory(StateMemory memory) {
-    return new EngineConfig(stepLogBytes, stepLogMicros, searchBudget, memory, threads, executor);
+    return new EngineConfig(
+        stepLogBytes, stepLogMicros, searchBudget, chainEventsPerSecond, memory, threads, executor);
   }
 
   public EngineConfig withThreads(int count, Executor on) {
-    return new EngineConfig(stepLogBytes, stepLogMicros, searchBudget, stateMemory, count, on);
+    return new EngineConfig(
+        stepLogBytes, stepLogMicros, searchBudget, chainEventsPerSecond, stateMemory, count, on);
   }
 }

@@ -35,8 +35,7 @@ final class Census {
       return OpenSince.UNKNOWN;
     }
     takenAt[partition.number] = through;
-    List<InstalledRule> lifelong =
-        plan.rules().stream().filter(rule -> plan.reach(rule) == Slot.FOREVER).toList();
+    List<InstalledRule> lifelong = plan.lifelongRules();
     if (lifelong.isEmpty()) {
       return OpenSince.UNKNOWN;
     }

@@ -35,7 +35,7 @@ final class Check {
   final boolean hasEarlierVariables;
 
   /** Events in chains. A rule that is broken all the time must not crowd out the others. */
-  final Budget chainBudget = new Budget(5_000, 5);
+  final Budget chainBudget;
 
   /** In a flood of suspects the first few say it all: one costs three seconds' worth. */
   final Budget suspectBudget = new Budget(1, 60);
@@ -56,7 +56,8 @@ final class Check {
       List<Slot> when,
       Slot target,
       @Nullable Slot unless,
-      @Nullable Slot historyUntil) {
+      @Nullable Slot historyUntil,
+      int chainEventsPerSecond) {
     this.index = index;
     this.installed = installed;
     this.rule = installed.rule();
@@ -66,6 +67,7 @@ final class Check {
     this.target = target;
     this.unless = unless;
     this.historyUntil = historyUntil;
+    this.chainBudget = new Budget(chainEventsPerSecond, 5);
     this.namedActors =
         clause.target().alternatives().stream()
             .map(Pattern::actor)

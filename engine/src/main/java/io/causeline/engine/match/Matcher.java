@@ -33,7 +33,7 @@ public final class Matcher {
   private static final int USUAL_SHARE = Keys.PARTITIONS / 5;
   private static final int HOLES_REMEMBERED = 64;
 
-  private final Plan plan = new Plan();
+  private final Plan plan;
   private final Partition[] partitions = new Partition[Keys.PARTITIONS];
   private final Watches watches = new Watches();
   private final ArrayDeque<Blanket> holes = new ArrayDeque<>();
@@ -46,7 +46,7 @@ public final class Matcher {
   private final Adoptions adoptions;
   private final GapBook gapBook;
   private final Collector collector;
-  private final Census census = new Census(plan);
+  private final Census census;
 
   public Matcher(
       EngineConfig config,
@@ -55,6 +55,8 @@ public final class Matcher {
       ActorIndex index,
       Coverage coverage,
       FleetGaps fleetGaps) {
+    plan = new Plan(config.chainEventsPerSecond());
+    census = new Census(plan);
     this.team = team;
     this.log = log;
     this.coverage = coverage;

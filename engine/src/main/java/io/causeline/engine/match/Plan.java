@@ -20,16 +20,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The installed rules as checks and slots. A rule that stays keeps its slots, and so its state. */
 final class Plan {
+  private final int chainEventsPerSecond;
   private final List<Slot> slots = new ArrayList<>();
   private final Map<String, Slot> byName = new HashMap<>();
   private final Map<Integer, List<Check>> bySerial = new HashMap<>();
   private List<InstalledRule> rules = List.of();
+  private List<InstalledRule> lifelongRules = List.of();
   private List<Check> checks = List.of();
   private Set<String> steppedKinds = Set.of();
   private int checksEver;
 
   /** As the ledger has it. */
   OpenSince openSince = OpenSince.UNKNOWN;
+
+  Plan(int chainEventsPerSecond) {
+    this.chainEventsPerSecond = chainEventsPerSecond;
+  }
 
   /** Returns whether any rule went away. */
   boolean install(List<InstalledRule> installed) {
@@ -62,6 +68,7 @@ final class Plan {
         }
       }
     }
+    lifelongRules = rules.stream().filter(rule -> reach(rule) == Slot.FOREVER).toList();
     return !checks.containsAll(before);
   }
 
@@ -105,7 +112,9 @@ final class Plan {
           clause.unless() == null
               ? null
               : slot(prefix + "unless", Part.UNLESS, clause.unless(), filing, lookBack);
-      Check check = new Check(checksEver++, installed, clause, when, target, unless, until);
+      Check check =
+          new Check(
+              checksEver++, installed, clause, when, target, unless, until, chainEventsPerSecond);
       slots.stream()
           .filter(slot -> slot.name.startsWith(prefix))
           .forEach(
@@ -145,6 +154,11 @@ final class Plan {
 
   List<InstalledRule> rules() {
     return rules;
+  }
+
+  /** The rules with a match that no time closes. */
+  List<InstalledRule> lifelongRules() {
+    return lifelongRules;
   }
 
   List<Check> checks() {

@@ -66,9 +66,12 @@ final class Monitors {
     this.twists = twists;
     this.dice = dice;
     longestWindow = RandomRules.WINDOW_TICKS_MAX * tickMicros;
-    EngineConfig config = EngineConfig.inMemory(64 << 20);
+    // A flood of reports is overload, which only a twist may bring.
+    EngineConfig config =
+        EngineConfig.inMemory(64 << 20).withChainEventsPerSecond(Integer.MAX_VALUE);
     if (twists.contains(Twist.SMALL_BUDGET)) {
-      config = config.withSearchBudget(dice.pick(2, 8, 30));
+      int budget = dice.pick(2, 8, 30);
+      config = config.withSearchBudget(budget).withChainEventsPerSecond(20 * budget);
     }
     if (twists.contains(Twist.SHORT_STEP_LOG)) {
       config = config.withStepLogMicros(tickMicros * dice.pick(10, 50));

@@ -21,6 +21,7 @@ enum Twist {
   SILENT_NODE(false),
   /** A second engine takes over every partition, from a snapshot or from standing by. */
   HAND_OVER(false),
+  /** Searches and reports soon reach their limits. */
   SMALL_BUDGET(true),
   SHORT_STEP_LOG(true),
   LOST_STEPS(true),
