@@ -44,6 +44,7 @@ export function coverageView() {
             after: String(position),
             limit: "500",
             chains: "false",
+            keys: "false",
           });
           for (const { gap } of page.changes) {
             gaps.set(gap.id, gap);

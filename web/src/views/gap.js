@@ -1,7 +1,9 @@
 import { get } from "../api.js";
 import { badge, facts, html, note, part, section } from "../dom.js";
-import { plural, values } from "../format.js";
+import { count, plural, values } from "../format.js";
 import { reportTable } from "./reports.js";
+
+const KEYS_LISTED = 100;
 
 /** @param {string} id @returns {View} */
 export function gapView(id) {
@@ -13,6 +15,13 @@ export function gapView(id) {
       page.update(await get(`gaps/${id}`, { chains: "false" }));
     },
   };
+}
+
+/** @param {Values[]} keys */
+function listed(keys) {
+  const shown = keys.slice(0, KEYS_LISTED).map((key) => `(${values(key)})`);
+  const rest = keys.length - shown.length;
+  return `${shown.join(", ")}${rest > 0 ? ` and ${count(rest)} more, which "causeline gaps ID --json" lists` : ""}`;
 }
 
 /** @param {Gap} gap */
@@ -27,7 +36,7 @@ function draw(gap) {
         From: gap.from,
         To: gap.to ?? "still open",
         Nodes: gap.nodes?.join(", ") ?? "all",
-        Keys: gap.keys?.map((key) => `(${values(key)})`).join(", ") ?? (gap.keyRanges ? "" : "all"),
+        Keys: gap.keys ? listed(gap.keys) : gap.keyRanges ? "" : "all",
         "Key ranges": gap.keyRanges?.join(", "),
         Id: html("code", {}, gap.id),
       }),

@@ -9,13 +9,16 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * The body of one webhook call. It holds ids and no chains, so that a flood stays small.
+ * The body of one webhook call. It holds no chains and no keys, so that a flood stays small.
  *
  * @param text the whole in a few lines, for a person
  */
 record Notification(int version, String text, List<Group> reports, List<Gap> gaps) {
   private static final int VERSION = 1;
   private static final int TEXT_LINES = 10;
+
+  /** A receiver refuses a body past its limit, often 1 MB, each time that it is sent again. */
+  private static final int GAPS_WHEN_FULL = 400;
 
   /** The reports of one clause, with the summary of the first. */
   record Group(String rule, int clause, String summary, List<String> ids) {}
@@ -35,7 +38,11 @@ record Notification(int version, String text, List<Group> reports, List<Gap> gap
     }
 
     void add(Gap gap) {
-      gaps.put(gap.id(), gap.withSuspects(List.of()));
+      gaps.put(gap.id(), gap.withSuspects(List.of()).withKeys(null));
+    }
+
+    boolean isFull() {
+      return gaps.size() >= GAPS_WHEN_FULL;
     }
 
     Notification build() {

@@ -1,5 +1,7 @@
 package io.causeline.api;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.causeline.api.export.Export;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,7 +90,16 @@ final class ReadRoutes {
   }
 
   private void gaps(Context http) {
-    answer(http, feed.gapsAfter(after(http), Query.limit(http, PAGE_USUAL, PAGE_MOST)));
+    Page page = feed.gapsAfter(after(http), Query.limit(http, PAGE_USUAL, PAGE_MOST));
+    answer(http, "false".equals(http.queryParam("keys")) ? withoutKeys(page) : page);
+  }
+
+  private static Page withoutKeys(Page gaps) {
+    List<Change> changes =
+        gaps.changes().stream()
+            .map(it -> new Change(it.position(), null, requireNonNull(it.gap()).withKeys(null)))
+            .toList();
+    return new Page(changes, gaps.next(), gaps.more());
   }
 
   private void gap(Context http) {

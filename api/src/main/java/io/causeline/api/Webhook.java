@@ -82,7 +82,7 @@ final class Webhook implements Runnable {
       throws InterruptedException, IOException, ExecutionException, TimeoutException {
     Notification.Builder gathered = new Notification.Builder();
     long position = position();
-    for (int pages = 0; pages < PAGES_PER_CALL; pages++) {
+    for (int pages = 0; pages < PAGES_PER_CALL && !gathered.isFull(); pages++) {
       Page page = feed.after(position, PAGE, Duration.ZERO);
       page.changes().forEach(change -> gather(change, gathered));
       position = page.next();

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -142,23 +143,10 @@ class ApiTest {
   void webhookRetriesAndGroupsAFlood() throws Exception {
     BlockingQueue<Notification> calls = new LinkedBlockingQueue<>();
     AtomicInteger attempts = new AtomicInteger();
-    HttpServer receiver = HttpServer.create(TestMonitor.ANY_PORT, 0);
-    receiver.createContext(
-        "/",
-        exchange -> {
-          Notification body = Json.MAPPER.readValue(exchange.getRequestBody(), Notification.class);
-          boolean accept = attempts.incrementAndGet() > 1;
-          exchange.sendResponseHeaders(accept ? 204 : 500, -1);
-          exchange.close();
-          if (accept) {
-            calls.add(body);
-          }
-        });
-    receiver.start();
+    HttpServer receiver = receiver(calls, body -> attempts.incrementAndGet() > 1);
     monitor.store(
         Samples.reports(10_000, 1000, "flood"), Samples.gap("g1", true, List.of("flood")));
-    try (ApiServer unused =
-        monitor.serve(URI.create("http://127.0.0.1:" + receiver.getAddress().getPort()))) {
+    try (ApiServer unused = monitor.serve(urlOf(receiver))) {
       Notification first = calls.take();
       assertThat(first.reports())
           .filteredOn(group -> group.rule().equals("flood"))
@@ -173,6 +161,66 @@ class ApiTest {
     } finally {
       receiver.stop(0);
     }
+  }
+
+  @Test
+  void aFloodOfGapsDoesNotBlockAWebhookThatTakesAMegabyte(@TempDir Path own) throws Exception {
+    BlockingQueue<Notification> calls = new LinkedBlockingQueue<>();
+    HttpServer receiver = receiver(calls, body -> body.length < 1 << 20);
+    List<String> rules = IntStream.range(0, 50).mapToObj(at -> "a-rule-with-a-name-" + at).toList();
+    try (TestMonitor flooded = new TestMonitor(own)) {
+      flooded.store(List.of(), Samples.keyedGap("keys", 70_000));
+      flooded.store(
+          List.of(),
+          IntStream.range(0, 1000)
+              .mapToObj(at -> Samples.gap("g" + at, false, rules))
+              .toArray(Gap[]::new));
+      flooded.store(Samples.reports(0, 1, "behind-them"));
+      try (ApiServer unused = flooded.serve(urlOf(receiver))) {
+        List<Gap> gaps = new ArrayList<>();
+        Notification call;
+        do {
+          call = calls.take();
+          gaps.addAll(call.gaps());
+        } while (call.reports().isEmpty());
+
+        assertThat(gaps.stream().map(Gap::id).distinct()).hasSize(1001);
+      }
+    } finally {
+      receiver.stop(0);
+    }
+  }
+
+  /** Keeps the calls that it accepts. */
+  private static HttpServer receiver(BlockingQueue<Notification> calls, Predicate<byte[]> accepts)
+      throws IOException {
+    HttpServer receiver = HttpServer.create(TestMonitor.ANY_PORT, 0);
+    receiver.createContext(
+        "/",
+        exchange -> {
+          byte[] body = exchange.getRequestBody().readAllBytes();
+          boolean accept = accepts.test(body);
+          exchange.sendResponseHeaders(accept ? 204 : 500, -1);
+          exchange.close();
+          if (accept) {
+            calls.add(Json.MAPPER.readValue(body, Notification.class));
+          }
+        });
+    receiver.start();
+    return receiver;
+  }
+
+  private static URI urlOf(HttpServer receiver) {
+    return URI.create("http://127.0.0.1:" + receiver.getAddress().getPort());
+  }
+
+  @Test
+  void theListOfGapsCanLeaveOutKeys() throws IOException {
+    monitor.store(List.of(), Samples.keyedGap("keyed", 2));
+    String path = "GET /api/v1/gaps?after=" + (monitor.ledger().view().sequence() - 1);
+
+    assertThat(ask(path, "")).contains("\"keys\"");
+    assertThat(ask(path + "&keys=false", "")).contains("\"keyed\"").doesNotContain("\"keys\"");
   }
 
   @Test

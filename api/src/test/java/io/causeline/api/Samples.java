@@ -68,6 +68,14 @@ final class Samples {
         List.of());
   }
 
+  static Gap keyedGap(String id, int keys) {
+    return gap(id, false, List.of("keyed"))
+        .withKeys(
+            IntStream.range(0, keys)
+                .mapToObj(at -> Map.<String, Object>of("shipment", at))
+                .toList());
+  }
+
   private static Event event(
       String id,
       Event.Kind kind,
