@@ -2,18 +2,32 @@
 groups:
   - name: causeline
     rules:
+      # increase() does not see a count that is above 0 in its first scrape.
       - alert: CauselineViolation
-        expr: max by (rule) (increase(causeline_verdicts_total{verdict="violated"}[5m])) > 0
+        expr: |
+          max by (rule) (increase(causeline_verdicts_total{verdict="violated"}[5m])) > 0
+            or (max by (rule) (causeline_verdicts_total{verdict="violated"}) > 0
+              unless on (rule) causeline_verdicts_total offset 5m)
         labels: {severity: page}
         annotations:
           summary: "Rule {{ $labels.rule }} was broken. See: causeline reports --rule {{ $labels.rule }}"
 
+      # Monitors that check nothing still hold the lag under 10 s, with gaps.
       - alert: CauselineNotChecking
-        expr: min(causeline_checked_lag_seconds) > 10 or absent(causeline_ready == 1)
+        expr: min(causeline_checked_lag_seconds) > 5 or absent(causeline_ready == 1)
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "Violations are not being reported in time. See: causeline status"
+
+      # What is skipped or shed need not show as an open gap, or among the unchecked triggers.
+      - alert: CauselineOverloaded
+        expr: |
+          max(increase(causeline_monitor_skips_total[5m])) > 0
+            or max(max_over_time(causeline_monitor_partitions_shed[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The monitors are giving up checking to keep pace. See: causeline gaps"
 
       - alert: CauselineOpenGap
         expr: max(causeline_open_gaps) > 0

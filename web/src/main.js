@@ -9,8 +9,8 @@ import { reportsView } from "./views/reports.js";
 
 const REFRESH_MS = 1500;
 
-/** Every violation is promised within this time, so a longer lag is shown as a fault. */
-const PROMISED_LAG_MS = 10_000;
+/** Monitors that check nothing still hold the lag under 10 s, with gaps. So less is a fault too. */
+const HEALTHY_LAG_MS = 5_000;
 
 /** @param {string} selector */
 function find(selector) {
@@ -38,7 +38,7 @@ function route() {
 /** @param {Status} status */
 function showHealth(status) {
   const lag = status.checkedThrough && millis(status.now) - millis(status.checkedThrough);
-  const late = typeof lag !== "number" || lag > PROMISED_LAG_MS || status.problem;
+  const late = typeof lag !== "number" || lag > HEALTHY_LAG_MS || status.problem;
   show(find("#health"), [
     status.openGaps > 0 && badge(plural(status.openGaps, "open gap"), "doubt"),
     badge(
