@@ -46,23 +46,8 @@ import java.util.function.LongSupplier;
 public final class Monitor implements AutoCloseable {
   private static final int SEGMENT_BYTES = 8 << 20;
 
-  /** The log's memory is off the heap, but sized by it, so that one setting sizes a monitor. */
-  private static final double LOG_MEMORY_SHARE = 0.125;
-
-  private static final long LOG_MEMORY_BYTES_MAX = 512 << 20;
-
-  /** Off the heap, and taken only as it is needed. */
-  private static final double STATE_MEMORY_SHARE = 0.25;
-
-  /**
-   * The step log gets this share of a small heap, and of a large one all that the rest can spare.
-   */
-  private static final double STEP_LOG_HEAP_SHARE = 0.4;
-
-  private static final double STEP_LOG_LARGE_HEAP_SHARE = 0.75;
-  private static final long OTHER_HEAP_BYTES = 800 << 20;
-
   private final MonitorConfig config;
+  private final MemoryPlan memory = MemoryPlan.ofThisProcess();
   private final Counters counters = new Counters();
   private final ClusterClock clock = new ClusterClock(Monitor::monotonic);
   private final Workers workers = new Workers(counters);
@@ -100,6 +85,7 @@ public final class Monitor implements AutoCloseable {
 
   private void open() throws IOException {
     lockFolder();
+    memory.warnIfTooLarge();
     Path credentials = config.credentials();
     Transport transport =
         keep(
@@ -200,12 +186,11 @@ public final class Monitor implements AutoCloseable {
   }
 
   private BatchLog openLog() throws IOException {
-    long memory = Math.min(LOG_MEMORY_BYTES_MAX, heapShare(LOG_MEMORY_SHARE));
     return new BatchLog(
         new DiskSegments(config.dir().resolve("log")),
         new BatchLog.Limits(
             SEGMENT_BYTES,
-            Math.max(2L * SEGMENT_BYTES, Math.min(memory, config.logBytes())),
+            Math.max(2L * SEGMENT_BYTES, Math.min(memory.batchLogBytes(), config.logBytes())),
             config.logBytes()));
   }
 
@@ -213,15 +198,9 @@ public final class Monitor implements AutoCloseable {
     SpillingState state =
         keep(
             new SpillingState(
-                config.dir().resolve("state"),
-                heapShare(STATE_MEMORY_SHARE),
-                config.stateBytes(),
-                counters));
+                config.dir().resolve("state"), memory.stateBytes(), config.stateBytes(), counters));
     EngineConfig engine =
-        EngineConfig.inMemory(
-                Math.max(
-                    heapShare(STEP_LOG_HEAP_SHARE),
-                    heapShare(STEP_LOG_LARGE_HEAP_SHARE) - OTHER_HEAP_BYTES))
+        EngineConfig.inMemory(memory.stepLogBytes())
             .withThreads(config.threads(), workers.pool("engine", config.threads()));
     Executor writer = workers.droppingWhenBehind("checkpoints", 4);
     return new Checker(
@@ -241,9 +220,5 @@ public final class Monitor implements AutoCloseable {
 
   private static long wallClock() {
     return Times.micros(Instant.now());
-  }
-
-  private static long heapShare(double share) {
-    return (long) (Runtime.getRuntime().maxMemory() * share);
   }
 }

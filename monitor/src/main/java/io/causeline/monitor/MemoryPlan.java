@@ -1,0 +1,67 @@
+package io.causeline.monitor;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How a monitor divides its memory. What lies off the heap is sized by the heap too, so that one
+ * setting sizes a monitor.
+ *
+ * @param machineBytes the machine's memory, or the container's limit
+ */
+record MemoryPlan(long heapBytes, long machineBytes) {
+  private static final Logger LOG = LoggerFactory.getLogger(MemoryPlan.class);
+
+  private static final long BATCH_LOG_BYTES_MAX = 512 << 20;
+  private static final long OTHER_HEAP_BYTES = 800 << 20;
+
+  /** Classes, compiled code, threads, sockets and the ledger's database. */
+  private static final long OTHER_NATIVE_BYTES = 400 << 20;
+
+  /** The collector's tables take about this share of the heap's size. */
+  private static final double COLLECTOR_SHARE = 0.05;
+
+  static MemoryPlan ofThisProcess() {
+    return new MemoryPlan(
+        Runtime.getRuntime().maxMemory(),
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+  }
+
+  /** On the heap: a share of a small one, and of a large one all that the rest can spare. */
+  long stepLogBytes() {
+    return Math.max(ofHeap(0.4), ofHeap(0.75) - OTHER_HEAP_BYTES);
+  }
+
+  /** Off the heap. */
+  long batchLogBytes() {
+    return Math.min(BATCH_LOG_BYTES_MAX, ofHeap(0.125));
+  }
+
+  /**
+   * Off the heap, and taken only as it is needed. State that the machine has no room for goes to a
+   * file, which is slower, but does not get the process killed.
+   */
+  long stateBytes() {
+    return Math.max(0, Math.min(ofHeap(0.25), spareBytes()));
+  }
+
+  void warnIfTooLarge() {
+    if (spareBytes() < 0) {
+      LOG.warn(
+          "a heap of {} MB is too large for {} MB of memory: the system may kill this monitor when"
+              + " the heap fills. Lower -Xmx",
+          heapBytes >> 20,
+          machineBytes >> 20);
+    }
+  }
+
+  private long spareBytes() {
+    return machineBytes - ofHeap(1 + COLLECTOR_SHARE) - batchLogBytes() - OTHER_NATIVE_BYTES;
+  }
+
+  private long ofHeap(double share) {
+    return (long) (heapBytes * share);
+  }
+}

@@ -1,0 +1,24 @@
+package io.causeline.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class MemoryPlanTest {
+  private static final long GB = 1 << 30;
+
+  @Test
+  void stateGetsAQuarterOfTheHeapsSizeIfTheMachineHasRoom() {
+    assertThat(new MemoryPlan(4 * GB, 10 * GB).stateBytes()).isEqualTo(GB);
+    assertThat(new MemoryPlan(5 * GB, 8 * GB).stateBytes()).isEqualTo(5 * GB / 4);
+  }
+
+  @Test
+  void aLargeHeapSendsStateToItsFileAndNotPastTheMachinesMemory() {
+    MemoryPlan tight = new MemoryPlan(6 * GB, 8 * GB);
+
+    assertThat(tight.stateBytes()).isPositive();
+    assertThat(6 * GB + tight.batchLogBytes() + tight.stateBytes()).isLessThan(15 * GB / 2);
+    assertThat(new MemoryPlan(8 * GB, 8 * GB).stateBytes()).isZero();
+  }
+}
