@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -84,6 +86,8 @@ final class MonitorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    // gRPC logs through the JDK, and tells of its native code at every start.
+    Logger.getLogger("").setLevel(Level.WARNING);
     Monitor monitor;
     try {
       String host = Objects.requireNonNullElse(bind, address.host());
