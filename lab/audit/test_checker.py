@@ -48,7 +48,8 @@ class CheckerTest(unittest.TestCase):
     """Three monitors are polled each second. A gap appears at second 10, and a report at 20."""
 
     def setUp(self) -> None:
-        self.verdict: Json = dict.fromkeys(FIGURES + WRONG, 0) | {"violations": 100, "details": []}
+        self.verdict: Json = dict.fromkeys(FIGURES + WRONG, 0)
+        self.verdict |= {"violations": 100, "details": [], "lateSpans": []}
         self.outages: list[tuple[float, float]] = []
         self.versions = {"g1": {"gap": gap()}, "r1": {"report": report()}}
         self.lines: list[Json] = [
@@ -104,6 +105,14 @@ class CheckerTest(unittest.TestCase):
             self.verdict[name] = 1
             self.expect("ground-truth")
             self.verdict[name] = 0
+
+    def test_outage_excuses_only_what_was_late_within_it(self) -> None:
+        self.lose_majority()
+        self.verdict |= {"late": 1, "lateSpans": [{"settledAt": at(35), "seenAt": at(99)}]}
+        self.expect()
+        for settled, seen in [(5, 16), (29, 75), (60, 101)]:
+            self.verdict["lateSpans"] = [{"settledAt": at(settled), "seenAt": at(seen)}]
+            self.expect("ground-truth")
 
     def test_report_denied(self) -> None:
         self.add("report", 30, id="r", code=404, error="no such report")
@@ -191,15 +200,26 @@ class CheckerTest(unittest.TestCase):
         self.add("feed", END + 1, after=2, changes=[[3, "g2"]], next=3, more=False)
         self.expect("gaps-are-prompt")
 
-    def test_only_lifelong_rules_reach_back_over_a_shipments_life(self) -> None:
+    def test_gap_may_reach_back_over_the_longest_window_of_its_rules(self) -> None:
         self.add("feed", END + 1, after=2, changes=[[3, "g2"]], next=3, more=False)
-        lifelong = ["picked-up", "billed-as-debited"]
-        for rules, earliest in [(lifelong, 9), ([*lifelong, "paid"], 29)]:
+        for rules, earliest in [
+            (["picked-up", "claim-closed"], 9),
+            (["paid"], 29),
+            (["paid-release"], 59),
+            (["right-truck"], 89),
+        ]:
             late = gap(id="late", rules=rules, to=at(END))
             self.versions["g2"] = {"gap": late | {"from": at(earliest + 1)}}
             self.expect()
             self.versions["g2"] = {"gap": late | {"from": at(earliest - 1)}}
             self.expect("gaps-are-prompt")
+
+    def test_gap_may_not_be_widened_into_the_past(self) -> None:
+        self.add("feed", END + 1, after=2, changes=[[3, "g2"]], next=3, more=False)
+        self.versions["g2"] = {"gap": gap(to=at(7))}
+        self.expect()
+        self.versions["g2"] = {"gap": gap(**{"from": at(3)})}
+        self.expect("gaps-are-prompt")
 
     def test_faultless_run_may_have_only_close_calls(self) -> None:
         self.expect_of_faultless_run("no-gap")

@@ -132,7 +132,7 @@ def parser() -> argparse.ArgumentParser:
         "--window",
         type=float,
         default=WINDOW_SECONDS,
-        help="the rules' longest time window, in seconds (%(default)s)",
+        help="the longest time window of your own rules, in seconds (%(default)s)",
     )
 
     command = commands.add_parser("suite", help="run fault scenarios on this machine")

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from . import safety
 from .client import Json
-from .history import History
+from .history import History, unix
 from .timing import Timing
 
 SHOWN = 5
@@ -75,10 +75,15 @@ def check_no_gap(history: History, verdict: Json) -> dict[str, list[str]]:
 
 
 def ground_truth(timing: Timing, verdict: Json) -> Iterator[str]:
-    """`verify` does not know of outages, so with one its `late` gives way to the record's checks."""
-    wrong = [name for name in WRONG + (() if timing.outages else ("late",)) if verdict[name]]
-    if wrong:
-        yield ", ".join(f"{name} {verdict[name]}" for name in wrong)
+    """`verify` does not know of outages, so what it finds late within one is taken off its count."""
+    wall = timing.history.wall
+    excused = sum(
+        timing.excused(unix(span["settledAt"]) - wall, unix(span["seenAt"]) - wall)
+        for span in verdict["lateSpans"]
+    )
+    counts = {name: verdict[name] for name in WRONG} | {"late": verdict["late"] - excused}
+    if any(counts.values()):
+        yield ", ".join(f"{name} {count}" for name, count in counts.items() if count)
         yield from map(str, verdict["details"])
     if verdict["violations"] < 100:
         yield f"the run had only {verdict['violations']} violations"

@@ -1,19 +1,17 @@
 """Promises about time, which are suspended only while the tester has taken the majority away."""
 
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .history import History, unix
 from .safety import where
+from .windows import REFERENCE_WINDOWS
 
 PROMISED_SECONDS = 10
 IN_FLIGHT_SECONDS = 1
 RECOVERY_SECONDS = 30
 WINDOW_SECONDS = 60
-LIFELONG_RULES = {"picked-up", "billed-as-debited"}
-"""The reference rules whose window is closed by their `history`, and not by a time."""
-LIFE_SECONDS = 80
-"""The reference load's longest shipment waits 71 s for its truck, and ends within 8.5 s more."""
 
 
 @dataclass(frozen=True)
@@ -24,7 +22,7 @@ class Timing:
     recovery: float
     """How long after an outage the cluster may take to keep its promises again."""
     window: float
-    """The longest time from a trigger to its verdict under all but the lifelong rules."""
+    """The longest time from a trigger to its verdict under a rule with no known window."""
 
     def excused(self, start: float, end: float) -> bool:
         return any(
@@ -49,17 +47,20 @@ class Timing:
                 yield f"checkedThrough stood at {through:.1f} until {until:.1f}"
 
     def gaps_are_prompt(self) -> Iterator[str]:
-        """A new gap may not reach behind `checkedThrough` by more than its rules' window."""
+        """No gap, new or widened, may reach behind `checkedThrough` by more than its rules need."""
         for gap_id, sightings in self.history.gaps.items():
-            first = sightings[0]
-            through = self.history.checked_through.before(first.sent - PROMISED_SECONDS)
-            start = self.history.time(first.item["from"])
-            lifelong = set(first.item["rules"]) <= LIFELONG_RULES
-            if start < through - (LIFE_SECONDS if lifelong else self.window):
-                yield (
-                    f"gap {gap_id} starts at {start:.1f} but came at {first.got:.1f}, with "
-                    f"checkedThrough past {through:.1f}: {first.item['reason']}"
-                )
+            earliest = math.inf
+            for seen in sightings:
+                start = self.history.time(seen.item["from"])
+                through = self.history.checked_through.before(seen.sent - PROMISED_SECONDS)
+                window = max(REFERENCE_WINDOWS.get(r, self.window) for r in seen.item["rules"])
+                if start < min(earliest, through - window):
+                    yield (
+                        f"gap {gap_id} starts at {start:.1f} but came at {seen.got:.1f}, with "
+                        f"checkedThrough past {through:.1f} and a window of {window} s: "
+                        f"{seen.item['reason']}"
+                    )
+                earliest = min(earliest, start)
 
     def gaps_close(self) -> Iterator[str]:
         for gap_id, sightings in self.history.gaps.items():
