@@ -41,6 +41,7 @@ final class Wheel {
     if (ticks.isEmpty() || ticks.firstLong() > tick) {
       return null;
     }
+    recent[placeOf(ticks.firstLong())] = null;
     recentTicks[placeOf(ticks.firstLong())] = 0;
     return keysByTick.remove(ticks.dequeueLong());
   }
@@ -53,6 +54,7 @@ final class Wheel {
   void clear() {
     keysByTick.clear();
     ticks.clear();
+    Arrays.fill(recent, null);
     Arrays.fill(recentTicks, 0);
   }
 }
