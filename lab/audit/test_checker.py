@@ -7,6 +7,7 @@ from typing import Any
 from audit.checker import CLOSE_CALL, FIGURES, WRONG, check, check_no_gap
 from audit.client import Json
 from audit.history import History
+from audit.overload import checking_rate, new_keys_are_checked
 from audit.timing import Timing
 
 WALL = 1_800_000_000
@@ -232,6 +233,30 @@ class CheckerTest(unittest.TestCase):
         self.expect_of_faultless_run()
         self.verdict["uncheckedShare"] = 1e-5
         self.expect_of_faultless_run("close-calls-are-rare")
+
+    def test_after_an_overload_a_gap_may_name_only_old_shipments(self) -> None:
+        cases: list[tuple[Json, int]] = [
+            ({"to": at(30)}, 0),
+            ({"keys": [{"s": 1}]}, 0),
+            ({"keys": [{"s": 1}, {"s": 2}]}, 1),
+            ({"keys": [{"b": 1}]}, 1),
+            ({"keys": [{"s": 1}], "keyRanges": [{}]}, 1),
+            ({"nodes": ["n"]}, 1),
+            ({"to": None}, 1),
+        ]
+        for changes, breaches in cases:
+            self.versions["g1"] = {"gap": gap(to=at(40)) | changes}
+            self.assertEqual(len(list(new_keys_are_checked(self.history(), 31))), breaches)
+
+    def test_messages_of_shed_partitions_are_not_checked(self) -> None:
+        for call in self.calls("status", 0, END):
+            call["figures"] = {
+                "messagesCheckedTotal": 1000 * call["sent"],
+                "partitionsActing": 20,
+                "partitionsShed": 15 if call["sent"] >= 50 else 0,
+            }
+        self.assertEqual(checking_rate(self.history(), 10, 40), 1000)
+        self.assertEqual(checking_rate(self.history(), 60, 90), 250)
 
     def test_gap_left_open(self) -> None:
         self.versions["g1"] = {"gap": gap(to=None)}

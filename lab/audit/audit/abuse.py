@@ -9,6 +9,7 @@ from pathlib import Path
 
 from .client import tls_context
 from .cluster import Cluster
+from .overload import checking_rate, new_keys_are_checked
 from .trial import Trial
 
 REFERENCE_RULES = (
@@ -30,24 +31,19 @@ def burst(trial: Trial) -> None:
     trial.load(100, *shape, "--threads", "4")
     trial.judge()
     trial.expect("overloaded", bool(trial.history.gaps), "the monitors were not too small")
-    trial.expect_gaps_end_by(80)
+    late_gaps = new_keys_are_checked(trial.history, trial.began + 80)
+    trial.outcome.breaches["new-keys-are-checked"] = list(late_gaps)
     rate = trial.last_line("sim.log")["messagesPerSecond"]
     planned = 150_000 * (70 + 10 * 30) / 100
     trial.expect("traffic-unaffected", rate >= 0.95 * planned, f"{rate} of {planned} a second")
-    before, during = checking_rate(trial, 25, 40), checking_rate(trial, 40, 70)
-    best = max(checking_rate(trial, start, start + 10) for start in range(0, 90, 2))
+
+    def checked(start: int, end: int) -> int:
+        return checking_rate(trial.history, trial.began + start, trial.began + end)
+
+    before, during = checked(25, 40), checked(40, 70)
+    best = max(checked(start, start + 10) for start in range(0, 90, 2))
     trial.outcome.figures |= {"checkedBefore": before, "checkedInBurst": during, "best": best}
     trial.expect("checking-goes-on", during >= 0.8 * best, f"{during} a second against {best}")
-
-
-def checking_rate(trial: Trial, start: float, end: float) -> int:
-    """Messages a second by the monitors' own count, in which each counts every message it reads."""
-
-    def checked_by(second: float) -> int:
-        early = (call for call in trial.history.healthy if call["got"] < trial.began + second)
-        return max(int((call["figures"] or {}).get("messagesCheckedTotal", 0)) for call in early)
-
-    return round((checked_by(end) - checked_by(start)) / (end - start))
 
 
 def flood(trial: Trial) -> None:
