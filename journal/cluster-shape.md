@@ -69,21 +69,55 @@ regression, but in three side-by-side runs at a tenth of the load the later buil
 the pinning, or something that shows only at full scale. On 8-core machines there was no gap, even with two monitors
 killed. The current figures are in [docs/performance.md](../docs/performance.md).
 
-## What is left to try
-
-- **Index on three monitors, not five.** The other two would only store bytes. That saves up to 40% of reading, at the
-  price of a replay at some takeovers.
-- **Let agents mark a record's partitions,** so that a monitor need not bind patterns for keys that it does not hold.
-- **Keep joined values in the cell,** so that a verdict never reads a cold record.
-- **Divide the step log,** as first planned. Only that lifts the limit of one monitor's intake, which is what a tenfold
-  burst runs into.
-
 ## Two cores, pinned
 
 With the tunnels on other cores, five monitors pinned to two cores each held the reference load with no gap for about
 95 s. They did it by dropping their standby copies and handing partitions to each other, always saturated. Adopting a
 partition means reading the step log again for it (15% of one profile), so the relief cost as much as it gave, and they
 began to skip. Nothing false was reported and nothing was missed, but 47% of the run's triggers were unchecked.
+
+## Two cores, at last
+
+Four changes together brought the load onto true 2-core machines. None was enough alone.
+
+| Change | Worth |
+|---|---|
+| [Overlap the engine's cache misses](cache-misses.md) | 15% of the engine |
+| [Keep state out of the mapped file](state-in-memory.md) | The difference between collapse and no gap on 8 GB |
+| [Give up standby copies by measured capacity](overload.md), and take them back only with idle time | A slow host stays current for its own keys |
+| [G1](monitor-jvm.md), and [fewer ledger rounds](ledger-rounds.md) | No pause long enough to look like a death |
+
+A monitor then needs about 1.35 cores, and hosts of one kind differ by 1.6 times. So there is no slack: in the first such run four of
+five had dropped their standby copies at the peak. A ramp of 40 s was too short for the compiler, which takes 20 to 29 core-seconds,
+and 90 s was enough.
+
+## The tenfold burst
+
+The goal is 15 million messages a second on 40 cores. One engine needs 620 ns a message, which is 9.3 cores on each of five 8-core
+monitors before the network. So it cannot pass, and the runs only show how it fails.
+
+| Attempt | Result |
+|---|---|
+| Skip time, and shed at most half the keys | The monitors fell 70 s behind |
+| One capacity for each monitor, and a leader that flags for all (044867a) | `checkedThrough` stayed within 10 s. 11 of 12 partitions were shed, and time was skipped as well. Skips went on for 20 s after the burst, and shedding for 35 s |
+
+The second run's profile, from two monitors:
+
+- **Step windows took 35 and 55% of the engine's workers,** nearly all in searches, though one partition in 12 was left. A burst puts
+  ten times the records between a release and its truck's steps.
+- **The one network thread was saturated, half of it in TLS.** Each monitor takes in the fleet's whole stream and relays its fifth
+  four times. Heartbeats and acknowledgements were late, so agents failed over, and handshakes took nearly as much again.
+- With everything shed, the best monitor read 3.6 million messages a second.
+
+`verify` did not finish that run in 8 minutes: it tried every gap of a trigger's time, and there were 17,000.
+
+## What is left to try
+
+- **Divide the step log,** as first planned. Only that lifts the limit of one monitor's intake, which is what the burst runs into.
+- **Index on three monitors, not five.** The other two would only store bytes. That saves up to 40% of reading, at the
+  price of a replay at some takeovers.
+- **Let agents mark a record's partitions,** so that a monitor need not bind patterns for keys that it does not hold.
+- **A network thread for each peer, and native TLS.**
 
 ## A thousand machines
 
@@ -99,4 +133,6 @@ The rehearsal on 100 machines passed with no gap. The run on 1,000 did not, and 
 - `verify` needs minutes for that many reports and gaps, and was stopped unfinished after 170 s, when the machines had
   to be returned. So the run has no verdict.
 
-A second try should first replace the machines with bad links, and keep time for `verify` after the others are gone.
+A second try should first replace the machines with bad links, and keep time for `verify` after the others are gone. It was not
+made: it costs over 300 core-hours, and fewer were left. What a monitor sees of a large fleet is its connections and their small
+batches, so 1,000 simulated nodes were run on ten machines instead. That passed, at 1.11 times the cost of 40 nodes.
