@@ -28,24 +28,33 @@ final class Overload {
 
   private static final double BUSY_SHARE_AIMED_AT = 0.9;
 
-  /** At this pace the stretches between skips are long enough to settle most matches. */
-  private static final double SKIPPING_PAYS_PACE = 0.6;
+  /**
+   * A copy is dear to fetch, and a short stretch may be a lull. So copies come back at once only as
+   * far as they leave this much room, and otherwise on the evidence of a long stretch.
+   */
+  private static final double AMPLE_BUSY_SHARE = 0.5;
+
+  private static final long LONG_STRETCH_MICROS = 10_000_000;
+
+  /** Shedding spares matching but not reading, so it cannot make up for a pace below this. */
+  private static final double SHEDDING_HELPS_PACE = 1.0 / 3;
 
   /** A lag that will be made up this soon is not worth a skip, which flags every open match. */
   private static final long CATCH_UP_MICROS = 5_000_000;
 
   private static final long RECOVERY_MICROS = 45_000_000;
 
-  /** Until then the pace says little: the code is cold, and the agents are still returning. */
-  private static final long RECOVERY_PATIENCE_MICROS = 20_000_000;
+  /** Until then the pace of an engine that has never been current says little: its code is cold. */
+  private static final long COLD_PATIENCE_MICROS = 20_000_000;
 
   /** After an outage the pace is uneven, as agents return and partitions are adopted. */
   private static final long RECOVERY_STRETCH_MICROS = 4_000_000;
 
   private final Pace pace = new Pace();
+  private final Pace longPace = new Pace();
   private int capacity = Keys.PARTITIONS;
   private boolean shedding;
-  private double paceBeforeShedding;
+  private boolean warm;
   private boolean sheddingIsFutile;
 
   /** How many partitions this monitor can afford to work on. */
@@ -60,6 +69,7 @@ final class Overload {
 
   void idled(long micros) {
     pace.idled(micros);
+    longPace.idled(micros);
   }
 
   /** Returns the time to skip to, or 0. */
@@ -74,6 +84,7 @@ final class Overload {
     boolean measured = pace.measure(load.now(), load.position(), load.progress(), stretch);
     boolean busy = pace.busyShare() >= BUSY_SHARE;
     if (measured && !busy && lag < CALM_LAG_MICROS) {
+      warm = true;
       takeBack(load);
     }
     boolean judged = busy && pace.known();
@@ -87,7 +98,7 @@ final class Overload {
     if (judged && lag > SKIP_LAG_MICROS) {
       long time = Math.max(CATCH_UP_MICROS, RECOVERY_MICROS - load.sinceOutage());
       boolean catchesUp = (bestPace - 1) * (double) time > (double) (lag - SKIP_LAG_MICROS);
-      return catchesUp || load.sinceOutage() < RECOVERY_PATIENCE_MICROS
+      return catchesUp || (!warm && load.sinceOutage() < COLD_PATIENCE_MICROS)
           ? 0
           : skip(load, load.now() - load.now() % BatchHeader.EPOCH_MICROS);
     }
@@ -97,13 +108,10 @@ final class Overload {
     return 0;
   }
 
-  /**
-   * Lets the copies go if that is due, and returns by what factor the partitions are fewer. It
-   * keeps its own share even while others act for that, so as to take it back.
-   */
+  /** Lets the copies go if that is due, and returns by what factor the partitions are fewer. */
   private double lighten(Load load) {
     int working = working(load);
-    int kept = Math.max(load.acting(), load.share());
+    int kept = kept(load);
     boolean losesGround = pace.value() < 1 && load.lag() > LIGHTEN_LAG_MICROS;
     if (!losesGround || working <= kept || waitMicros(load, pace.value()) <= LIGHTEN_WAIT_MICROS) {
       return 1;
@@ -119,8 +127,8 @@ final class Overload {
     boolean due =
         load.lag() > (load.peerHasRoom() ? HELP_AWAITED_LAG_MICROS : SHED_LAG_MICROS)
             && (shedding || waitMicros(load, bestPace) > SHED_WAIT_MICROS);
-    if (due && fewer < working && !sheddingIsFutile) {
-      paceBeforeShedding = shedding ? paceBeforeShedding : pace.value();
+    boolean mayHelp = shedding || (bestPace >= SHEDDING_HELPS_PACE && !sheddingIsFutile);
+    if (due && fewer < working && mayHelp) {
       shedding = true;
       cut(load, fewer);
     }
@@ -131,6 +139,11 @@ final class Overload {
     return (double) load.lag() / pace;
   }
 
+  /** It keeps its own share even while others act for that, so as to take it back. */
+  private static int kept(Load load) {
+    return Math.max(load.acting(), load.share());
+  }
+
   private int working(Load load) {
     return Math.min(capacity, load.held());
   }
@@ -138,18 +151,32 @@ final class Overload {
   private void cut(Load load, int partitions) {
     capacity = partitions;
     pace.restart(load.now(), load.position(), load.progress());
+    longPace.restart(load.now(), load.position(), load.progress());
   }
 
   private void takeBack(Load load) {
-    int working = Math.max(1, working(load));
-    double affordable = working * BUSY_SHARE_AIMED_AT / Math.max(0.01, pace.busyShare());
-    capacity = Math.max(capacity, (int) Math.min(Keys.PARTITIONS, Math.ceil(affordable)));
+    int own = Math.min(kept(load), affordable(load, pace, BUSY_SHARE_AIMED_AT));
+    int more = Math.max(own, affordable(load, pace, AMPLE_BUSY_SHARE));
+    if (longPace.measure(load.now(), load.position(), load.progress(), LONG_STRETCH_MICROS)) {
+      more = Math.max(more, affordable(load, longPace, BUSY_SHARE));
+    }
+    if (more > capacity) {
+      capacity = more;
+      longPace.restart(load.now(), load.position(), load.progress());
+    }
     shedding &= capacity < load.acting();
     sheddingIsFutile = false;
   }
 
+  /** It errs low, since the cost of reading does not grow with the partitions. */
+  private int affordable(Load load, Pace measured, double busyShare) {
+    double factor = busyShare / Math.max(0.01, measured.busyShare());
+    return (int) Math.min(Keys.PARTITIONS, Math.ceil(Math.max(1, working(load)) * factor));
+  }
+
   private long skip(Load load, long time) {
-    if (capacity == 1 && load.acting() > 1 && paceBeforeShedding >= SKIPPING_PAYS_PACE) {
+    // If time is lost anyway, checking all keys in the rest settles more than checking a few.
+    if (shedding && capacity == 1) {
       sheddingIsFutile = true;
       shedding = false;
     }

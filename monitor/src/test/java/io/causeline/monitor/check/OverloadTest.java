@@ -22,13 +22,27 @@ class OverloadTest {
   private boolean needed = true;
   private long worstLag;
   private int fewest = HELD;
+  private int dropped;
+  private long shedMicros;
 
   @Test
   void anOutageThatWouldTakeTooLongToWorkOffIsSkipped() {
+    run(2, 0.7, 0);
     outage(60);
 
-    run(21, 0.7, 0);
+    run(10, 0.7, 0);
 
+    assertThat(skips).hasSize(1);
+  }
+
+  @Test
+  void anEngineThatHasJustStartedGetsTimeToWarmUpBeforeItSkips() {
+    outage(60);
+
+    run(19, 0.7, 0);
+    assertThat(skips).isEmpty();
+
+    run(2, 0.7, 0);
     assertThat(skips).hasSize(1);
   }
 
@@ -42,6 +56,7 @@ class OverloadTest {
     assertThat(skips).isEmpty();
     assertThat(now - position).isLessThan(SECOND);
     assertThat(overload.capacity()).isGreaterThanOrEqualTo(HELD);
+    assertThat(shedMicros).isZero();
   }
 
   @Test
@@ -66,6 +81,20 @@ class OverloadTest {
   }
 
   @Test
+  void lullsDoNotBringBackCopiesThatThereIsNoTimeFor() {
+    run(60, 0.4, 0.03);
+    dropped = 0;
+
+    for (int lull = 0; lull < 60; lull++) {
+      run(2, 0.3, 0.015);
+      run(3, 0.6, 0.03);
+    }
+
+    assertThat(dropped).isZero();
+    assertThat(overload.capacity()).isGreaterThan(ACTING);
+  }
+
+  @Test
   void heavyOverloadShedsSoonEnoughToSkipNothingAndThenRecovers() {
     run(30, 0.5, 0.1);
     assertThat(skips).isEmpty();
@@ -77,11 +106,12 @@ class OverloadTest {
   }
 
   @Test
-  void ifReadingIsTooSlowItSkipsWholeEpochsInTime() {
+  void ifReadingIsTooSlowItSkipsWholeEpochsInTimeAndShedsNothing() {
     run(30, 5, 0);
 
     assertThat(skips).isNotEmpty().allMatch(time -> time % BatchHeader.EPOCH_MICROS == 0);
-    assertThat(worstLag).isLessThan(Overload.SKIP_LAG_MICROS + 2 * TICK);
+    assertThat(worstLag).isLessThan(7 * SECOND);
+    assertThat(shedMicros).isZero();
   }
 
   @Test
@@ -102,6 +132,7 @@ class OverloadTest {
     run(30, 5, 0);
 
     assertThat(skips).isEmpty();
+    assertThat(shedMicros).isZero();
     assertThat(fewest).isEqualTo(ACTING);
   }
 
@@ -133,6 +164,8 @@ class OverloadTest {
                   false,
                   0,
                   now - outageEndedAt));
+      dropped += Math.max(0, working - overload.capacity());
+      shedMicros += overload.shedding() ? TICK : 0;
       if (skipTo > 0) {
         skips.add(skipTo);
         position = skipTo;
