@@ -6,23 +6,32 @@ import io.causeline.rules.Clause;
 import io.causeline.rules.Rule;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Says which of one rule's triggers a set of gaps leaves unchecked. */
+/**
+ * Says which of one rule's triggers a set of gaps leaves unchecked. A run can have tens of
+ * thousands of gaps, so each is filed under the narrowest thing that it lists: keys, else nodes,
+ * else key ranges.
+ */
 final class Coverage {
+  private static final List<Integer> ALL_RANGES =
+      IntStream.range(0, Keys.PARTITIONS).boxed().toList();
+
   private final Run run;
   private final Rule rule;
-  private final List<Span> spans;
-  private final List<Map<List<Integer>, Set<List<@Nullable Object>>>> keys;
+  private final SpanTree all;
 
-  /** The latest end of any span up to this one, which tells a look back when to stop. */
-  private final long[] reach;
+  /** By the variables that a listed key names, then by their values. */
+  private final Map<List<Integer>, Map<List<@Nullable Object>, SpanTree>> byKey = new HashMap<>();
+
+  private final Map<String, SpanTree> byNode;
+  private final Map<Integer, SpanTree> byRange;
 
   /** One version of a gap, in the log's time. */
   record Span(Gap gap, long from, long to, long seenAt) {
@@ -32,58 +41,80 @@ final class Coverage {
     }
   }
 
-  Coverage(Run run, Rule rule, List<Span> all) {
+  Coverage(Run run, Rule rule, List<Span> ofAllRules) {
     this.run = run;
     this.rule = rule;
-    spans =
-        all.stream()
-            .filter(span -> span.gap.rules().contains(rule.name()))
-            .sorted(Comparator.comparingLong(Span::from))
-            .toList();
-    keys = spans.stream().map(this::hashKeys).toList();
-    reach = spans.stream().mapToLong(Span::to).toArray();
-    for (int i = 1; i < reach.length; i++) {
-      reach[i] = Math.max(reach[i], reach[i - 1]);
+    List<Span> spans =
+        ofAllRules.stream().filter(span -> span.gap.rules().contains(rule.name())).toList();
+    all = new SpanTree(spans);
+    Map<List<Integer>, Map<List<@Nullable Object>, List<Span>>> keyed = new HashMap<>();
+    Map<String, List<Span>> onNodes = new HashMap<>();
+    Map<Integer, List<Span>> inRanges = new HashMap<>();
+    for (Span span : spans) {
+      Gap gap = span.gap;
+      if (gap.keys() != null) {
+        gap.keys().forEach(key -> fileByKey(keyed, key, span));
+      } else if (gap.nodes() != null) {
+        gap.nodes().forEach(node -> file(onNodes, node, span));
+      } else {
+        Objects.requireNonNullElse(gap.keyRanges(), ALL_RANGES)
+            .forEach(range -> file(inRanges, range, span));
+      }
     }
+    keyed.forEach((variables, byValues) -> byKey.put(variables, trees(byValues)));
+    byNode = trees(onNodes);
+    byRange = trees(inRanges);
   }
 
   /** When a gap that covers the trigger was first seen, or {@link Window#NEVER} if none does. */
   long seenAt(Clause clause, Trigger trigger, long tolerance) {
-    long time = run.time(trigger.event());
-    long seenAt = Window.NEVER;
-    int begun = Ranges.first(0, spans.size(), i -> spans.get(i).from > time + tolerance);
-    for (int i = begun - 1; i >= 0 && reach[i] >= time - tolerance; i--) {
-      Span span = spans.get(i);
-      if (span.to >= time - tolerance && span.seenAt < seenAt && fits(i, clause, trigger)) {
-        seenAt = span.seenAt;
-      }
+    long from = run.time(trigger.event()) - tolerance;
+    long to = from + 2 * tolerance;
+    if (!all.overlaps(from, to)) {
+      return Window.NEVER;
+    }
+    String node = run.nodeName(trigger.event());
+    Integer range = Keys.partition(rule.name(), values(clause.indexKey(), trigger));
+    Predicate<Span> inRange = span -> allows(span.gap.keyRanges(), range);
+    Predicate<Span> fits = span -> inRange.test(span) && allows(span.gap.nodes(), node);
+    long seenAt = filed(byRange, range).firstSeen(from, to, span -> true, Window.NEVER);
+    seenAt = filed(byNode, node).firstSeen(from, to, inRange, seenAt);
+    for (var group : byKey.entrySet()) {
+      seenAt =
+          filed(group.getValue(), values(group.getKey(), trigger))
+              .firstSeen(from, to, fits, seenAt);
     }
     return seenAt;
   }
 
-  /** A gap can list thousands of keys, so they are hashed, by the variables that they name. */
-  private Map<List<Integer>, Set<List<@Nullable Object>>> hashKeys(Span span) {
-    Map<List<Integer>, Set<List<@Nullable Object>>> hashed = new HashMap<>();
-    List<Map<String, Object>> listed = span.gap.keys();
-    for (Map<String, Object> key : listed == null ? List.of(Map.<String, Object>of()) : listed) {
-      List<Integer> variables = key.keySet().stream().map(rule.variables()::indexOf).toList();
-      if (!variables.contains(-1)) {
-        List<@Nullable Object> values = new ArrayList<>();
-        key.values().forEach(value -> values.add(value == null ? null : Fields.normal(value)));
-        hashed.computeIfAbsent(variables, first -> new HashSet<>()).add(values);
-      }
+  private void fileByKey(
+      Map<List<Integer>, Map<List<@Nullable Object>, List<Span>>> index,
+      Map<String, Object> key,
+      Span span) {
+    List<Integer> variables = key.keySet().stream().map(rule.variables()::indexOf).toList();
+    if (!variables.contains(-1)) {
+      List<@Nullable Object> values = new ArrayList<>(key.size());
+      key.values().forEach(value -> values.add(value == null ? null : Fields.normal(value)));
+      file(index.computeIfAbsent(variables, first -> new HashMap<>()), values, span);
     }
-    return hashed;
   }
 
-  private boolean fits(int span, Clause clause, Trigger trigger) {
-    Gap gap = spans.get(span).gap;
-    return (gap.nodes() == null || gap.nodes().contains(run.nodeName(trigger.event())))
-        && (gap.keyRanges() == null
-            || gap.keyRanges()
-                .contains(Keys.partition(rule.name(), values(clause.indexKey(), trigger))))
-        && keys.get(span).entrySet().stream()
-            .anyMatch(group -> group.getValue().contains(values(group.getKey(), trigger)));
+  private static <K> void file(Map<K, List<Span>> index, K under, Span span) {
+    index.computeIfAbsent(under, first -> new ArrayList<>(1)).add(span);
+  }
+
+  private static <K> Map<K, SpanTree> trees(Map<K, List<Span>> index) {
+    Map<K, SpanTree> trees = new HashMap<>();
+    index.forEach((under, spans) -> trees.put(under, new SpanTree(spans)));
+    return trees;
+  }
+
+  private static <K> SpanTree filed(Map<K, SpanTree> index, K under) {
+    return index.getOrDefault(under, SpanTree.EMPTY);
+  }
+
+  private static <T> boolean allows(@Nullable List<T> listed, T value) {
+    return listed == null || listed.contains(value);
   }
 
   private static List<@Nullable Object> values(List<Integer> variables, Trigger trigger) {

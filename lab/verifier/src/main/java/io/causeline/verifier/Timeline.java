@@ -32,6 +32,7 @@ final class Timeline {
   private final Run run;
   private final Claims claims;
   private final long watchedUntil;
+  private final SpanTree gapsByTime;
   private final Map<String, Long> firstSeen = new HashMap<>();
 
   Timeline(Run run, Claims claims) {
@@ -54,6 +55,7 @@ final class Timeline {
         .filter(span -> overlapsRun(span.from(), span.to()))
         .forEach(gaps::add);
     gapVersions.addAll(gaps);
+    gapsByTime = new SpanTree(gaps);
   }
 
   /**
@@ -72,10 +74,7 @@ final class Timeline {
 
   boolean mayBeLost(long micros) {
     return claims.recordsLost()
-        || gaps.stream()
-            .anyMatch(
-                gap ->
-                    gap.from() <= micros + LOSS_REACH_MICROS && gap.to() >= micros - MARGIN_MICROS);
+        || gapsByTime.overlaps(micros - MARGIN_MICROS, micros + LOSS_REACH_MICROS);
   }
 
   private boolean concernsRun(Report report) {
