@@ -78,7 +78,7 @@ began to skip. Nothing false was reported and nothing was missed, but 47% of the
 
 ## Two cores, at last
 
-Four changes together brought the load onto true 2-core machines. None was enough alone.
+Four changes together brought the load onto true 2-core machines. They were not measured apart there.
 
 | Change | Worth |
 |---|---|
@@ -103,13 +103,14 @@ monitors before the network. So it cannot pass, and the runs only show how it fa
 
 The second run's profile, from two monitors:
 
-- **Step windows took 35 and 55% of the engine's workers,** nearly all in searches, though one partition in 12 was left. A burst puts
+- **Step windows took 37 and 55% of the engine's workers,** nearly all in searches, though one partition in 12 was left. A burst puts
   ten times the records between a release and its truck's steps.
 - **The one network thread was saturated, half of it in TLS.** Each monitor takes in the fleet's whole stream and relays its fifth
   four times. Heartbeats and acknowledgements were late, so agents failed over, and handshakes took nearly as much again.
-- With everything shed, the best monitor read 3.6 million messages a second.
+- With everything shed, the best monitor read about 3 million messages a second.
 
-`verify` did not finish that run in 8 minutes: it tried every gap of a trigger's time, and there were 17,000.
+`verify` did not finish that run in 8 minutes: it tried every gap of a trigger's time, and there were 17,000. An index
+took a lookup among those gaps from 7.2 to 0.4 µs.
 
 ## What is left to try
 
