@@ -48,6 +48,26 @@ class LossTest {
     assertThat(scene.gaps()).noneMatch(gap -> gap.to() == null);
   }
 
+  @Test
+  void aStepThatWasLostLongBeforeATriggerLeavesItsWindowCountable() throws RuleException {
+    Scene trucks = new Scene(Freight.CONFIRMED);
+    Entity gate = trucks.east.start("Dock", 1);
+    Entity truck = trucks.west.start("Truck", 7);
+    trucks.pass(ofSeconds(1));
+    truck.wakes();
+    trucks.west.losesItsBatch();
+    trucks.pass(ofSeconds(10));
+
+    Sent release = gate.wakes().sends(new Release(7));
+    Instant released = trucks.now();
+    truck.receives(release).sends(new Freight.Confirm(7));
+    trucks.pass(ofSeconds(2));
+
+    assertThat(trucks.gaps()).isNotEmpty();
+    assertThat(trucks.isUnderGap("confirmed", 7, released)).isFalse();
+    assertThat(trucks.counts("confirmed").held()).isEqualTo(1);
+  }
+
   /** Shipment 7 is paid for on the silent node; shipment 8 is not paid for at all. */
   private void releaseTwoWhileWestIsSilent() {
     Entity payment = scene.west.start("Payment", 7);

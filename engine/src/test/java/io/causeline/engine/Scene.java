@@ -178,6 +178,12 @@ final class Scene {
       state = new NodeState(id, name, START, Status.LIVE, 0);
     }
 
+    /** What it has recorded since the last round never arrives. */
+    void losesItsBatch() {
+      agent.flush();
+      unsent.clear();
+    }
+
     void takePlan() {
       agent.use(plan, false);
     }

@@ -239,12 +239,13 @@ final class StepWindow {
   private Doubt walk(long start, long from, long until, long notAfter, int limit) {
     steps.clear();
     long record = start;
+    long reached = 0;
     while (record != Stamp.NONE && steps.size() < limit) {
       work++;
       if (!graph.load(record, at)) {
-        // A match is woken by each step, so what has expired has been counted.
-        return record != Stamp.UNKNOWN && graph.log().isExpired(record) ? Doubt.NONE : Doubt.LOST;
+        return doubtOfMissing(record, from, reached);
       }
+      reached = at.clock;
       if (at.clock < from) {
         return Doubt.NONE;
       }
@@ -264,6 +265,19 @@ final class StepWindow {
       }
     }
     return Doubt.NONE;
+  }
+
+  /** For a record that a walk cannot load. {@code reached} is the clock of the next, or 0. */
+  private Doubt doubtOfMissing(long record, long from, long reached) {
+    if (record == Stamp.UNKNOWN) {
+      return Doubt.LOST;
+    }
+    if (graph.log().isExpired(record)) {
+      // A match is woken by each step, so what has expired has been counted.
+      return Doubt.NONE;
+    }
+    // It lies in some loss. If there was none since the count began, it is from before that.
+    return reached == 0 || hasExpired(from) ? Doubt.LOST : coverage.links(from, reached);
   }
 
   private LatestSteps latest(long address) {
