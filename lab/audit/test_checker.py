@@ -243,6 +243,9 @@ class CheckerTest(unittest.TestCase):
             ({"keys": [{"s": 1}], "keyRanges": [{}]}, 1),
             ({"nodes": ["n"]}, 1),
             ({"to": None}, 1),
+            ({"rules": ["ack-from-bank"]}, 1),
+            ({"rules": ["ack-from-bank"], "keys": [{"s": 2}]}, 0),
+            ({"rules": ["ack-from-bank"], "keys": [{"s": 2}], "to": at(62)}, 1),
         ]
         for changes, breaches in cases:
             self.versions["g1"] = {"gap": gap(to=at(40)) | changes}
@@ -255,8 +258,11 @@ class CheckerTest(unittest.TestCase):
                 "partitionsActing": 20,
                 "partitionsShed": 15 if call["sent"] >= 50 else 0,
             }
-        self.assertEqual(checking_rate(self.history(), 10, 40), 1000)
-        self.assertEqual(checking_rate(self.history(), 60, 90), 250)
+        self.assertEqual(checking_rate(self.history(), 10, 30), 1000)
+        self.assertEqual(checking_rate(self.history(), 60, 30), 250)
+        for call in self.calls("status", 0, END):
+            call["figures"]["partitionsActing"] = 40
+        self.assertEqual(checking_rate(self.history(), 10, 30), 1000)
 
     def test_gap_left_open(self) -> None:
         self.versions["g1"] = {"gap": gap(to=None)}

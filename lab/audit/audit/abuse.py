@@ -33,12 +33,17 @@ def burst(trial: Trial) -> None:
     trial.expect("overloaded", bool(trial.history.gaps), "the monitors were not too small")
     late_gaps = new_keys_are_checked(trial.history, trial.began + 80)
     trial.outcome.breaches["new-keys-are-checked"] = list(late_gaps)
+    opened = [sightings[0].got - trial.began for sightings in trial.history.gaps.values()]
+    trial.outcome.figures |= {
+        "gapsAfterSecond80": sum(second > 80 for second in opened),
+        "lastGapAtSecond": round(max(opened, default=0)),
+    }
     rate = trial.last_line("sim.log")["messagesPerSecond"]
     planned = 150_000 * (70 + 10 * 30) / 100
     trial.expect("traffic-unaffected", rate >= 0.95 * planned, f"{rate} of {planned} a second")
 
     def checked(start: int, end: int) -> int:
-        return checking_rate(trial.history, trial.began + start, trial.began + end)
+        return checking_rate(trial.history, trial.began + start, end - start)
 
     before, during = checked(25, 40), checked(40, 70)
     best = max(checked(start, start + 10) for start in range(0, 90, 2))

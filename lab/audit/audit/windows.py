@@ -1,4 +1,4 @@
-"""The longest time, in seconds, from a trigger to its verdict under each reference rule."""
+"""How far each reference rule looks ahead of its trigger, or behind it, in seconds."""
 
 SHIPMENT_LIFE = 80
 """The reference load's longest shipment waits 71 s for its truck, and ends within 8.5 s more."""
@@ -15,10 +15,7 @@ LOOKING_BACK = (
     "right-truck",
 )
 
-# `settled-promptly` is left out: its window is in steps alone.
-REFERENCE_WINDOWS = dict.fromkeys(LOOKING_BACK, 0) | {
-    "picked-up": SHIPMENT_LIFE,
-    "billed-as-debited": SHIPMENT_LIFE,
+DEADLINES = dict.fromkeys(LOOKING_BACK, 0) | {
     "paid-release": 30,
     "capture-answered": 5,
     "permit-published": 5,
@@ -28,3 +25,15 @@ REFERENCE_WINDOWS = dict.fromkeys(LOOKING_BACK, 0) | {
     "confirmed-once": 1,
     "one-yard-per-bay": 1,
 }
+
+CLOCK_ERROR = 0.5
+"""A gap is widened by the clocks' error."""
+
+REFERENCE_WINDOWS = {rule: seconds + CLOCK_ERROR for rule, seconds in DEADLINES.items()} | {
+    "picked-up": SHIPMENT_LIFE,
+    "billed-as-debited": SHIPMENT_LIFE,
+}
+"""From a trigger to its verdict. `settled-promptly` is left out: its window is in steps alone."""
+
+LOOK_BACKS = {"ack-from-bank": 30, "customs-quorum": 60, "claim-paid": 60, "lost-label-copied": 60}
+"""The rules that need an earlier event, and have no `history` to say that a key is new."""
