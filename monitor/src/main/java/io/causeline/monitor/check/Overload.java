@@ -39,6 +39,9 @@ final class Overload {
   /** Shedding spares matching but not reading, so it cannot make up for a pace below this. */
   private static final double SHEDDING_HELPS_PACE = 1.0 / 3;
 
+  /** Once time has been skipped, another skip costs little, so shedding must be likely to work. */
+  private static final double SHEDDING_SURELY_HELPS_PACE = 2.0 / 3;
+
   /** A lag that will be made up this soon is not worth a skip, which flags every open match. */
   private static final long CATCH_UP_MICROS = 5_000_000;
 
@@ -55,7 +58,7 @@ final class Overload {
   private int capacity = Keys.PARTITIONS;
   private boolean shedding;
   private boolean warm;
-  private boolean sheddingIsFutile;
+  private double leastPaceToShed = SHEDDING_HELPS_PACE;
 
   /** How many partitions this monitor can afford to work on. */
   int capacity() {
@@ -127,7 +130,7 @@ final class Overload {
     boolean due =
         load.lag() > (load.peerHasRoom() ? HELP_AWAITED_LAG_MICROS : SHED_LAG_MICROS)
             && (shedding || waitMicros(load, bestPace) > SHED_WAIT_MICROS);
-    boolean mayHelp = shedding || (bestPace >= SHEDDING_HELPS_PACE && !sheddingIsFutile);
+    boolean mayHelp = shedding || bestPace >= leastPaceToShed;
     if (due && fewer < working && mayHelp) {
       shedding = true;
       cut(load, fewer);
@@ -165,7 +168,7 @@ final class Overload {
       longPace.restart(load.now(), load.position(), load.progress());
     }
     shedding &= capacity < load.acting();
-    sheddingIsFutile = false;
+    leastPaceToShed = SHEDDING_HELPS_PACE;
   }
 
   /** It errs low, since the cost of reading does not grow with the partitions. */
@@ -176,10 +179,9 @@ final class Overload {
 
   private long skip(Load load, long time) {
     // If time is lost anyway, checking all keys in the rest settles more than checking a few.
-    if (shedding && capacity == 1) {
-      sheddingIsFutile = true;
-      shedding = false;
-    }
+    boolean futile = shedding && capacity <= Math.max(1, load.acting() / 4);
+    shedding &= !futile;
+    leastPaceToShed = Math.max(leastPaceToShed, futile ? 1 : SHEDDING_SURELY_HELPS_PACE);
     pace.restart(load.now(), time, time);
     return time;
   }

@@ -126,6 +126,17 @@ class OverloadTest {
   }
 
   @Test
+  void afterASkipItShedsOnlyIfLittleIsLacking() {
+    run(10, 5, 0);
+
+    run(30, 2, 0);
+    assertThat(shedMicros).isZero();
+
+    run(60, 0.5, 0.06);
+    assertThat(overload.shedding()).isTrue();
+  }
+
+  @Test
   void aMonitorThatOthersCoverForGivesUpOnlyItsCopies() {
     needed = false;
 
