@@ -12,12 +12,19 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * One file for each segment. Nothing is synced: two other monitors hold every acknowledged batch.
+ * One file for each segment. No acknowledgement waits for a sync, since two other monitors hold the
+ * batch. A finished segment is synced all the same: with an empty log after a power loss of the
+ * whole cluster, the agents would have to send their whole spools again.
  */
 public final class DiskSegments implements SegmentFiles {
   private static final String SUFFIX = ".batches";
 
+  /** Syncs take at most a fifth of the time, so that a slow disk is left to the ledger. */
+  private static final int REST_PER_SYNC = 4;
+
   private final Path folder;
+  private long writing;
+  private long restsUntil = System.nanoTime();
 
   public DiskSegments(Path folder) throws IOException {
     this.folder = Files.createDirectories(folder);
@@ -42,6 +49,11 @@ public final class DiskSegments implements SegmentFiles {
         at += file.write(bytes, at);
       }
     }
+    long earlier = writing;
+    writing = segment;
+    if (earlier != segment && System.nanoTime() - restsUntil >= 0 && Files.exists(path(earlier))) {
+      sync(earlier);
+    }
   }
 
   @Override
@@ -58,6 +70,17 @@ public final class DiskSegments implements SegmentFiles {
   @Override
   public void delete(long segment) throws IOException {
     Files.deleteIfExists(path(segment));
+  }
+
+  private void sync(long segment) throws IOException {
+    long began = System.nanoTime();
+    try (FileChannel file = FileChannel.open(path(segment), WRITE);
+        FileChannel names = FileChannel.open(folder)) {
+      file.force(false);
+      names.force(true);
+    }
+    long now = System.nanoTime();
+    restsUntil = now + REST_PER_SYNC * (now - began);
   }
 
   private Path path(long segment) {
