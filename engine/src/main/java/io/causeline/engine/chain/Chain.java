@@ -146,7 +146,7 @@ public final class Chain {
     }
   }
 
-  /** Adds steps of one actor, in their order. Unless that is sure, no link joins two nodes. */
+  /** Adds steps of one actor, linked where they are in order. Across nodes that must be sure. */
   public void addSteps(LongArrayList steps, boolean orderIsSure) {
     Vertex last = null;
     for (long step : steps) {
@@ -156,7 +156,9 @@ public final class Chain {
       if (last != null
           && next != null
           && last.actor == next.actor
-          && (orderIsSure || (Stamp.node(last.id) == Stamp.node(next.id) && last.id < next.id))) {
+          && (Stamp.node(last.id) == Stamp.node(next.id)
+              ? last.id < next.id
+              : orderIsSure && last.clock < next.clock)) {
         link(event(last.id), shown, Link.Kind.SAME_ACTOR);
       }
       last = next;
