@@ -4,10 +4,11 @@ import io.causeline.engine.loss.Intervals;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Cells;
 import io.causeline.engine.state.KeyedCells;
+import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -76,7 +77,8 @@ final class Partition {
 
   private long shedFrom;
   private final List<Budget> workBudgets = new ArrayList<>();
-  private final Object2IntLinkedOpenHashMap<String> reported = new Object2IntLinkedOpenHashMap<>();
+  private final Object2LongLinkedOpenHashMap<String> reported =
+      new Object2LongLinkedOpenHashMap<>();
 
   Partition(int number, Arena arena) {
     this.number = number;
@@ -185,7 +187,7 @@ final class Partition {
 
   /** Whether this report went out lately with these matching events. */
   boolean hasSaid(String reportId, LongArrayList matches) {
-    return reported.containsKey(reportId) && reported.getInt(reportId) == matches.hashCode();
+    return reported.containsKey(reportId) && reported.getLong(reportId) == digest(matches);
   }
 
   boolean hasReported(String reportId) {
@@ -193,9 +195,14 @@ final class Partition {
   }
 
   void said(String reportId, LongArrayList matches) {
-    reported.put(reportId, matches.hashCode());
+    reported.put(reportId, digest(matches));
     if (reported.size() > REPORTS_REMEMBERED) {
-      reported.removeFirstInt();
+      reported.removeFirstLong();
     }
+  }
+
+  /** A list's own hash code will not do: ids lie so close together that it collides. */
+  private static long digest(LongArrayList matches) {
+    return matches.longStream().map(Keys::code).reduce(matches.size(), Keys::combine);
   }
 }
