@@ -12,6 +12,7 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.OpenSince;
 import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
@@ -143,6 +144,27 @@ class NodeKilledTest {
 
     assertThat(scene.isUnderGap("picked-up", 1, booked)).isFalse();
     assertThat(scene.isUnderGap("picked-up", 2, booked)).isTrue();
+  }
+
+  @Test
+  void aMatchThatAnotherCopySawClosedBecomesNoSuspect() throws RuleException {
+    Scene scene = new Scene(PICKED_UP);
+    Entity desk = scene.east.start("Desk", 1);
+    desk.wakes().sends(new Book(1));
+    desk.sends(new Book(2));
+    Instant booked = scene.now();
+    scene.pass(ofSeconds(1));
+    int closedElsewhere = Keys.partition("picked-up", List.of(1L));
+    scene.learn(OpenSince.of("picked-up", closedElsewhere, Times.micros(scene.now())));
+    killWest(scene, 1);
+
+    desk.wakes().sends(new Delivered(1));
+    desk.sends(new Delivered(2));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.isUnderGap("picked-up", 1, booked)).isFalse();
+    assertThat(shipments(scene.gaps().stream().flatMap(gap -> gap.suspects().stream()).toList()))
+        .containsExactly(2L);
   }
 
   private static void killWest(Scene scene, int secondsUntilRemoval) {

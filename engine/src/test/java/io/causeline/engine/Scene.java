@@ -123,6 +123,11 @@ final class Scene {
     engine.stored(openSince);
   }
 
+  /** The ledger hears this from another monitor. */
+  void learn(OpenSince more) {
+    openSince = openSince.mergedWith(more);
+  }
+
   OpenSince openSince() {
     return openSince;
   }

@@ -86,7 +86,7 @@ final class KeyView {
   /** Whether the ledger knows that a trigger is open no more, though this copy may think so. */
   boolean isDealtWith(Check check, int cell) {
     return cells.clock(cell) < plan.openSince.get(check.rule.name(), partition.number)
-        && !cells.is(cell, Cells.LATE);
+        && (!cells.is(cell, Cells.LATE) || cells.clock(cell) <= partition.coveredByOthers);
   }
 
   /** Whether the cell is of this slot, and old enough to be judged. */

@@ -454,9 +454,11 @@ final class Prosecutor {
   private void flag(
       Check check, int cell, Cause cause, @Nullable Trial trial, @Nullable Report suspect) {
     boolean first = !view.cells.is(cell, Cells.FLAGGED);
-    boolean dealtWith = closesAt(check, cell) <= view.partition.coveredByOthers;
+    boolean dealtWith =
+        view.cells.is(cell, Cells.DEALT_WITH)
+            || closesAt(check, cell) <= view.partition.coveredByOthers;
     if (first && view.isDealtWith(check, cell)) {
-      view.cells.set(cell, Cells.FLAGGED, true);
+      view.cells.set(cell, Cells.FLAGGED | Cells.DEALT_WITH, true);
     } else if (view.partition.acting && !dealtWith && (first || suspect != null)) {
       // In a flood, naming each key would cost more than checking did.
       boolean flood =

@@ -41,6 +41,9 @@ public final class Cells {
   /** The trigger has been judged here, if only while standing by. */
   public static final int TRIED = 1024;
 
+  /** The ledger shows that the trigger was closed, or put under a gap, by another copy. */
+  public static final int DEALT_WITH = 2048;
+
   static final int WORDS = 4;
   private static final int FLAGS_SHIFT = 32;
   private static final int SLOT_SHIFT = 44;
