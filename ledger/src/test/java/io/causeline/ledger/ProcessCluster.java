@@ -35,7 +35,7 @@ final class ProcessCluster implements AutoCloseable {
   private final int reportsEachTime;
   private final int entriesKept;
   private final List<Integer> ports =
-      IntStream.generate(TestCluster::freePort).distinct().limit(SIZE).boxed().toList();
+      IntStream.generate(TestCluster::freePort).limit(SIZE).boxed().toList();
   private final Map<Integer, Running> running = new ConcurrentHashMap<>();
   private int starts;
 

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Ledgers in this process, on real sockets and disks. Monitor {@code i} is named "mi". */
 final class TestCluster implements AutoCloseable {
+  /** Counted up, since tests run side by side and a stopped monitor's port looks free. */
+  private static final AtomicInteger NEXT_PORT =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(21_000, 31_000));
+
   /** Small, so that tests reach log compaction. */
   int entriesKept = 32;
 
@@ -54,7 +59,7 @@ final class TestCluster implements AutoCloseable {
 
   /** Below the range that outgoing connections use, so that it stays free across restarts. */
   static int freePort() {
-    int port = ThreadLocalRandom.current().nextInt(21_000, 32_000);
+    int port = NEXT_PORT.getAndIncrement();
     try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       return probe.getLocalPort();
     } catch (IOException taken) {
