@@ -10,6 +10,7 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.OpenSince;
@@ -165,6 +166,24 @@ class NodeKilledTest {
     assertThat(scene.isUnderGap("picked-up", 1, booked)).isFalse();
     assertThat(shipments(scene.gaps().stream().flatMap(gap -> gap.suspects().stream()).toList()))
         .containsExactly(2L);
+  }
+
+  @Test
+  void aTriggerThatArrivesAfterItsHistoryEndedDoesNotStayOpen() throws RuleException {
+    Scene scene = new Scene(PICKED_UP);
+    scene.pass(ofSeconds(1));
+    scene.west.fallsSilent();
+    Sent booking = scene.west.start("Desk", 1).wakes().sends(new Book(1));
+    Instant booked = scene.now();
+    scene.east.start("Desk", 2).receives(booking).sends(new Delivered(1));
+    scene.pass(ofSeconds(10));
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(30));
+
+    assertThat(scene.isUnderGap("picked-up", 1, booked)).isTrue();
+    assertThat(scene.counts("picked-up").unchecked()).isEqualTo(1);
+    long openSince = scene.openSince().get("picked-up", Keys.partition("picked-up", List.of(1L)));
+    assertThat(Times.instant(openSince)).isAfter(scene.now().minusSeconds(5));
   }
 
   private static void killWest(Scene scene, int secondsUntilRemoval) {

@@ -264,7 +264,8 @@ final class Prosecutor {
   private long conclude(Check check, int cell, boolean isTrigger) {
     Cells cells = view.cells;
     if (open) {
-      return due;
+      boolean endless = check.closesWithHistory() && cells.is(cell, Cells.LATE);
+      return endless ? giveUpOnLate(check, cell) : due;
     }
     if (!view.partition.acting) {
       boolean clean = !violated && keptUntil == 0;
@@ -282,6 +283,17 @@ final class Prosecutor {
     cells.set(cell, Cells.SETTLED, true);
     cells.setState(cell, keptUntil);
     return keptUntil;
+  }
+
+  /** The end of its history may have come and been dropped, and then nothing would close it. */
+  private long giveUpOnLate(Check check, int cell) {
+    if (!view.partition.acting || view.partition.isReplayingAt(coverage.frontier())) {
+      view.cells.set(cell, Cells.UNSURE, true);
+      return due;
+    }
+    countOnce(check, cell);
+    flag(check, cell, Cause.LATE, bare(check, cell), null);
+    return DONE;
   }
 
   private void keepUntil(long time) {
