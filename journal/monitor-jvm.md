@@ -63,3 +63,26 @@ engine too. A monitor runs for weeks, so `monitor.directives` lists only what no
 side by side, with and without it, used 29.4 and 34.7 core-seconds, of which the optimiser 11.4 and 15.8. We feared for
 bursts of gaps, which are mostly JSON: `GapBurstBench` took 22 core-seconds with it and 27 without, in a cold JVM. A warm one
 was not measured. The gain is a few seconds for each start, and none after.
+
+## Less inlining
+
+In the audit's `burst`, where a monitor has 0.8 of a core, the optimiser took 0.2 to 0.3 of a core for over a minute and
+the engine got 0.15. I spent four runs on the overload policy before looking at that. Single compilations took up to 2 s
+there, since the engine's small methods all inline into each other.
+
+`bench/run reference --rate 400000 --nodes 40`, each run on one core of a busy machine. Runs in one group ran side by side.
+Figures are nanoseconds of process CPU for a message.
+
+| `FreqInlineSize`, `InlineSmallCode`, `MaxInlineLevel` | First 10 s | Seconds 80 to 90 |
+|---|---|---|
+| Group 1: the defaults | 3,460 | 652 |
+| Default, 1000, default | 2,778 | 622 |
+| **120, 1000, 9** | 1,744 | 622 |
+| Group 2: **120, 1000, 9** | 1,632 | 802 |
+| 70, 500, 6 | 1,338 | 942 |
+| 120, 1000, 9, and no uncommon traps | 1,767 | 874 |
+| Group 3: the defaults | 3,557 | 837 |
+| **120, 1000, 9** | 1,681 | 814 |
+
+The middle setting halves the start and costs nothing that these runs can see. They cover the engine only: a warm
+monitor's network thread was not compared.

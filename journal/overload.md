@@ -5,13 +5,11 @@
 A 10x burst on monitors that are too small must cost checking, never traffic, and each violation still needs a report or
 a gap within 10 s.
 
-## Skip time, shed keys only when it can help
+## First design: skip time, shed keys only when it can help
 
 The plan was to shed ranges of keys, so that the rest are checked whole. But every monitor reads every record into its
-step log, whatever its keys. If reading alone is too slow, shedding every key checks nothing and is still late. So a
-monitor sheds only while it keeps 70% of the stream's pace, and at most half its keys. Otherwise it skips to an epoch
-boundary, which all nodes share, and its peers skip to the same one. The thresholds are reasoned, not tuned: shedding
-alone was not measured against skipping alone.
+step log, whatever its keys. So the first design shed only while it kept 70% of the stream's pace, and at most half its
+keys. Otherwise it skipped to an epoch boundary. It is the code at 9f15029.
 
 Five monitors on six cores of a shared machine, 150,000 messages a second rising to 1.5 million for 30 s, 20 rules:
 
@@ -20,19 +18,112 @@ Five monitors on six cores of a shared machine, 150,000 messages a second rising
 | About 50 | About 420,000 a second | 446 | 1,056 | 0 | 0; slowest 7.9 s |
 | About 150, so a third of a core each | Under 50,000 a second | 51 | 1,609 | 0 | 983, up to 27 s |
 
-The second run is of a later commit, and was not repeated on a quiet machine. In it the monitors kept missing each
-other's heartbeats. Each break restarts the measuring of pace, so skips came tens of seconds late. That is still open.
+A skip is dear: it leaves every open match unchecked, and look-backs for as long as they reach over it. And in the
+second run each missed heartbeat restarted the measuring of pace, so skips came tens of seconds late.
 
-A skip is dear: it leaves every open match unchecked, and look-backs for as long as they reach over it. In the first
-run 80% of all triggers were unchecked, and gaps for old keys went on to the end.
+## Second design: one capacity
+
+A monitor now has one figure, the number of partitions that it can afford. Copies go first, then partitions that it acts
+for, always in the same order. It is cut when lag divided by pace, which is how long the newest batch will wait, gets
+too long. It grows only with measured idle time: the first design took everything back after 3 s of calm, and was
+overloaded again by the copying. An outage is told from overload by the ledger's time, never by heartbeats.
+
+In the seeded simulation, where reading is 37% of a core and matching far too slow, both designs leave half of a
+burst's flows unchecked: 50% with 13 skips a run, and 52% with none (253 bursts each). Its flows last a second or two,
+which flatters skipping.
+
+## Shedding that checked nothing
+
+The second design always shed before it skipped. In the audit's `burst`, five monitors share four cores, and each shed 11
+of its 12 partitions, read twice as fast, and still had to skip. It looked busy only because shed messages counted as
+checked. The audit now weights them out. Shedding is now tried only where it can help, and given up when it has not.
+
+Every run, in order, of about 1,600 violations. The host's speed changed by a factor of two or more between runs, so the
+first seven rank nothing. "Cold" means that the monitors were overloaded before the burst began.
+
+| Policy | Reported | A second in the burst; at best | |
+|---|---|---|---|
+| Always shed first | 358 | 696,000; 1,324,000 read | |
+| The same | 368 | 653,000; 994,000 read | |
+| Never shed | 342 | 186,000; 216,000 read | Cold |
+| Always shed first, less inlining | 309 | 493,000; 709,000 read | Cold |
+| Stop shedding after a skip | 274 | 221,000; 321,000 read | Cold |
+| And do not start below a third of the pace | 214 | 169,000; 203,000 read | Cold |
+| The same | 254 | 159,000; 255,000 checked | Cold |
+| And [less inlining](monitor-jvm.md#less-inlining) | 505 | 342,000; 488,000 checked | |
+| And after a skip, shed only above two thirds | 574 | 413,000; 507,000 checked | |
+
+Two more, the first and sixth policies side by side on six cores each, starved everything. They reported 147 of 1,938 and 159
+of 1,865, and the second had 8 gaps up to 11.1 s late.
+
+The least pace for shedding is a third. More would suit the reference rules, but simulated bursts with dearer matching then
+skipped where shedding would have done: 2 of 50 at a half, and 1 of 500 at 40%.
+
+**The tenfold burst is still a cliff on four cores:** most of its violations end under a gap. Only a divided step log
+lifts that limit: see [cluster-shape.md](cluster-shape.md).
+
+The audit first asked that no gap end more than 10 s after the burst. That cannot hold if any event is lost: a tenth of
+the releases come a minute after their ack. It now asks that new keys be checked, and that at once found a real fault. An
+idle truck's first step after a loss led back into the hole, so its step window could not be counted, and up to 300 new
+shipments a second stayed unchecked to the run's end.
+
+## Copies that came and went
+
+Near saturation a monitor dropped its copies, and one quiet 0.7 s made it fetch more, again and again. Fetching one stalls
+a starved monitor for up to 2 s. Copies now need ample room, or 10 s of evidence. Dropping only the third copies first
+was rejected on paper: a monitor left at a pace of 1.01 would stay seconds behind. The cure is shown by a model in
+`OverloadTest` and by the bursts above; the full reference load on two cores was not run again.
+
+## What made overload sustain itself
+
+I had guessed heartbeats and agents' failover. Handshakes were at most 3% of a monitor's CPU, so the agent was left
+alone. Profiles and the monitors' figures showed these instead.
+
+| Cause | Seen as | Now |
+|---|---|---|
+| A flagged match with a step window walked all of a busy truck's steps at each new one | 45% of the engine's samples, 15 to 35 s after a loss | It is retried ever more rarely |
+| A missed heartbeat made an overloaded monitor rebuild the peer's partitions from the step log | Stalls of 10 s, with nothing read | With no room, it waits 15 s |
+| Monitors that all lagged passed partitions to the one that lagged least | One acted for 36, and another for none | Only a current monitor displaces one that still moves |
+| Sweeps were spaced in stream time | After a skip, `checkedThrough` stood for 5 s | An old loss is swept at once |
+
+Reading the engine for this also found a silent miss. A loss that only grows brings no new sweep, so a trigger later
+than the first shed event could be settled by the second with no gap.
+
+The simulation caught three faults of the new design before any process ran it. A takeover shed at once, because it
+exceeded the capacity. A slow monitor shed just before a peer stood in. And while a late node caught up the feed's
+position stood still, which looked like a pace of zero.
+
+## A backlog
+
+A returning node's backlog first made every monitor skip. Then it got only spare time, and starved: nothing that could
+depend on that node was decided for minutes. Now it goes first while the lag is under 1 s, and after 4 s that one node
+is skipped. In the simulation, with two of three nodes cut off from monitors that are 70 to 95% busy, new keys were
+still unchecked 10 s later in 70 of 100 seeds, and now in none.
 
 ## A gap that needs no engine
 
 At first only the engine issued gaps. The audit showed the flaw: the engine is the part that is too busy, and flagging
-the open matches after a skip took it 13 to 18 s. Now the leader's network thread opens a gap when `checkedThrough` is 9 s
-old, from the rules' windows alone. It is coarse. For a rule with no time window it reaches back to the rule's
-installation, and it stays even if everything is then checked late. Its first version also fired from the stale view
-of a leader that had been paused, in 9 of 1,500 simulation seeds, so it now needs the ledger's own time to show the stall.
+the open matches after a skip took it 13 to 18 s. Now the leader's network thread opens a gap when `checkedThrough` is
+8.5 s old. It is coarse, and it stays even if everything is then checked late. Its first version also fired from the
+stale view of a leader that had been paused, in 9 of 1,500 simulation seeds, so it now needs a fresh view.
+
+That gap did not move `checkedThrough`, which was once 137 s behind. I first had it move the partitions' own times
+(b0add96). But engines take those to mean that others have reported, so a restarted monitor would drop the outage's
+reports. With an 18 s grace for that, `all-killed` reported 308 of 423 violations, though a rash skip shared the blame.
+The leader's time is now stored apart, and the same scenario reported 422 of 426.
+
+After an outage, skipping looks quicker and is nearly always worse: one monitor judged its pace while cold, skipped
+130 s that the others replayed in 20, and then took their partitions because it was the most current. So one that has just
+started does not skip in the first 20 s, and a copy that has skipped displaces none that has not.
+
+The price is that the leader's gap covers new keys until the replay nearly ends. In `all-killed` it ended 18 s after the
+restart, and 13 s with less inlining; the goal is 10, and the ledger alone takes 7. Two ways round were rejected on paper.
+Skipping at once meets the goal, and throws away the outage's reports and every open match. Leaving the outage itself out
+of the gap holds `checkedThrough` back for the whole replay, and gains little for rules with long windows.
+
+On separate machines a power loss emptied every log of batches, which was never synced. The agents then sent their whole
+spools, 900 MB where 300 were needed, the replay stood for 12 s, and one monitor skipped. Finished segments are now synced,
+for at most a fifth of the time.
 
 ## One rule must not sink the others
 
@@ -41,5 +132,9 @@ memory. Limiting them by size only turned that into lag, and a skip for all rule
 reports beyond it become a gap of that rule. The first allowance, 5,000 chain events a second, let 1,600 short reports a
 second through, and clients saw every report a minute late. It is now 40 reports a second on each monitor. Suspects
 shared that allowance and used it up with no flood at all, so they have their own.
+
+The engine's own allowance let each monitor store 500 reports at once. A reader then fell behind, and a gap that still
+grows keeps moving to the end of the feed, so it saw neither report nor gap for 11 s. At 250 the audit's `flood` passes
+on twelve cores. On six crowded cores, with 500, a reader took 150 reports a second of 230, and fell 36 s behind.
 
 The allowance is applied after the chain is built, so it spares the ledger and the clients but not the engine.

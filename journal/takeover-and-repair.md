@@ -72,12 +72,22 @@ run each, all checked by `verify`:
 
 The first version blamed all 40 nodes for the monitors' own outage, and skipped a 25 s backlog because it would have
 taken over 4 s to work off. That backlog is late either way, and skipping it costs every open match, so it is now
-checked if that takes under 30 s. It also saved checkpoints that were ahead of the stored findings; they now wait.
+checked if that is [soon done](overload.md#a-gap-that-needs-no-engine). It also saved checkpoints that were ahead of the stored findings; they now wait.
 
 That run had been lucky. The audit, with smaller heaps and two disks wiped, had 50 to 98% unchecked: the feed took an
 empty log for a quiet one, ran on to the present, and then read the agents' backlogs one node at a time. It now waits
 for every node that the ledger calls live. With all five down for 10 s and two wiped, 343 of 343 violations were then
 reported, 45 of them late. The simulation had missed this, because it asks only for honesty after an outage.
+
+## A worse copy must not win
+
+Three faults had one shape: a copy that lacked something took the place of one that did not.
+
+| Found by | The copy | Now |
+|---|---|---|
+| `no-majority` | A current monitor stood in for one that was replaying, and fetched a snapshot 60 s older than its own step log | It waits until the two are within a third of a step log |
+| A power loss on separate machines | Probably a monitor's own checkpoint from minutes before, restored while the owner was briefly unheard | An old checkpoint is restored only when all are heard, or the replay has ended |
+| `full-disk`, which passed with 5.6% unchecked | A standby had forgotten matches for lack of room, and took its partitions back | It drops such a copy and fetches it again |
 
 ## Left as it is
 
