@@ -27,6 +27,7 @@ record FutureScenes(ActorSystem system) {
   private static final Duration SHORT = Duration.ofMillis(20);
 
   private static final int RACES = 2000;
+  private static final ExecutionContext DIRECT = ExecutionContext.fromExecutor(Runnable::run);
 
   void playAll() throws Exception {
     Scene.play("ask", 4, this::ask);
@@ -35,10 +36,12 @@ record FutureScenes(ActorSystem system) {
     Scene.play("scalaChain", 6, this::scalaChain);
     Scene.play("scalaSequence", 5, this::scalaSequence);
     Scene.play("scalaFlatMap", 4, this::scalaFlatMap);
+    Scene.play("nestedFlatMap", 5, this::nestedFlatMap);
     Scene.play("stageJoins", 8, this::stageJoins);
     Scene.play("stageAsync", 4, this::stageAsync);
     Scene.play("completeWith", 3, this::completeWith);
     Scene.play("racingFutures", 1 + RACES * 4, this::races);
+    Scene.play("racingMerges", 1 + RACES * 3, this::racingMerges);
     Scene.play("foreignPool", 4, this::foreignPool);
     Scene.play("scheduler", 1 + 1 + 3 + 1 + 3, this::scheduler);
   }
@@ -145,6 +148,28 @@ record FutureScenes(ActorSystem system) {
         });
   }
 
+  /** The future that a callback returns is an older {@code flatMap}, which has yet to run. */
+  private void nestedFlatMap() {
+    ActorRef sink = Doer.sink(system, "sink");
+    ActorRef keeper = keeper();
+    Doer.once(
+        system,
+        "joiner",
+        (got, context) -> {
+          Promise<String> first = Promise.apply();
+          Promise<String> second = Promise.apply();
+          Promise<String> last = Promise.apply();
+          Future<String> inner = second.future().flatMap(unused -> last.future(), DIRECT);
+          first
+              .future()
+              .flatMap(unused -> inner, DIRECT)
+              .foreach(
+                  cause -> tell(sink, joined(got, List.of(valueOf(first), valueOf(second), cause))),
+                  DIRECT);
+          List.of(first, second, last).forEach(promise -> keep(keeper, got, promise));
+        });
+  }
+
   private void stageJoins() {
     ActorRef sink = Doer.sink(system, "sink");
     ActorRef keeper = keeper();
@@ -199,26 +224,45 @@ record FutureScenes(ActorSystem system) {
   private void races() {
     ActorRef sink = Doer.sink(system, "sink");
     ActorRef keeper = keeper();
-    ExecutionContext direct = ExecutionContext.fromExecutor(Runnable::run);
     Doer.once(
         system,
         "joiner",
         (got, context) -> {
           for (int i = 0; i < RACES; i++) {
-            Future<String> inner = almostDone(keeper, got);
+            Future<String> inner = almostDone(keeper, got, Promise.apply());
             Future.unit()
-                .flatMap(unused -> inner, direct)
-                .foreach(cause -> tell(sink, joined(got, List.of(cause))), direct);
+                .flatMap(unused -> inner, DIRECT)
+                .foreach(cause -> tell(sink, joined(got, List.of(cause))), DIRECT);
             Promise<String> promise = Promise.apply();
-            promise.future().foreach(cause -> tell(sink, joined(got, List.of(cause))), direct);
-            promise.completeWith(almostDone(keeper, got));
+            promise.future().foreach(cause -> tell(sink, joined(got, List.of(cause))), DIRECT);
+            promise.completeWith(almostDone(keeper, got, Promise.apply()));
+          }
+        });
+  }
+
+  /** Another thread merges a future into each one just as that is being merged into the next. */
+  private void racingMerges() {
+    ActorRef sink = Doer.sink(system, "sink");
+    ActorRef keeper = keeper();
+    Doer.once(
+        system,
+        "joiner",
+        (got, context) -> {
+          for (int i = 0; i < RACES; i++) {
+            Promise<String> gate = Promise.apply();
+            Promise<String> last = Promise.apply();
+            Future<String> inner = gate.future().flatMap(unused -> last.future(), DIRECT);
+            almostDone(keeper, got, gate);
+            Future.unit()
+                .flatMap(unused -> inner, DIRECT)
+                .foreach(cause -> tell(sink, joined(got, List.of(valueOf(gate), cause))), DIRECT);
+            keep(keeper, got, last);
           }
         });
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Parking would wake too late to race.
-  private static Future<String> almostDone(ActorRef keeper, Got got) {
-    Promise<String> promise = Promise.apply();
+  private static Future<String> almostDone(ActorRef keeper, Got got, Promise<String> promise) {
     AtomicBoolean begun = new AtomicBoolean();
     Consumer<String> complete =
         cause -> {
@@ -300,8 +344,16 @@ record FutureScenes(ActorSystem system) {
 
   private static Future<String> promised(ActorRef keeper, Got got) {
     Promise<String> promise = Promise.apply();
-    Doer.tell(keeper, got.then("keep").with((Consumer<String>) promise::success));
+    keep(keeper, got, promise);
     return promise.future();
+  }
+
+  private static void keep(ActorRef keeper, Got got, Promise<String> promise) {
+    Doer.tell(keeper, got.then("keep").with((Consumer<String>) promise::success));
+  }
+
+  private static String valueOf(Promise<String> promise) {
+    return promise.future().value().get().get();
   }
 
   private static CompletableFuture<String> staged(ActorRef keeper, Got got) {

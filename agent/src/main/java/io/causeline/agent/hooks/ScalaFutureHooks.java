@@ -76,7 +76,8 @@ public final class ScalaFutureHooks {
       Object root = Outcomes.root(promise);
       Object from = frame.resultFrom();
       // After a merge, whoever completed the merged future has been noted here already.
-      if (isComplete(root) || (from == root && Outcomes.get(root) instanceof Completion)) {
+      boolean merged = from != null && Outcomes.root(from) == Outcomes.root(root);
+      if (isComplete(root) || (merged && Outcomes.ofScala(root) != null)) {
         return;
       }
       Completion earlier = from == null ? null : Outcomes.ofScala(from);
@@ -95,31 +96,32 @@ public final class ScalaFutureHooks {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
     public static void enter(@This Object returned, @Argument(0) Object result) {
       Frame frame = Frames.current().top();
-      Object inner = Outcomes.root(returned);
-      Object outer = Outcomes.root(result);
-      if (inner == outer) {
+      // Other threads may complete either future meanwhile, or run a merge of their own on it.
+      while (true) {
+        Object inner = Outcomes.root(returned);
+        Object outer = Outcomes.root(result);
+        if (inner == outer) {
+          return;
+        }
+        if (isComplete(inner)) {
+          Continuation.alsoReceive(frame, Outcomes.ofScala(inner));
+          return;
+        }
+        Object note = Outcomes.get(inner);
+        if (note instanceof Outcomes.After after) {
+          Continuation.alsoReceive(frame, after.earlier());
+        }
+        Outcomes.precede(outer, Completion.send(frame, returned));
+        if (note instanceof Completion completion) {
+          // Another thread is completing it, and may complete the result without passing a hook.
+          Outcomes.complete(outer, completion);
+        } else if (note instanceof Outcomes.Merged
+            || !Outcomes.replace(inner, note, new Outcomes.Merged(outer))) {
+          continue;
+        }
+        frame.takeResultFrom(outer);
         return;
       }
-      if (isComplete(inner)) {
-        Continuation.alsoReceive(frame, Outcomes.ofScala(inner));
-        return;
-      }
-      Object note = Outcomes.get(inner);
-      if (note instanceof Outcomes.After after) {
-        Continuation.alsoReceive(frame, after.earlier());
-      }
-      // Only the latest callback is kept, or an endless loop of futures would fill the heap.
-      Object old = Outcomes.get(outer);
-      if (!(old instanceof Completion)) {
-        Outcomes.replace(outer, old, new Outcomes.After(Completion.send(frame, returned)));
-      }
-      if (note instanceof Completion
-          || !Outcomes.replace(inner, note, new Outcomes.Merged(outer))) {
-        // Another thread is completing it, and may complete the result without passing a hook.
-        Outcomes.complete(
-            outer, Objects.requireNonNullElse(Outcomes.ofScala(inner), Completion.UNKNOWN));
-      }
-      frame.takeResultFrom(outer);
     }
   }
 

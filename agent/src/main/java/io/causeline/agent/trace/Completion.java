@@ -51,6 +51,19 @@ public record Completion(
     return result;
   }
 
+  /** The first so many sends in the list that have a past, in their order. */
+  @Nullable Completion withPast(int most) {
+    Completion first = this;
+    while (first != null && !first.hasPast()) {
+      first = first.also;
+    }
+    if (first == null) {
+      return null;
+    }
+    Completion rest = most == 1 || first.also == null ? null : first.also.withPast(most - 1);
+    return new Completion(first.record, first.tick, first.message, first.value, first.thread, rest);
+  }
+
   boolean isReply() {
     return message != BuiltIn.COMPLETION;
   }

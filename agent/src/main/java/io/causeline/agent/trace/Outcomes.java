@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
 public final class Outcomes {
   public static final String FIELD = "causelineOutcome";
 
+  /** In a loop of futures each callback follows the last, and keeping all would fill the heap. */
+  private static final int EARLIER_CALLBACKS_KEPT = 8;
+
   /** A Scala future that {@code flatMap} has merged into another, which completes for both. */
   public record Merged(Object into) {}
 
-  /** A Scala future that is not complete yet, but will come after this send when it is. */
+  /** A Scala future that is not complete yet, but will come after these sends when it is. */
   public record After(Completion earlier) {}
 
   private record Access(@Nullable AtomicReferenceFieldUpdater<Object, @Nullable Object> field) {}
@@ -74,6 +77,23 @@ public final class Outcomes {
         note = Completion.both(after.earlier(), completion);
       }
       if (!(old instanceof Merged) && replace(root, old, Objects.requireNonNull(note))) {
+        return;
+      }
+    }
+  }
+
+  /** Notes that a Scala future can complete only after a callback that has just run. */
+  public static void precede(Object future, Completion callback) {
+    while (true) {
+      Object root = root(future);
+      Object old = get(root);
+      if (old instanceof Completion) {
+        return;
+      }
+      Completion earlier =
+          old instanceof After after ? after.earlier().withPast(EARLIER_CALLBACKS_KEPT) : null;
+      After note = new After(Objects.requireNonNull(Completion.both(callback, earlier)));
+      if (!(old instanceof Merged) && replace(root, old, note)) {
         return;
       }
     }
