@@ -79,3 +79,14 @@ a nearby fence. The field was dropped.
 
 On the same loaded machine a small application delivered its first messages 1.6 to 1.8 s later with the agent (weaving and
 the probe; medians of five). It exited within 70 ms with the monitor up, down or mute, against 60 ms with no agent.
+
+## Nested `flatMap`s
+
+One run of the cluster test showed a callback with an unknown past, and 139 traced runs did not repeat it. Reading
+Scala's `Promise` beside the hook did. The hook took any change to a future's note for a completion, but in nested `flatMap`s the
+rival is another merge. A test that races 2,000 such merges gave the same symptom at once.
+
+It also showed something worse, which needs no race. Only the latest callback was noted on a merged future, since in a loop each
+follows the last. A callback that returns a `flatMap` made elsewhere breaks that, and an order was lost with no gap. The note now
+keeps eight earlier callbacks. Keeping all would let an endless loop fill the heap, and calling the rest unknown would make every
+such loop a gap.
