@@ -2,6 +2,7 @@ package io.causeline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -59,6 +60,21 @@ class HarmlessIT {
   void badOptionsAreNamedAndLeaveTheApplicationAlone() throws Exception {
     App.Result result = App.run(List.of("-javaagent:" + App.AGENT + "=monitor=x"), "StartingApp");
     assertThat(result.errors()).contains("not monitored", "unknown agent option 'monitor=x'");
+  }
+
+  @Test
+  void theProbeWritesNothingToTheApplicationsLog() throws Exception {
+    String verbose = "-Dorg.slf4j.simpleLogger.defaultLogLevel=trace";
+    String classPath =
+        String.join(
+            File.pathSeparator,
+            App.buildJar("slf4j-api"),
+            App.buildJar("slf4j-simple"),
+            App.classPath());
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.DISCARDS);
+        App app = new App(List.of(verbose, App.agent(monitor, "node")), classPath, "StartingApp")) {
+      assertThat(app.finish().errors()).contains("Slf4jLogger started").doesNotContain("causeline");
+    }
   }
 
   @ParameterizedTest

@@ -26,7 +26,7 @@ public final class Probe {
   private static final String SETTINGS =
       """
       pekko {
-        loggers = [], loglevel = off, stdout-loglevel = off, log-dead-letters = off
+        loggers = [], use-slf4j = off, loglevel = off, stdout-loglevel = off, log-dead-letters = off
         extensions = [], library-extensions = []
         daemonic = on, jvm-shutdown-hooks = off, jvm-exit-on-fatal-error = off
         coordinated-shutdown { run-by-jvm-shutdown-hook = off, exit-jvm = off }
