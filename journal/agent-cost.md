@@ -12,6 +12,9 @@ interval is bootstrapped over JVMs and not over windows.
 The first remote set-up (2 cores a JVM, 5,000 actors) could not keep up with the burst even with no agent: p50 was over 500 ms.
 It now has 3 cores and 200 actors. A run fails if the agent shed records, since dropping one is cheaper than recording it.
 
+The stand-in for the monitors was free to run on any core, and Linux woke it on the sender's, where dispatchers then waited for it.
+That was charged to the agent. It is now kept off the application's cores, so part of the fall in the figures below is the method's.
+
 ## Time for each message
 
 The first figure was +168 ns against OpenTelemetry's +206 on a busy Xeon, and +232 against +135 on an idle EPYC. A profile on the
@@ -29,6 +32,18 @@ field, and about 5% in the hooks. A clock reading and a compare-and-set together
 | The sender discards records unread | +191, so the cost is on the application's thread |
 | A separate object for the sender's state of an actor, against false sharing | +267. Worse |
 | Parallel collector, which has no fence | +196 |
+| *Whole agent, whole benchmark; +206 against OpenTelemetry's +161 before* | |
+| An actor's state in one object, and no store of a reference that is there already | +224 against +206. No gain that 500 actors can show. Kept, since with many actors the miss on the second object was over a third of the agent's time in a profile |
+| *Whole agent, a busier EPYC, 11 runs each, shuffled; +237 before, and OpenTelemetry +206* | |
+| Every 32nd record loads the ring's next cache lines | +236. Dropped |
+| Read the clock straight after the compare-and-set | +266. Dropped |
+| No fields | +224, so generated field readers have little to gain |
+| No reading of the clock | +196 |
+| No ring: nothing is claimed, written or sent | +161 |
+| Neither clock nor ring | +94 |
+
+Each of the last rows has a range of 115 to 205 ns over its runs, so only large steps count. Still, the hooks, the frames and the look-ups
+alone take about all of the 103 ns that the target allows, before anything is timed or recorded. A better ring cannot reach it.
 
 We expected cache misses in the ring to dominate. A ring small enough for the cache, drained by the same thread, was hardly
 faster on the Xeon (147 against 154 ns at that stage). Our reading is that the clock and the compare-and-set both stall the
@@ -45,14 +60,55 @@ and used 1.2% of a core, which is as large as the tail being measured.
 | Batches every 100 ms, no waking for acknowledgements, actors fetched 64 at a time (paired, 7 runs) | +2.4% (-2.6 to +8.9). Kept |
 | Parallel collector (paired, 7 runs) | +1.5% (-0.8 to +9.0) |
 | Two spare cores (paired, 5 runs) | +3.1% (-2.0 to +5.4) |
-| The sender yields every 16 records (separate, 21 pairs; `experiments/sender-yield.patch`) | +10.8% (-0.3 to +23.1), against +13.6% (+5.3 to +19.2). No clear gain |
-| A warm-up of 20 s instead of 3 (separate, 21 pairs) | +14.1% (+6.3 to +26.3), so it is not the compiler |
+| The sender yields every 16 records (separate, 21 pairs) | +10.8% (-0.3 to +23.1), against +13.6% (+5.3 to +19.2). No clear gain; but see below |
+| A warm-up of 20 s instead of 3 (separate, 21 pairs) | +14.1% (+6.3 to +26.3) |
 
 The paired trials are too short to tell apart, and had no unchanged arm beside them, so part of the fall from 13% may be noise.
 
+### Giving way
+
+Runs this short could not judge the yield, so we traced the scheduler instead. In ten seconds of the burst, a dispatcher waited over
+100 µs behind the sender 99 times without it and 12 times with it. It went in, together with the single object for an actor, a path to
+Artery's buffer with no reflection, and the pinned stand-in. The four were measured only together:
+
+| Change in p99 | Paired: before | After | Separate: before | After |
+|---|---|---|---|---|
+| Local | +2.9% | +4.5% | +12.1% | +10.5% |
+| Local, burst | +8.8% | -0.6% | +28.8% | +6.4% |
+| Local, monitors stalled | +3.7% | +3.4% | +8.3% | +4.1% |
+| Remote | +2.9% | +3.5% | +17.8% | +15.8% |
+| Remote, burst | +10.2% | +7.0% | +25.9% | +24.7% |
+| Remote, monitors stalled | +4.4% | +4.3% | +34.4% | +20.4% |
+
+Every pair of intervals overlaps. The local burst, where the sender works most, moved furthest. The remote burst's paired p50 fell from
++7.9% to +5.1%, and the local p50 stayed where it was.
+
+### Why separate runs show more
+
+CPU time by thread, in milliseconds over one local run of ten seconds each, on a busy machine:
+
+| | Sender | C1 compiler | C2 compiler | G1's refinement |
+|---|---|---|---|---|
+| No agent | | 4 | 2 | 89 |
+| Agent | 83 | 54 | 6 | 88 |
+| Agent, after a warm-up of 30 s | 70 | 19 | 5 | 106 |
+
+We had suspected G1's refinement, and it is the application's own. We had cleared the compiler, and it does take part. The sender's
+code for a batch runs ten times a second whatever the load, so no warm-up at a high rate hurries it. By the compiler's log it reaches C1
+when the JVM is 10 to 20 s old, which is just when a separate run measures. The compiler's thread does not give way.
+
+| Attempt, on a host that kept the cores waiting | Change in p50 | Change in p99 |
+|---|---|---|
+| Local, separate, warm-up of 30 s, 20 pairs | +4.5% (-0.7 to +6.3) | +7.6% (-5.0 to +15.3) |
+| Remote, the same | +11.6% (-7.4 to +59.5) | +29.3% (-5.2 to +123.5) |
+| Local, paired, no fields, 20 runs | +2.7% (+2.2 to +3.3) | +3.8% (+0.6 to +5.9) |
+| Local, paired, unchanged, 20 runs | +2.5% (+1.8 to +3.2) | +6.8% (+3.7 to +8.6) |
+
+The first two are too noisy to say how much the compiler accounts for. Fields make no difference to p50.
+
 ## What is left
 
-Separate runs show much more than paired ones, even in p50 (+5.6% against +2.3%). Something that both paired arms share is
-costing as much as the hooks, and we did not find it. The suspects are the sender's thread and G1's refinement of the cards that
-the ring dirties; separate runs with the sender discarding, and with the parallel collector, would tell them apart. After that:
-a ring for each thread, which needs no compare-and-set and shares no cache line, and generated field readers.
+- The paired p50 rises by 2.4%, or 0.9 µs a hop: four times the cost in a hot loop. Our guess is cache misses on a core that has just
+  woken. A ring for each thread would spare it the shared lines and the compare-and-set, but the order of record ids and the watermark
+  both rest on there being one ring.
+- The controls stray from zero by up to 3% in paired runs. Proving the limit needs a machine with no other tenants, and older JVMs.

@@ -5,7 +5,7 @@ decides them. So the application counts two harmless races of its own. "Truck ea
 than the truck's wait, so it follows the tail of latency. We expected that count to be noisy, and added "order overtaken",
 which is far more common.
 
-## What we found
+## On a saturated machine
 
 We hoped for a ratio of 1, and did not get it. The figures are in [performance.md](../docs/performance.md#races-in-a-burst).
 
@@ -15,14 +15,19 @@ arms at once, where both compete with the same monitors. That narrowed the inter
 stayed clear of 1. The monitors' load is therefore not the whole cause. The two series overlapped in time, from the eighth
 alternating pair on, and added to each other's load.
 
+## With cores to spare
+
+We guessed that on a saturated machine any CPU that the agent adds becomes waiting time. That is part of it. Side by side on a machine
+that was 47% busy at the median, with an agent whose sender by then gave way to dispatchers, the ratio for early trucks fell from 1.65 to
+1.12. For overtaken orders it only fell from 1.15 to 1.10, and the agent's run had more in all ten pairs.
+
+The other extreme agrees. With the application and all five monitors on six cores, two alternating pairs gave 1.7 and 5.2.
+
 ## What is left
 
-We have not found the cause. There are two guesses, both untested:
-
-- The machine had more runnable threads than cores, so any CPU that the agent adds becomes waiting time.
-- The burst starts 15 s after the first message, when the JVMs may still be compiling, and the agent gives them more to compile.
-
-The next runs should use idle cores, monitors on other machines, and a longer `--warm-up`.
+The agent makes each hop a little longer, and a race whose window is a few hops should follow. We have not shown that this is the whole
+tenth. The burst also starts 15 s after the first message, when the JVMs are [still compiling](agent-cost.md#why-separate-runs-show-more).
+The next runs should have a longer `--warm-up`, and a control with no agent in either arm.
 
 ## Every run
 
@@ -54,3 +59,15 @@ The next runs should use idle cores, monitors on other machines, and a longer `-
 | Side by side | 10 | 1687, 1816 | 109, 149 |
 | Side by side | 11 | 2011, 2219 | 198, 231 |
 | Side by side | 12 | 2602, 3056 | 351, 612 |
+| Side by side, cores to spare | 1 | 1458, 1724 | 86, 119 |
+| Side by side, cores to spare | 2 | 1405, 1571 | 105, 118 |
+| Side by side, cores to spare | 3 | 1559, 1660 | 123, 130 |
+| Side by side, cores to spare | 4 | 1476, 1587 | 113, 133 |
+| Side by side, cores to spare | 5 | 1442, 1600 | 113, 126 |
+| Side by side, cores to spare | 6 | 1554, 1801 | 108, 115 |
+| Side by side, cores to spare | 7 | 1516, 1616 | 108, 116 |
+| Side by side, cores to spare | 8 | 1441, 1550 | 126, 113 |
+| Side by side, cores to spare | 9 | 1439, 1529 | 90, 116 |
+| Side by side, cores to spare | 10 | 1454, 1589 | 112, 117 |
+| Alternating, six cores | 1 | 2221, 4060 | 240, 1068 |
+| Alternating, six cores | 2 | 2476, 3813 | 281, 1735 |
