@@ -40,7 +40,7 @@ final class Overload {
   private static final double SHEDDING_HELPS_PACE = 1.0 / 3;
 
   /** Once time has been skipped, another skip costs little, so shedding must be likely to work. */
-  private static final double SHEDDING_SURELY_HELPS_PACE = 2.0 / 3;
+  private static final double SHEDDING_SURELY_HELPS_PACE = 0.8;
 
   /** A lag that will be made up this soon is not worth a skip, which flags every open match. */
   private static final long CATCH_UP_MICROS = 5_000_000;
@@ -86,7 +86,7 @@ final class Overload {
     long stretch = recovering ? RECOVERY_STRETCH_MICROS : STRETCH_MICROS;
     boolean measured = pace.measure(load.now(), load.position(), load.progress(), stretch);
     boolean busy = pace.busyShare() >= BUSY_SHARE;
-    if (measured && !busy && lag < CALM_LAG_MICROS) {
+    if (measured && !busy && !pace.heldUp() && lag < CALM_LAG_MICROS) {
       warm = true;
       takeBack(load);
     }

@@ -13,6 +13,7 @@ final class Pace {
   private double latest;
   private double earlier;
   private double busyShare;
+  private boolean heldUp;
 
   /** Counts time in which there was nothing to feed. */
   void idled(long micros) {
@@ -32,6 +33,7 @@ final class Pace {
     // While a node that was waited for catches up, only the engine's progress moves.
     latest = (double) Math.max(position - startPosition, progress - startProgress) / length;
     busyShare = Math.max(0, 1 - (double) idleMicros / length);
+    heldUp = progress - startProgress < length / 2;
     stretches++;
     begin(now, position, progress);
     return true;
@@ -55,6 +57,11 @@ final class Pace {
   /** The share of the last stretch that was spent working. */
   double busyShare() {
     return busyShare;
+  }
+
+  /** Whether the last stretch mostly waited for a node, so that its idle time is yet to be paid. */
+  boolean heldUp() {
+    return heldUp;
   }
 
   private void begin(long now, long position, long progress) {
