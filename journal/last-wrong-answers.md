@@ -3,11 +3,19 @@
 ## The problem
 
 The engine passed 3,000 cases and failed about five in each new million. [The first round](independent-verifier.md#the-million)
-left six seeds open. Each range below was new when it was run, so its count is not flattered by earlier fixes.
+left six seeds open. Several ranges below 21 million came next. Their faults are listed here, but their counts were not kept.
+These later ranges were each new when they were run, so their counts are not flattered by earlier fixes.
 
-RANGES
+| A million from | Commit | Failing cases |
+|---|---|---|
+| 700,000,000 | 044867a | 2: a short chain, and a gap in a case with no twist |
+| 720,000,000 | 5e08e80 | 0 |
+| 730,000,000 | 5e08e80 | 0 |
+| 740,000,000 | a817f00 | 2: a false link and a short chain |
+| 760,000,000 | 56f1709 | 0 |
 
-A million cases take 5 to 7 minutes on 8 cores. Each failing seed is now among those that the build runs.
+A run from 750,000,000 was stopped after three minutes, with no failure, because the engine had changed. Two clean millions in a row
+did not mean that the faults were gone: both of the next million's were already there. Each failing seed is now among those that the build runs.
 
 ## An untrue history
 
@@ -39,6 +47,22 @@ that is a miss, and no monitor can tell the run from one that the contract says 
 | 1645746, 7398046 | Short chain | Steps were found by going back from the latest, which may be another incarnation's or a namesake's |
 | 6999324, 8889327, 8268195 | Short chain | After a takeover, a report stopped growing if its verdict could not be proved again, or if it was first said while a node lagged |
 | 75843, 2426127 | Needless gap | A sequence was proved afresh at each judging. An open trigger now keeps its paths, and the *number* of its sets of values: paths can show that an event came before it, but nothing kept can show that no other did |
+| 700963866 | Short chain | A message arrived after its send had left the step log, so no search could go forward through it. Each node now lists up to 2,048 such receives. Excusing it in the verifier was simpler, but would have excused other missing paths too. A path over two such messages in a row is still not found |
+| 740776107 | False link | Made by the fix above: the steps at the end of such a path were listed before earlier ones, and linked in that order. The chain now checks the order of each pair itself |
+| 740621995 | Short chain | A report is said again when its list of matches changes, which was told by the list's 32-bit hash code. Ids lie close together, and two lists collided |
+
+## Faults that the test cannot see
+
+It allows any gap once a case has a twist, so it never finds a gap that is too wide. Fault runs on real processes found
+these, and each now has a test of its own.
+
+| Symptom | Cause |
+|---|---|
+| New keys were unchecked 35 s after the last loss | A step count gave up if the actor's record *before* the trigger lay in an old loss |
+| After a replay, gaps named triggers that had been judged long before | A match that the ledger knew to be closed was kept out of the first gap, but came back as a suspect or as a late trigger |
+| A gap named matches 134 s old, where none lives over 80 s | A trigger came from a silent node after its history's end had been seen and dropped, so nothing could close it |
+
+The last two causes were inferred from the runs' gaps, and then reproduced in one engine.
 
 ## Faults of the test
 
@@ -48,3 +72,4 @@ The first guess for seed 2273769 was a step window with skewed clocks. The repor
 |---|---|---|
 | 2273769, 5036821, 5590799 | Two logged events fitted one description within the clocks' error, and the verifier chose the wrong one | It prefers the twin with which the chain is true. No duty of a chain was dropped |
 | 5435939 | Two incarnations lay wholly within one clock reading, and the verifier ordered them the wrong way round | The run starts the second a microsecond later |
+| 700933934 | A case with no twist made 167 reports of 25,000 events in half a second. The engine rightly called that a flood and stated a gap | Allowing that gap would have weakened "no twist, no gap". The limit is lifted instead, and set very low where budgets are small, so that floods are tested too |

@@ -1,6 +1,6 @@
 # The matcher against hand-written Flink
 
-The target was twice the speed of a hand-written Flink function with no shuffle. It is missed by a factor of almost seven. The
+The target was twice the speed of a hand-written Flink function with no shuffle. It is missed by a factor of over five. The
 current figures and their method are in [performance](../docs/performance.md#the-engine-alone).
 
 All figures here are rule-relevant events a core-second from `bench/run matcher`, on a machine that other work kept
@@ -25,3 +25,7 @@ timers that a verdict has made pointless without looking up their key.
 
 The same work took ten million open matches from 117 bytes each to 94. The difference was all on the heap, where indexes
 had kept their largest size after their records expired.
+
+That 94 left out 12 bytes of state that was reserved and not yet used, and the heap later crept from 54 to 63. Counted in full, the
+target of 100 was missed. State now grows by an eighth and not by doubling, which gave 104. A heap dump then showed the timers' cache of
+recent lists holding on to lists that had gone off. Freeing them gave 92.

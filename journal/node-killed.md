@@ -21,7 +21,7 @@ Each figure is one run on 8 cores: 150,000 messages a second, the 20 reference r
 | Suspects of the two rules | 293 | 8 |
 | Delay of reports and gaps, p99 | 3.7 s | 2.1 s |
 
-No gap of a rule with a `history` lists a shipment that was booked after the removal.
+At 26f81e4 it is 4.50%, with nothing false, missed or late. No gap of a rule with a `history` lists a shipment that was booked after the removal.
 
 ## The 4.44% cannot be decided
 
@@ -35,6 +35,9 @@ keeps about 100,000 open. The goal is missed, and the rules and the check's limi
 |---|---|
 | Flag only shipments that lived on the dead node | The rule says `any`. Even with `Shipment(s)`, a second incarnation may have started there unseen, and a split brain is among the bugs to be caught |
 | Take a later event of the key as proof that no `Delivered` was lost | It rests on the history being true at its end, which the contract does not grant. And a shipment can be idle for longer than 10 s, so the gap must be stated first, and gaps never shrink |
+| Say "held" on seeing the `Confirm`, and take the key out of the gap then | A `Delivered` that comes before its `Confirm` is the very bug that the rule is for. If it was the lost event, this is a silent miss |
+| Flag only triggers from which a path leads to the dead node | Busy actors carry almost every trigger to every node within a fraction of a second |
+| Use the contract's exception for a node known to have hosted no matching actor | `any` matches every actor, and threads too |
 | Wait with the gap until the match ends | A silent miss until then |
 
 The author has a cure, which is to look back from the end. With `picked-up` written as `when any sends Delivered ... must
