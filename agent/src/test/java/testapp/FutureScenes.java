@@ -10,6 +10,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
 import org.apache.pekko.actor.Props;
@@ -36,7 +37,8 @@ record FutureScenes(ActorSystem system) {
     Scene.play("scalaChain", 6, this::scalaChain);
     Scene.play("scalaSequence", 5, this::scalaSequence);
     Scene.play("scalaFlatMap", 4, this::scalaFlatMap);
-    Scene.play("nestedFlatMap", 5, this::nestedFlatMap);
+    Scene.play("nestedFlatMap", 3 + 2, () -> nestedFlatMaps(2));
+    Scene.play("deeplyNestedFlatMap", 3 + 20, () -> nestedFlatMaps(20));
     Scene.play("stageJoins", 8, this::stageJoins);
     Scene.play("stageAsync", 4, this::stageAsync);
     Scene.play("completeWith", 3, this::completeWith);
@@ -148,25 +150,26 @@ record FutureScenes(ActorSystem system) {
         });
   }
 
-  /** The future that a callback returns is an older {@code flatMap}, which has yet to run. */
-  private void nestedFlatMap() {
+  /** The future that each callback returns is an older {@code flatMap}, which has yet to run. */
+  private void nestedFlatMaps(int depth) {
     ActorRef sink = Doer.sink(system, "sink");
     ActorRef keeper = keeper();
     Doer.once(
         system,
         "joiner",
         (got, context) -> {
-          Promise<String> first = Promise.apply();
-          Promise<String> second = Promise.apply();
-          Promise<String> last = Promise.apply();
-          Future<String> inner = second.future().flatMap(unused -> last.future(), DIRECT);
-          first
-              .future()
-              .flatMap(unused -> inner, DIRECT)
-              .foreach(
-                  cause -> tell(sink, joined(got, List.of(valueOf(first), valueOf(second), cause))),
-                  DIRECT);
-          List.of(first, second, last).forEach(promise -> keep(keeper, got, promise));
+          List<Promise<String>> promises =
+              Stream.generate(Promise::<String>apply).limit(depth + 1L).toList();
+          Future<String> outer = promises.get(depth).future();
+          for (int i = depth - 1; i >= 0; i--) {
+            Future<String> inner = outer;
+            outer = promises.get(i).future().flatMap(unused -> inner, DIRECT);
+          }
+          outer.foreach(
+              unused ->
+                  tell(sink, joined(got, promises.stream().map(FutureScenes::valueOf).toList())),
+              DIRECT);
+          promises.forEach(promise -> keep(keeper, got, promise));
         });
   }
 

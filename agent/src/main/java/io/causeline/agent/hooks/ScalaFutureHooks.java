@@ -111,7 +111,7 @@ public final class ScalaFutureHooks {
         if (note instanceof Outcomes.After after) {
           Continuation.alsoReceive(frame, after.earlier());
         }
-        Outcomes.precede(outer, Completion.send(frame, returned));
+        Outcomes.precede(outer, frame, returned);
         if (note instanceof Completion completion) {
           // Another thread is completing it, and may complete the result without passing a hook.
           Outcomes.complete(outer, completion);

@@ -51,17 +51,14 @@ public record Completion(
     return result;
   }
 
-  /** The first so many sends in the list that have a past, in their order. */
-  @Nullable Completion withPast(int most) {
-    Completion first = this;
-    while (first != null && !first.hasPast()) {
-      first = first.also;
-    }
-    if (first == null) {
-      return null;
-    }
-    Completion rest = most == 1 || first.also == null ? null : first.also.withPast(most - 1);
-    return new Completion(first.record, first.tick, first.message, first.value, first.thread, rest);
+  /** The sends in the list that have a past, in their order. */
+  @Nullable Completion withPast() {
+    Completion rest = also == null ? null : also.withPast();
+    return hasPast() ? new Completion(record, tick, message, value, thread, rest) : rest;
+  }
+
+  int count() {
+    return also == null ? 1 : 1 + also.count();
   }
 
   boolean isReply() {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Outcomes {
   public static final String FIELD = "causelineOutcome";
 
-  /** In a loop of futures each callback follows the last, and keeping all would fill the heap. */
+  /** More are joined into one send, or an endless loop of futures would fill the heap. */
   private static final int EARLIER_CALLBACKS_KEPT = 8;
 
   /** A Scala future that {@code flatMap} has merged into another, which completes for both. */
@@ -82,16 +82,20 @@ public final class Outcomes {
     }
   }
 
-  /** Notes that a Scala future can complete only after a callback that has just run. */
-  public static void precede(Object future, Completion callback) {
+  /** Notes that a Scala future can complete only after the frame's callback, which has ended. */
+  public static void precede(Object future, Frame frame, Object returned) {
     while (true) {
       Object root = root(future);
       Object old = get(root);
       if (old instanceof Completion) {
         return;
       }
-      Completion earlier =
-          old instanceof After after ? after.earlier().withPast(EARLIER_CALLBACKS_KEPT) : null;
+      Completion earlier = old instanceof After after ? after.earlier().withPast() : null;
+      if (earlier != null && earlier.count() > EARLIER_CALLBACKS_KEPT) {
+        Continuation.alsoReceive(frame, earlier);
+        earlier = null;
+      }
+      Completion callback = Completion.send(frame, returned);
       After note = new After(Objects.requireNonNull(Completion.both(callback, earlier)));
       if (!(old instanceof Merged) && replace(root, old, note)) {
         return;
