@@ -91,6 +91,10 @@ A monitor then needs about 1.35 cores, and hosts of one kind differ by 1.6 times
 five had dropped their standby copies at the peak. A ramp of 40 s was too short for the compiler, which takes 20 to 29 core-seconds,
 and 90 s was enough.
 
+**Killing two of them at the peak still costs a gap:** 8.8% of that run's triggers. One survivor had dropped its copies before the kill,
+and another did just after, since each now took in and relayed a third of the agents. Only the one fast host kept all 36. Three
+monitors of 1.4 cores have about the CPU that reading three times and matching once would need, with none left to rebuild a partition.
+
 ## The tenfold burst
 
 The goal is 15 million messages a second on 40 cores. One engine needs 620 ns a message, which is 9.3 cores on each of five 8-core
@@ -100,6 +104,7 @@ monitors before the network. So it cannot pass, and the runs only show how it fa
 |---|---|
 | Skip time, and shed at most half the keys | The monitors fell 70 s behind |
 | One capacity for each monitor, and a leader that flags for all (044867a) | `checkedThrough` stayed within 10 s. 11 of 12 partitions were shed, and time was skipped as well. Skips went on for 20 s after the burst, and shedding for 35 s |
+| No shedding where it cannot help, and less inlining (ae32e7c) | More reports (4,987 against 3,000) and half the gaps, but skips for 26 s after the burst |
 
 The second run's profile, from two monitors:
 
@@ -110,7 +115,8 @@ The second run's profile, from two monitors:
 - With everything shed, the best monitor read about 3 million messages a second.
 
 `verify` did not finish that run in 8 minutes: it tried every gap of a trigger's time, and there were 17,000. An index
-took a lookup among those gaps from 7.2 to 0.4 µs.
+took a lookup among those gaps from 7.2 to 0.4 µs. The third run's `verify` was still stopped after 10 minutes: its one sample was
+in a search for a step window, on the main thread. So no burst at full scale has a verdict.
 
 ## What is left to try
 
