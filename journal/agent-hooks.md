@@ -87,6 +87,7 @@ Scala's `Promise` beside the hook did. The hook took any change to a future's no
 rival is another merge. A test that races 2,000 such merges gave the same symptom at once.
 
 It also showed something worse, which needs no race. Only the latest callback was noted on a merged future, since in a loop each
-follows the last. A callback that returns a `flatMap` made elsewhere breaks that, and an order was lost with no gap. The note now
-keeps eight earlier callbacks. Keeping all would let an endless loop fill the heap, and calling the rest unknown would make every
-such loop a gap.
+follows the last. A callback that returns a `flatMap` made elsewhere breaks that, and an order was lost with no gap. The first fix
+kept eight earlier callbacks: keeping all would let an endless loop fill the heap, and calling the rest unknown would make every
+such loop a gap. But that still lost an order at ten nestings. Now the callback that finds the list full receives all of it, so its one
+send stands for them. The price is nine joins in every ninth round of a loop.

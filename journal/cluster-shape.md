@@ -92,7 +92,7 @@ five had dropped their standby copies at the peak. A ramp of 40 s was too short 
 and 90 s was enough.
 
 **Killing two of them at the peak still costs a gap:** 8.8% of that run's triggers. One survivor had dropped its copies before the kill,
-and another did just after, since each now took in and relayed a third of the agents. Only the one fast host kept all 36. Three
+and another did just after, since each now took in and relayed a third of the agents. Only the one fast host kept all 36. By my estimate, three
 monitors of 1.4 cores have about the CPU that reading three times and matching once would need, with none left to rebuild a partition.
 
 ## The tenfold burst
