@@ -52,12 +52,16 @@ first seven rank nothing. "Cold" means that the monitors were overloaded before 
 | The same | 254 | 159,000; 255,000 checked | Cold |
 | And [less inlining](monitor-jvm.md#less-inlining) | 505 | 342,000; 488,000 checked | |
 | And after a skip, shed only above two thirds | 574 | 413,000; 507,000 checked | |
+| The same | 572 | 431,000; 583,000 checked | |
+| And after a skip, only above 80% | 560 | 405,000; 538,000 checked | |
+| The same, at 26f81e4 | 299 | 228,000; 294,000 checked | Shedding before the burst |
 
 Two more, the first and sixth policies side by side on six cores each, starved everything. They reported 147 of 1,938 and 159
 of 1,865, and the second had 8 gaps up to 11.1 s late.
 
 The least pace for shedding is a third. More would suit the reference rules, but simulated bursts with dearer matching then
-skipped where shedding would have done: 2 of 50 at a half, and 1 of 500 at 40%.
+skipped where shedding would have done: 2 of 50 at a half. So most monitors in `burst` still try it once, for 3 s. That, and code
+that is still warming up, keep the rate near 75% of the best and not 80%.
 
 **The tenfold burst is still a cliff on four cores:** most of its violations end under a gap. Only a divided step log
 lifts that limit: see [cluster-shape.md](cluster-shape.md).
@@ -73,6 +77,11 @@ Near saturation a monitor dropped its copies, and one quiet 0.7 s made it fetch 
 a starved monitor for up to 2 s. Copies now need ample room, or 10 s of evidence. Dropping only the third copies first
 was rejected on paper: a monitor left at a pace of 1.01 would stay seconds behind. The cure is shown by a model in
 `OverloadTest` and by the bursts above; the full reference load on two cores was not run again.
+
+Two simulated bursts of 500 had a node's batches held up. In seed 267 the engine idled while it waited, took that for calm,
+fetched its copies and had to skip; such idle time no longer counts. Seed 120 has failed since. The held-up batches come just as
+the burst begins, and seem to be fed in one slice of 5 s, which leaves no moment to shed. A slice is bounded by its bytes, which
+means a fraction of a second on a real machine and nothing at the simulation's scale. I left the test and the feed as they are.
 
 ## What made overload sustain itself
 
@@ -136,5 +145,6 @@ shared that allowance and used it up with no flood at all, so they have their ow
 The engine's own allowance let each monitor store 500 reports at once. A reader then fell behind, and a gap that still
 grows keeps moving to the end of the feed, so it saw neither report nor gap for 11 s. At 250 the audit's `flood` passes
 on twelve cores. On six crowded cores, with 500, a reader took 150 reports a second of 230, and fell 36 s behind.
+The margin is thin: at 250, with benchmarks on three of the twelve cores and before the compiler inlined less, 8,221 were late.
 
 The allowance is applied after the chain is built, so it spares the ledger and the clients but not the engine.
