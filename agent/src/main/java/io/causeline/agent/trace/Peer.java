@@ -83,6 +83,8 @@ public final class Peer {
 
   private synchronized void introduce(String address) {
     name = address;
+    // Artery forgets an idle quarantine, after which the same run can come back.
+    ended = false;
     report();
   }
 
