@@ -36,6 +36,7 @@ public final class ClusterApp {
           Scene.play("coldShard", 1 + ENTITIES, () -> sendToAll(scenes, "source", "hello"));
           Scene.play("passivation", 0, () -> passivate(scenes));
           Scene.play("entityLimit", 1 + 3 + 2, () -> limit(scenes));
+          Scene.play("entityFactory", 3, () -> tellFromFactory(scenes));
           Scene.play("rebalance", 0, () -> rebalance(scenes, second));
           Scene.play("singleton", 4, () -> singleton(first, second));
           new RemoteScenes(Adapter.toClassic(first), Adapter.toClassic(second)).playAll();
@@ -111,6 +112,22 @@ public final class ClusterApp {
             sharding.entityRefFor(key, id).tell(got.then(id.equals("c") ? "last" : "hello"));
           }
         });
+  }
+
+  /** The factory runs inside the shard, while that delivers the entity's first message. */
+  private static void tellFromFactory(TypedScenes scenes) {
+    EntityTypeKey<Note> key = EntityTypeKey.create(Note.class, "Announced");
+    ActorRef<Note> sink = scenes.sink("sink");
+    ClusterSharding sharding = ClusterSharding.get(scenes.system());
+    sharding.init(
+        Entity.of(
+            key,
+            entity -> {
+              sink.tell(Note.root("made"));
+              return TypedScenes.doer((got, context) -> {});
+            }));
+    scenes.once(
+        "source", (got, context) -> sharding.entityRefFor(key, "new").tell(got.then("hello")));
   }
 
   /** A hand-off may drop what is buffered, so this waits for no message in particular. */

@@ -168,6 +168,15 @@ public final class LifecycleHooks {
     }
   }
 
+  /** A shard runs the application's entity factory while it delivers the first message. */
+  @Hook(in = "cluster.sharding.Shard", method = "getOrCreateEntity")
+  public static final class EntityFactory extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static Frame enter() {
+      return Frame.originateInActor();
+    }
+  }
+
   private static void fail(Throwable failure) {
     Activation activation = Frames.current().top().activation();
     if (activation != null) {

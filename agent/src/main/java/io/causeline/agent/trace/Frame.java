@@ -94,6 +94,14 @@ public final class Frame extends Slot {
     return Frames.current().next().push(Mode.FRAMEWORK, Relays.NOTHING);
   }
 
+  /** Starts on such work inside a framework actor, which stays the parent of what it spawns. */
+  public static Frame originateInActor() {
+    Cell running = Frames.current().top().cell;
+    Frame frame = originate();
+    frame.cell = running;
+    return frame;
+  }
+
   /** Ends a frame, and any above it that an error left behind. Null stands for no frame. */
   public static void leave(@Nullable Frame frame) {
     if (frame == null || frame.depth == 0) {
