@@ -79,6 +79,13 @@ final class Evidence {
     return vertex == null ? 0 : vertex.clock;
   }
 
+  /** The events that a report on this ruling names as its matches. */
+  LongArrayList matches(Trial trial, Ruling ruling) {
+    return trial.check.clause.negated()
+        ? ruling.counted
+        : counter.matching(trial, ruling.settledAt);
+  }
+
   /** Null if the trigger's own record is gone. */
   @Nullable Report report(
       String id, Trial trial, Ruling ruling, LongArrayList matches, long settledAt) {

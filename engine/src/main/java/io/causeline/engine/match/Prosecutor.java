@@ -7,15 +7,11 @@ import io.causeline.engine.match.Ruling.Cause;
 import io.causeline.engine.match.Ruling.Verdict;
 import io.causeline.engine.state.Cells;
 import io.causeline.engine.state.KeyedCells;
-import io.causeline.report.Report;
-import io.causeline.report.Times;
 import io.causeline.rules.Relation;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one trigger through its verdicts and acts on them. A trigger leaves its key only as held,
@@ -29,26 +25,17 @@ final class Prosecutor {
   /** How often a busy actor's steps are counted. An idle one wakes its matches instead. */
   static final long STEP_POLL_MICROS = 100_000;
 
-  /** However short its chain, a report costs every monitor and reader this much. */
-  private static final int EVENTS_CHARGED_MIN = 100;
-
-  private static final int SUSPECT_CHARGE = 3;
-
-  /** Short, since a node that falls silent just before its end adds over 5 s to the wait. */
-  private static final long CHAIN_AWAITED_MICROS = 2_000_000;
-
-  private static final LongArrayList TO_BE_SAID_AGAIN = LongArrayList.of(Stamp.UNKNOWN);
   private static final long SUSPECT_RETRY_MICROS = 1_000_000;
   private static final long SUSPECT_KEPT_MICROS = 60_000_000;
 
   final Excerpts excerpts;
+  final Flagger flagger;
 
   private final KeyView view;
   private final Triggers triggers;
   private final Judge judge;
-  private final Counter counter;
   private final StepWindow stepWindow;
-  private final Evidence evidence;
+  private final Reporter reporter;
   private final Coverage coverage;
   private final Output output;
   private final LongSupplier work;
@@ -72,9 +59,11 @@ final class Prosecutor {
     this.coverage = coverage;
     this.output = output;
     triggers = new Triggers(view, routes, orders.search(), coverage);
-    counter = new Counter(view, routes, orders, stepWindow, coverage);
+    Counter counter = new Counter(view, routes, orders, stepWindow, coverage);
     judge = new Judge(view, counter, stepWindow, orders, coverage);
-    evidence = new Evidence(orders, counter, stepWindow);
+    Evidence evidence = new Evidence(orders, counter, stepWindow);
+    flagger = new Flagger(view, triggers, judge, evidence, coverage, output);
+    reporter = new Reporter(view, triggers, evidence, flagger, coverage, output);
     excerpts = new Excerpts(view, triggers, judge, evidence);
     work =
         () ->
@@ -158,32 +147,6 @@ final class Prosecutor {
     return conclude(check, cell, !trials.isEmpty());
   }
 
-  /**
-   * Flags an open match if a loss may have hidden what settles it. A loss can touch a million at
-   * once, so this reads no record. Returns false if the match needs judging in full.
-   */
-  boolean flagIfExposed(Check check, int cell) {
-    Cells cells = view.cells;
-    long clock = cells.clock(cell);
-    if (cells.is(cell, Cells.FLAGGED)) {
-      return true;
-    }
-    Doubt doubt = judge.exposure(check, clock);
-    boolean uncounted = !cells.is(cell, Cells.JUDGED) && clock > view.partition.coveredByOthers;
-    if (doubt == Doubt.PENDING || clock > coverage.complete() || uncounted) {
-      return false;
-    }
-    if (doubt == Doubt.LOST) {
-      flag(check, cell, Cause.LOSS, bare(check, cell), null);
-    }
-    return true;
-  }
-
-  private Trial bare(Check check, int cell) {
-    return new Trial(
-        check, cell, view.cells.record(cell), view.cells.clock(cell), Trial.NO_VALUES, List.of());
-  }
-
   /** Gives up on a trigger, under a gap. A copy that stands by leaves that to the one that acts. */
   long abandon(Check check, int cell, Cause cause) {
     if (!view.partition.acting && cause == Cause.BUDGET) {
@@ -192,7 +155,7 @@ final class Prosecutor {
     }
     if (!view.cells.is(cell, Cells.SETTLED)) {
       countOnce(check, cell);
-      flag(check, cell, cause, null, null);
+      flagger.flagKeyRange(check, cell, cause);
     }
     return DONE;
   }
@@ -226,7 +189,7 @@ final class Prosecutor {
       ruling.counted.forEach((long partner) -> report(trial, partner));
     }
     switch (ruling.verdict) {
-      case HELD -> clearSuspect(trial);
+      case HELD -> flagger.clearSuspect(trial);
       case VIOLATED -> {
         report(trial, Stamp.NONE);
         keepUntil(trial.check.clause.negated() ? 0 : ruling.settledAt + Partition.GROWTH_MICROS);
@@ -292,7 +255,7 @@ final class Prosecutor {
       return due;
     }
     countOnce(check, cell);
-    flag(check, cell, Cause.LATE, bare(check, cell), null);
+    flagger.flag(check, cell, Cause.LATE);
     return DONE;
   }
 
@@ -314,55 +277,12 @@ final class Prosecutor {
     view.cells.set(bare.cell, Cells.BROKEN, true);
     if (!view.partition.acting) {
       view.cells.set(bare.cell, Cells.UNSURE, true);
-    }
-    long at = ruling.settledAt;
-    Trial trial = view.partition.acting ? triggers.withValues(bare) : null;
-    if (partner != Stamp.NONE) {
-      at = Math.max(bare.clock, evidence.clockOf(partner));
-    }
-    if (!view.partition.acting || at + Partition.STANDBY_LAG <= view.partition.coveredByOthers) {
       return;
     }
-    Report report = null;
-    if (trial != null) {
-      String id = Evidence.reportId(trial, partner);
-      LongArrayList matches =
-          partner != Stamp.NONE
-              ? LongArrayList.of(partner)
-              : trial.check.clause.negated() ? ruling.counted : counter.matching(trial, at);
-      LongArrayList content = partner == Stamp.NONE ? matches : LongArrayList.of();
-      if (view.partition.hasSaid(id, content)) {
-        return;
-      }
-      if (!view.partition.hasReported(id) && trial.check.chainBudget.isSpent(coverage.frontier())) {
-        flag(bare.check, bare.cell, Cause.FLOOD, trial, null);
-        return;
-      }
-      report = evidence.report(id, trial, ruling, matches, at);
-      if (report != null && !report.complete() && latestClock(report) > coverage.complete()) {
-        // The rest of the chain may be on its way from a node that lags.
-        boolean told = view.cells.is(bare.cell, Cells.SETTLED) || view.partition.hasReported(id);
-        boolean urgent = !told && coverage.frontier() >= at + CHAIN_AWAITED_MICROS;
-        await(bare.cell, told || urgent ? Long.MAX_VALUE : at);
-        if (!urgent) {
-          return;
-        }
-        content = TO_BE_SAID_AGAIN;
-      }
-      view.partition.said(id, content);
+    long waitsFrom = reporter.report(bare, ruling, partner);
+    if (waitsFrom != Reporter.WAITS_FOR_NOTHING) {
+      await(bare.cell, waitsFrom);
     }
-    if (report == null) {
-      flag(bare.check, bare.cell, Cause.LOSS, trial, null);
-    } else {
-      bare.check.chainBudget.spend(
-          Math.max(EVENTS_CHARGED_MIN, report.events().size()) / bare.check.shares,
-          coverage.frontier());
-      output.reports.add(report);
-    }
-  }
-
-  private static long latestClock(Report report) {
-    return Times.micros(report.events().get(report.events().size() - 1).time());
   }
 
   private void doubt(Trial bare) {
@@ -384,38 +304,12 @@ final class Prosecutor {
               && !bare.check.clause.negated()
               && !ruling.looksMatched
               && ruling.cause != Cause.LATE;
-      Trial trial =
-          suspect && !bare.check.suspectBudget.isSpent(coverage.frontier())
-              ? triggers.withValues(bare)
-              : null;
-      Report shown = trial == null ? null : suspect(trial);
-      flag(bare.check, bare.cell, ruling.cause, bare, shown);
+      flagger.flag(bare, ruling.cause, suspect ? flagger.suspect(bare, ruling) : null);
       if (suspect
           && coverage.awaitsSilentNode(bare.from, ruling.settledAt)
           && coverage.frontier() < ruling.settledAt + SUSPECT_KEPT_MICROS) {
         retryLater(bare.cell, ruling.settledAt);
       }
-    }
-  }
-
-  private @Nullable Report suspect(Trial trial) {
-    String id = Evidence.reportId(trial, Stamp.NONE);
-    if (view.partition.hasSaid("suspect " + id, LongArrayList.of())) {
-      return null;
-    }
-    view.partition.said("suspect " + id, LongArrayList.of());
-    trial.check.suspectBudget.spend(SUSPECT_CHARGE, coverage.frontier());
-    return evidence.report(
-        id, trial, ruling, counter.matching(trial, ruling.settledAt), ruling.settledAt);
-  }
-
-  private void clearSuspect(Trial bare) {
-    Trial trial =
-        view.cells.is(bare.cell, Cells.FLAGGED) && view.partition.acting
-            ? triggers.withValues(bare)
-            : null;
-    if (trial != null && !trial.check.clause.negated()) {
-      output.cleared.add(Evidence.reportId(trial, Stamp.NONE));
     }
   }
 
@@ -425,7 +319,7 @@ final class Prosecutor {
       await(cell, view.cells.clock(cell));
     } else if (view.partition.acting) {
       countOnce(check, cell);
-      flag(check, cell, triggers.doubts.cause, bare(check, cell), null);
+      flagger.flag(check, cell, triggers.doubts.cause);
     } else {
       view.cells.set(cell, Cells.UNSURE, true);
       keepUntil(1);
@@ -460,40 +354,6 @@ final class Prosecutor {
       output.watches.add(trial.address);
       output.watches.add(view.partition.number);
       output.watches.add(view.key);
-    }
-  }
-
-  private void flag(
-      Check check, int cell, Cause cause, @Nullable Trial trial, @Nullable Report suspect) {
-    boolean first = !view.cells.is(cell, Cells.FLAGGED);
-    boolean dealtWith =
-        view.cells.is(cell, Cells.DEALT_WITH)
-            || closesAt(check, cell) <= view.partition.coveredByOthers;
-    if (first && view.isDealtWith(check, cell)) {
-      view.cells.set(cell, Cells.FLAGGED | Cells.DEALT_WITH, true);
-    } else if (view.partition.acting && !dealtWith && (first || suspect != null)) {
-      // In a flood, naming each key would cost more than checking did.
-      boolean flood =
-          output.keyBudget.isSpent(coverage.frontier())
-              || (cause == Cause.LOSS
-                  && check.losesAllKeysAlike()
-                  && !check.alikeKeyBudget.isRare(coverage.frontier()));
-      Trial named = trial == null || flood ? null : triggers.withValues(trial);
-      output.keyBudget.spend(named == null ? 0 : 1, coverage.frontier());
-      Map<String, Object> key =
-          named == null ? Map.of() : Evidence.named(named, check.clause.indexKey());
-      output.unchecked.add(
-          new Output.Unchecked(
-              check.rule.name(),
-              cause,
-              view.cells.clock(cell),
-              view.partition.number,
-              key.isEmpty() ? null : key,
-              suspect));
-      view.cells.set(cell, Cells.FLAGGED, true);
-      if (first) {
-        output.count(check, Count.UNCHECKED);
-      }
     }
   }
 }

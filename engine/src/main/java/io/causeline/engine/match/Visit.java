@@ -161,7 +161,7 @@ final class Visit {
     long closesAt = unchanged ? prosecutor.closesAt(check, cell) : 0;
     boolean staysOpen =
         closesAt > coverage.frontier()
-            && (reason != Reason.SWEEP || prosecutor.flagIfExposed(check, cell));
+            && (reason != Reason.SWEEP || prosecutor.flagger.flagIfExposed(check, cell));
     return staysOpen ? closesAt : prosecutor.prosecute(check, cell);
   }
 
