@@ -30,7 +30,7 @@ final class ReplayCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, RuleException {
     RuleSet rules = RuleCompiler.compile(ruleFile);
-    EngineConfig config = EngineConfig.inMemory(Runtime.getRuntime().maxMemory() / 3);
+    EngineConfig config = new EngineConfig(Runtime.getRuntime().maxMemory() / 3);
     Outcome outcome = Replay.run(Truth.open(truth), rules, config, this::print);
     outcome.gaps().forEach(gap -> note(ReportText.of(gap) + "\n"));
     Table table = new Table("rule", "triggers", "held", "violated", "unchecked");

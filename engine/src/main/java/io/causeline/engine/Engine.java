@@ -30,8 +30,8 @@ public final class Engine {
   private long purgedAt;
 
   public Engine(EngineConfig config) {
-    Team team = new Team(config.threads(), config.executor());
-    log = new StepLog(config.stepLogBytes(), config.stepLogMicros());
+    Team team = new Team(config.threads, config.executor);
+    log = new StepLog(config.stepLogBytes, config.stepLogMicros);
     ActorIndex index = new ActorIndex(log, team.size());
     gaps = new FleetGaps(log, coverage);
     fleet = new Fleet(log, coverage, gaps);

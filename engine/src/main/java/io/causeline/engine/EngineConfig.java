@@ -3,52 +3,28 @@ package io.causeline.engine;
 import java.nio.LongBuffer;
 import java.util.concurrent.Executor;
 
-/**
- * An engine's limits and resources.
- *
- * @param stepLogBytes heap for the step log; when it is used up, the log gets shorter
- * @param stepLogMicros how long the step log is kept if memory allows
- * @param searchBudget the most records that one search may visit
- * @param chainEventsPerSecond what one clause's reports may hold; further violations get a gap
- * @param threads how many tasks the engine may give {@code executor} at once, counting the caller
- */
-public record EngineConfig(
-    long stepLogBytes,
-    long stepLogMicros,
-    int searchBudget,
-    int chainEventsPerSecond,
-    StateMemory stateMemory,
-    int threads,
-    Executor executor) {
+/** An engine's limits and resources. An engine reads them once, when it is made. */
+public final class EngineConfig {
+  /** Heap for the step log. When it is used up, the log gets shorter. */
+  public final long stepLogBytes;
 
-  /** One thread, and all state on the heap. */
-  public static EngineConfig inMemory(long stepLogBytes) {
-    return new EngineConfig(
-        stepLogBytes, 60_000_000, 400_000, 5_000, LongBuffer::allocate, 1, Runnable::run);
-  }
+  /** How long the step log is kept if memory allows. */
+  public long stepLogMicros = 60_000_000;
 
-  public EngineConfig withStepLogMicros(long micros) {
-    return new EngineConfig(
-        stepLogBytes, micros, searchBudget, chainEventsPerSecond, stateMemory, threads, executor);
-  }
+  /** The most records that one search may visit. */
+  public int searchBudget = 400_000;
 
-  public EngineConfig withSearchBudget(int budget) {
-    return new EngineConfig(
-        stepLogBytes, stepLogMicros, budget, chainEventsPerSecond, stateMemory, threads, executor);
-  }
+  /** What one clause's reports may hold. Further violations get a gap. */
+  public int chainEventsPerSecond = 5_000;
 
-  public EngineConfig withChainEventsPerSecond(int events) {
-    return new EngineConfig(
-        stepLogBytes, stepLogMicros, searchBudget, events, stateMemory, threads, executor);
-  }
+  public StateMemory stateMemory = LongBuffer::allocate;
 
-  public EngineConfig withStateMemory(StateMemory memory) {
-    return new EngineConfig(
-        stepLogBytes, stepLogMicros, searchBudget, chainEventsPerSecond, memory, threads, executor);
-  }
+  /** How many tasks the engine may give {@link #executor} at once, counting the caller. */
+  public int threads = 1;
 
-  public EngineConfig withThreads(int count, Executor on) {
-    return new EngineConfig(
-        stepLogBytes, stepLogMicros, searchBudget, chainEventsPerSecond, stateMemory, count, on);
+  public Executor executor = Runnable::run;
+
+  public EngineConfig(long stepLogBytes) {
+    this.stepLogBytes = stepLogBytes;
   }
 }

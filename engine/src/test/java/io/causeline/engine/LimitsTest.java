@@ -135,8 +135,8 @@ class LimitsTest {
 
   private static EngineConfig withStateLongs(long limit) {
     AtomicLong used = new AtomicLong();
-    return EngineConfig.inMemory(256 << 20)
-        .withStateMemory(
-            longs -> used.addAndGet(longs) > limit ? null : LongBuffer.allocate(longs));
+    var config = new EngineConfig(256 << 20);
+    config.stateMemory = longs -> used.addAndGet(longs) > limit ? null : LongBuffer.allocate(longs);
+    return config;
   }
 }

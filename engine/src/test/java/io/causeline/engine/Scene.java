@@ -54,7 +54,7 @@ final class Scene {
   record Sent(Object message, long id, long bits) {}
 
   Scene(String rules) throws RuleException {
-    this(EngineConfig.inMemory(256 << 20), rules);
+    this(new EngineConfig(256 << 20), rules);
   }
 
   Scene(EngineConfig config, String rules) throws RuleException {

@@ -199,14 +199,17 @@ public final class Monitor implements AutoCloseable {
         keep(
             new SpillingState(
                 config.dir().resolve("state"), memory.stateBytes(), config.stateBytes(), counters));
-    EngineConfig engine =
-        EngineConfig.inMemory(memory.stepLogBytes())
-            .withThreads(config.threads(), workers.pool("engine", config.threads()));
+    var engine = new EngineConfig(memory.stepLogBytes());
+    engine.threads = config.threads();
+    engine.executor = workers.pool("engine", config.threads());
     Executor writer = workers.droppingWhenBehind("checkpoints", 4);
     return new Checker(
         around,
         new DiskCheckpoints(config.dir().resolve("checkpoints"), writer, counters),
-        () -> new Engine(engine.withStateMemory(state.emptied())));
+        () -> {
+          engine.stateMemory = state.emptied();
+          return new Engine(engine);
+        });
   }
 
   private <T extends AutoCloseable> T keep(T resource) {

@@ -62,7 +62,7 @@ public final class RuleTests {
             rules,
             List.of(TracePlayer.NODE_NAME),
             START_MICROS,
-            EngineConfig.inMemory(STEP_LOG_BYTES),
+            new EngineConfig(STEP_LOG_BYTES),
             reports::add);
     ScriptedRun run =
         new ScriptedRun(rules.capturePlan(LoneEngine.PLAN_VERSION), 1, START_MICROS, engine);

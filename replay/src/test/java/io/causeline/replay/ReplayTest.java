@@ -63,7 +63,7 @@ class ReplayTest {
         Replay.run(
             truth,
             RuleCompiler.compile("paid.rules", RULES),
-            EngineConfig.inMemory(64 << 20),
+            new EngineConfig(64 << 20),
             reports::add);
     assertThat(outcome.gaps()).isEmpty();
     assertThat(outcome.counts().values())

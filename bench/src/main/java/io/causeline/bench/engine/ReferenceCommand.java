@@ -75,8 +75,9 @@ public final class ReferenceCommand implements Callable<Integer> {
       Load load = new Load(rate, seconds, Load.REFERENCE_BUG_RATE, List.of(), Load.Burst.NONE);
       Tape.record(file, seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), seconds);
     }
-    Engine engine =
-        new Engine(EngineConfig.inMemory(stepLogMegabytes << 20).withStateMemory(Rig::offHeap));
+    var config = new EngineConfig(stepLogMegabytes << 20);
+    config.stateMemory = Rig::offHeap;
+    Engine engine = new Engine(config);
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       if (holds(partition)) {
         engine.adopt(partition, null, 0);

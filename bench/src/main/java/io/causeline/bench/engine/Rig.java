@@ -45,7 +45,9 @@ final class Rig {
   private record Violation(long shipment, int clause) {}
 
   Rig(String rules) throws RuleException {
-    engine = new Engine(EngineConfig.inMemory(6L << 30).withStateMemory(this::reserve));
+    var config = new EngineConfig(6L << 30);
+    config.stateMemory = this::reserve;
+    engine = new Engine(config);
     List<InstalledRule> installed = new ArrayList<>();
     for (Rule rule : RuleCompiler.compile("bench.rules", rules).rules()) {
       installed.add(

@@ -55,17 +55,16 @@ public final class Matcher {
       ActorIndex index,
       Coverage coverage,
       FleetGaps fleetGaps) {
-    plan = new Plan(config.chainEventsPerSecond());
+    plan = new Plan(config.chainEventsPerSecond);
     census = new Census(plan);
     this.team = team;
     this.log = log;
     this.coverage = coverage;
     this.fleetGaps = fleetGaps;
-    Arrays.setAll(partitions, number -> new Partition(number, new Arena(config.stateMemory())));
+    Arrays.setAll(partitions, number -> new Partition(number, new Arena(config.stateMemory)));
     workers = new Worker[team.size()];
     Arrays.setAll(
-        workers,
-        unused -> new Worker(plan, log, index, coverage, partitions, config.searchBudget()));
+        workers, unused -> new Worker(plan, log, index, coverage, partitions, config.searchBudget));
     snapshots = new Snapshots(plan, log, coverage);
     adoptions = new Adoptions(log, plan);
     gapBook = new GapBook(plan, coverage, fleetGaps);

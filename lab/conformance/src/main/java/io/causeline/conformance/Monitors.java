@@ -66,15 +66,15 @@ final class Monitors {
     this.twists = twists;
     this.dice = dice;
     longestWindow = RandomRules.WINDOW_TICKS_MAX * tickMicros;
+    var config = new EngineConfig(64 << 20);
     // A flood of reports is overload, which only a twist may bring.
-    EngineConfig config =
-        EngineConfig.inMemory(64 << 20).withChainEventsPerSecond(Integer.MAX_VALUE);
+    config.chainEventsPerSecond = Integer.MAX_VALUE;
     if (twists.contains(Twist.SMALL_BUDGET)) {
-      int budget = dice.pick(2, 8, 30);
-      config = config.withSearchBudget(budget).withChainEventsPerSecond(20 * budget);
+      config.searchBudget = dice.pick(2, 8, 30);
+      config.chainEventsPerSecond = 20 * config.searchBudget;
     }
     if (twists.contains(Twist.SHORT_STEP_LOG)) {
-      config = config.withStepLogMicros(tickMicros * dice.pick(10, 50));
+      config.stepLogMicros = tickMicros * dice.pick(10, 50);
     }
     for (var rule : rules.rules()) {
       installedAt.put(rule.name(), Times.instant(agents.rulesInstalledAt));

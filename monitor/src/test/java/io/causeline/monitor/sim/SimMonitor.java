@@ -175,11 +175,10 @@ final class SimMonitor {
     }
 
     private Engine newEngine() {
-      engine =
-          new Engine(
-              EngineConfig.inMemory(64 << 20)
-                  .withStepLogMicros(Workload.STEP_LOG_MICROS)
-                  .withStateMemory(longs -> outOfRoom ? null : LongBuffer.allocate(longs)));
+      var config = new EngineConfig(64 << 20);
+      config.stepLogMicros = Workload.STEP_LOG_MICROS;
+      config.stateMemory = longs -> outOfRoom ? null : LongBuffer.allocate(longs);
+      engine = new Engine(config);
       messagesPaidFor = 0;
       return engine;
     }
