@@ -39,7 +39,6 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** One running monitor: it gives the {@link Exchange} and the {@link Checker} a real machine. */
@@ -119,7 +118,7 @@ public final class Monitor implements AutoCloseable {
         new Exchange(
             around,
             checker,
-            new Exchange.Host(transport.thread(), reader, Monitor::wallClock, figures::counters));
+            new Exchange.Host(transport, reader, Monitor::wallClock, figures::counters));
 
     String host = config.bindHost();
     transport.listen(
@@ -134,18 +133,12 @@ public final class Monitor implements AutoCloseable {
         Access.MONITOR,
         PeerCodec.FRAME_BYTES_MAX,
         () -> new PeerInbound(transport, exchange, peers));
-    Runnable networkTick =
-        () ->
-            workers.guarded(
-                () -> {
-                  links.tick();
-                  exchange.tick();
-                  return false;
-                });
-    var unused =
-        transport
-            .thread()
-            .scheduleWithFixedDelay(networkTick, 0, Exchange.TICK_MICROS, TimeUnit.MICROSECONDS);
+    transport.repeat(
+        Exchange.TICK_MICROS,
+        () -> {
+          links.tick();
+          exchange.tick();
+        });
     workers.loop("checker", Checker.TICK_MICROS, checker::tick);
     workers.loop("log-writer", LogUpkeep.TICK_MICROS, new LogUpkeep(around)::tick);
 

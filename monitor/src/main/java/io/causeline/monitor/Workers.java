@@ -8,14 +8,13 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
-/**
- * A monitor's threads, apart from the network's. A task that fails is counted, and work goes on.
- */
+/** A monitor's threads, apart from the network's. Every failure goes to {@link Counters#bug}. */
 final class Workers implements AutoCloseable {
   private final Counters counters;
   private final List<ExecutorService> pools = new ArrayList<>();
@@ -63,10 +62,10 @@ final class Workers implements AutoCloseable {
     thread.start();
   }
 
-  boolean guarded(BooleanSupplier task) {
+  private boolean guarded(BooleanSupplier task) {
     try {
       return task.getAsBoolean();
-    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+    } catch (RuntimeException | Error e) {
       counters.bug(e);
       return false;
     }
@@ -96,7 +95,12 @@ final class Workers implements AutoCloseable {
     }
   }
 
-  private static DefaultThreadFactory factory(String name) {
-    return new DefaultThreadFactory("causeline-" + name, true);
+  private ThreadFactory factory(String name) {
+    ThreadFactory named = new DefaultThreadFactory("causeline-" + name, true);
+    return task -> {
+      Thread thread = named.newThread(task);
+      thread.setUncaughtExceptionHandler((failed, failure) -> counters.bug(failure));
+      return thread;
+    };
   }
 }

@@ -32,10 +32,11 @@ public final class AgentConnection extends SimpleChannelInboundHandler<ByteBuf>
       return;
     }
     // An agent that does not read is dropped, so that what waits for it stays small.
-    var unused =
-        channel.isWritable() || frame instanceof Frame.Refused
-            ? channel.writeAndFlush(Unpooled.wrappedBuffer(Frames.encode(frame)))
-            : channel.close();
+    if (channel.isWritable() || frame instanceof Frame.Refused) {
+      transport.write(channel, Unpooled.wrappedBuffer(Frames.encode(frame)));
+    } else {
+      var unused = channel.close();
+    }
   }
 
   @Override

@@ -17,7 +17,6 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +50,8 @@ public final class PeerOutbound implements PeerLinks {
 
   @Override
   public void send(String peer, PeerMessage message) {
-    if (!transport.thread().inEventLoop()) {
-      transport.thread().execute(() -> send(peer, message));
+    if (!transport.isOnThread()) {
+      transport.execute(() -> send(peer, message));
       return;
     }
     Link link = links.get(peer);
@@ -69,7 +68,7 @@ public final class PeerOutbound implements PeerLinks {
       link.flush();
     } else if (!flushDue) {
       flushDue = true;
-      var unused = transport.thread().schedule(this::flush, GATHER_MILLIS, TimeUnit.MILLISECONDS);
+      transport.schedule(GATHER_MILLIS, this::flush);
     }
   }
 
@@ -115,10 +114,11 @@ public final class PeerOutbound implements PeerLinks {
 
     void open() {
       MonitorAddress address = MonitorAddress.parse(peer);
-      var unused =
-          CompletableFuture.supplyAsync(
-                  () -> new InetSocketAddress(address.host(), address.peerPort()), resolver)
-              .thenAcceptAsync(this::connect, transport.thread());
+      resolver.execute(
+          () -> {
+            var resolved = new InetSocketAddress(address.host(), address.peerPort());
+            transport.execute(() -> connect(resolved));
+          });
     }
 
     private void connect(InetSocketAddress address) {
@@ -143,7 +143,7 @@ public final class PeerOutbound implements PeerLinks {
       if (gathered != null && channel != null) {
         ByteBuf bytes = gathered;
         gathered = null;
-        var unused = channel.writeAndFlush(bytes);
+        transport.write(channel, bytes);
       }
     }
 

@@ -7,9 +7,11 @@ import io.causeline.wire.protocol.Credentials.Access;
 import io.causeline.wire.protocol.Frames;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -27,6 +29,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
@@ -38,13 +41,14 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** The monitor's one network thread, and the framing and mutual TLS that all its sockets share. */
-public final class Transport implements AutoCloseable {
+public final class Transport implements Executor, AutoCloseable {
   private static final int CONNECT_MILLIS = 1_000;
   private static final int IDLE_SECONDS = 20;
 
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("causeline-network"), NioIoHandler.newFactory());
+  private final EventLoop thread = group.next();
   private final @Nullable Credentials credentials;
   private final Executor handshakes;
   private final Counters counters;
@@ -56,10 +60,29 @@ public final class Transport implements AutoCloseable {
     this.handshakes = handshakes;
     this.credentials = credentials;
     this.counters = counters;
+    thread.terminationFuture().addListener(this::haltIfFatal);
   }
 
-  public EventLoop thread() {
-    return group.next();
+  /** Runs a task on the network thread, unless the monitor is stopping. */
+  @Override
+  public void execute(Runnable task) {
+    if (!thread.isShuttingDown()) {
+      thread.execute(guarded(task));
+    }
+  }
+
+  /** Runs a task on the network thread, now and after each pause. */
+  public void repeat(long pauseMicros, Runnable task) {
+    var unused =
+        thread.scheduleWithFixedDelay(guarded(task), 0, pauseMicros, TimeUnit.MICROSECONDS);
+  }
+
+  void schedule(long delayMillis, Runnable task) {
+    var unused = thread.schedule(guarded(task), delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  boolean isOnThread() {
+    return thread.inEventLoop();
   }
 
   /** Accepts connections from holders of a role. Each handler gets the bodies of whole frames. */
@@ -115,9 +138,19 @@ public final class Transport implements AutoCloseable {
         .connect(address);
   }
 
+  /** Netty tells of a failed write only through its future, and may leave the socket open. */
+  void write(Channel channel, ByteBuf bytes) {
+    channel
+        .writeAndFlush(bytes)
+        .addListener(this::haltIfFatal)
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
   /** Closes a connection. A mere break is not counted: monitors and applications stop. */
   void fail(ChannelHandlerContext context, Throwable cause) {
-    if (context.channel().isOpen() && !(cause instanceof SocketException)) {
+    if (cause instanceof Error || Counters.isFatal(cause)) {
+      counters.bug(cause);
+    } else if (context.channel().isOpen() && !(cause instanceof SocketException)) {
       counters.warn(
           Count.BAD_CONNECTIONS,
           "closed the connection with " + context.channel().remoteAddress() + ": " + cause);
@@ -128,6 +161,23 @@ public final class Transport implements AutoCloseable {
   @Override
   public void close() {
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  /** Netty keeps what a scheduled task throws to itself, and never runs that task again. */
+  private Runnable guarded(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        counters.bug(e);
+      }
+    };
+  }
+
+  private void haltIfFatal(Future<?> done) {
+    if (done.cause() != null && Counters.isFatal(done.cause())) {
+      counters.bug(done.cause());
+    }
   }
 
   private void secure(Channel channel, boolean asClient, Access role) {

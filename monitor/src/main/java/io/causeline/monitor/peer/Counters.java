@@ -2,14 +2,21 @@ package io.causeline.monitor.peer;
 
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Counts what an operator should know of. Any thread may call it. */
 public final class Counters {
   private static final Logger LOG = LoggerFactory.getLogger("causeline.monitor");
+
+  /** The JVM's own exit code when its heap is full. */
+  private static final int HALT_CODE = 3;
+
+  private static final int CAUSES_MAX = 16;
 
   /** What is counted, with its name on the status page. */
   public enum Count {
@@ -30,8 +37,16 @@ public final class Counters {
   }
 
   private final Map<Count, AtomicLong> counts = new EnumMap<>(Count.class);
+  private final Runnable halt;
 
   public Counters() {
+    // Shutdown hooks would wait for the very thread that has failed.
+    this(() -> Runtime.getRuntime().halt(HALT_CODE));
+  }
+
+  /** {@code halt} ends the process. */
+  public Counters(Runnable halt) {
+    this.halt = halt;
     for (Count count : Count.values()) {
       counts.put(count, new AtomicLong());
     }
@@ -49,11 +64,29 @@ public final class Counters {
     }
   }
 
-  /** Counts and logs a failure of this program. */
+  /** Counts and logs a failure of this program, and halts the process if it is fatal. */
   public void bug(Throwable failure) {
-    if (worthLogging(add(Count.INTERNAL_ERRORS))) {
+    if (isFatal(failure)) {
+      try {
+        LOG.error("this monitor cannot go on, and halts", failure);
+      } finally {
+        halt.run();
+      }
+    } else if (worthLogging(add(Count.INTERNAL_ERRORS))) {
       LOG.error("internal error", failure);
     }
+  }
+
+  /**
+   * Whether the process is past repair, as when direct memory runs out, which the JVM's {@code
+   * ExitOnOutOfMemoryError} does not cover. The others take over from a monitor that is gone, and
+   * it can be restarted. One that half works helps nobody.
+   */
+  public static boolean isFatal(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .limit(CAUSES_MAX)
+        .filter(cause -> !(cause instanceof AssertionError || cause instanceof StackOverflowError))
+        .anyMatch(Error.class::isInstance);
   }
 
   public Map<String, Long> snapshot() {
