@@ -4,11 +4,12 @@ import unittest
 from datetime import UTC, datetime
 from typing import Any
 
-from audit.checker import CLOSE_CALL, FIGURES, WRONG, check, check_no_gap
+from audit.checker import FIGURES, WRONG, check, check_no_gap
 from audit.client import Json
 from audit.history import History
-from audit.overload import checking_rate, new_keys_are_checked
-from audit.timing import Timing
+from audit.new_keys import gaps_of_new_keys
+from audit.overload import checking_rate
+from audit.timing import CLOSE_CALL, Timing
 
 WALL = 1_800_000_000
 MONITORS = ["a:1", "b:1", "c:1"]
@@ -52,6 +53,7 @@ class CheckerTest(unittest.TestCase):
         self.verdict: Json = dict.fromkeys(FIGURES + WRONG, 0)
         self.verdict |= {"violations": 100, "details": [], "lateSpans": []}
         self.outages: list[tuple[float, float]] = []
+        self.faults: list[tuple[float, float]] = [(0, END)]
         self.versions = {"g1": {"gap": gap()}, "r1": {"report": report()}}
         self.lines: list[Json] = [
             {"op": "header", "format": 1, "monitors": MONITORS, "wall": WALL},
@@ -81,7 +83,7 @@ class CheckerTest(unittest.TestCase):
         return History(self.lines + versions)
 
     def expect(self, *broken: str) -> None:
-        timing = Timing(self.history(), self.outages, recovery=30, window=60)
+        timing = Timing(self.history(), self.outages, self.faults, recovery=30, window=60)
         self.assertEqual(names(check(timing, self.verdict).breaches), set(broken))
 
     def expect_of_faultless_run(self, *broken: str) -> None:
@@ -111,7 +113,7 @@ class CheckerTest(unittest.TestCase):
         self.lose_majority()
         self.verdict |= {"late": 1, "lateSpans": [{"settledAt": at(35), "seenAt": at(99)}]}
         self.expect()
-        for settled, seen in [(5, 16), (29, 75), (60, 101)]:
+        for settled, seen in [(5, 16), (29, 75), (60, 101), (81, 95)]:
             self.verdict["lateSpans"] = [{"settledAt": at(settled), "seenAt": at(seen)}]
             self.expect("ground-truth")
 
@@ -249,7 +251,39 @@ class CheckerTest(unittest.TestCase):
         ]
         for changes, breaches in cases:
             self.versions["g1"] = {"gap": gap(to=at(40)) | changes}
-            self.assertEqual(len(list(new_keys_are_checked(self.history(), 31))), breaches)
+            self.assertEqual(len(list(gaps_of_new_keys(self.history(), 31, END))), breaches)
+
+    def test_gap_needs_a_fault_unless_it_is_a_close_call(self) -> None:
+        self.faults = []
+        self.expect("new-keys-are-checked")
+        self.versions["g1"] = {"gap": gap(reason=CLOSE_CALL)}
+        self.expect()
+
+    def test_gap_ends_within_10_seconds_of_its_fault(self) -> None:
+        self.faults = [(4, 5), (80, 81)]
+        self.versions["g1"] = {"gap": gap(to=at(14.9))}
+        self.expect()
+        self.versions["g1"] = {"gap": gap(to=at(15.1))}
+        self.expect("new-keys-are-checked")
+        self.faults.append((14, 16))
+        self.expect()
+
+    def test_gap_ends_within_10_seconds_of_an_outage(self) -> None:
+        self.faults = [(4, 5)]
+        self.lose_majority()
+        self.add("feed", END + 1, after=2, changes=[[3, "g2"]], next=3, more=False)
+        self.versions["g2"] = {"gap": gap(id="late", to=at(79)) | {"from": at(38)}}
+        self.expect()
+        self.versions["g2"]["gap"]["to"] = at(81)
+        self.expect("new-keys-are-checked")
+
+    def test_next_fault_may_widen_a_gap_but_not_excuse_an_open_one(self) -> None:
+        self.faults = [(4, 5), (50, 95)]
+        self.add("feed", END + 1, after=2, changes=[[3, "g2"]], next=3, more=False)
+        self.versions["g2"] = {"gap": gap(to=at(96))}
+        self.expect()
+        self.versions["g1"] = {"gap": gap(to=None)}
+        self.expect("new-keys-are-checked")
 
     def test_messages_of_shed_partitions_are_not_checked(self) -> None:
         for call in self.calls("status", 0, END):
@@ -266,7 +300,7 @@ class CheckerTest(unittest.TestCase):
 
     def test_gap_left_open(self) -> None:
         self.versions["g1"] = {"gap": gap(to=None)}
-        self.expect("gaps-close")
+        self.expect("gaps-close", "new-keys-are-checked")
 
     def test_stall_needs_an_outage(self) -> None:
         self.lose_majority()

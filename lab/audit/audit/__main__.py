@@ -9,7 +9,7 @@ import tempfile
 import threading
 from pathlib import Path
 
-from . import abuse, scenarios
+from . import abuse, scenarios, schedule
 from .checker import check
 from .cluster import Cluster
 from .history import History
@@ -56,11 +56,20 @@ def record(options: argparse.Namespace) -> bool:
 
 def judge(options: argparse.Namespace) -> bool:
     history = History.read(options.record)
-    outages = [(lost - history.wall, back - history.wall) for lost, back in options.outage]
-    timing = Timing(history, outages, options.recovery, options.window)
+    outages, faults = (
+        [(start - history.wall, end - history.wall) for start, end in spans]
+        for spans in (options.outage, options.fault)
+    )
+    timing = Timing(history, outages, faults, options.recovery, options.window)
     outcome = check(timing, json.loads(options.verdict.read_text()))
     print(f"Times are seconds after Unix time {history.wall:.1f}.\n{outcome.text()}")
     return outcome.kept()
+
+
+def print_schedule(options: argparse.Namespace) -> bool:
+    for second, step in schedule.draw(options.seed, options.seconds):
+        print(second, step)
+    return True
 
 
 def suite(options: argparse.Namespace) -> bool:
@@ -113,15 +122,19 @@ def parser() -> argparse.ArgumentParser:
     command.set_defaults(action=judge)
     command.add_argument("record", type=Path)
     command.add_argument("verdict", type=Path, help="the output of causeline verify --json")
-    command.add_argument(
-        "--outage",
-        nargs=2,
-        type=float,
-        action="append",
-        default=[],
-        metavar=("FROM", "TO"),
-        help="Unix times between which you took the majority away",
-    )
+    for option, what in (
+        ("--outage", "you took the majority away"),
+        ("--fault", "another fault may cost a gap; one of one or two monitors may not"),
+    ):
+        command.add_argument(
+            option,
+            nargs=2,
+            type=float,
+            action="append",
+            default=[],
+            metavar=("FROM", "TO"),
+            help=f"Unix times between which {what}",
+        )
     command.add_argument(
         "--recovery",
         type=float,
@@ -134,6 +147,11 @@ def parser() -> argparse.ArgumentParser:
         default=WINDOW_SECONDS,
         help="the longest time window of your own rules, in seconds (%(default)s)",
     )
+
+    command = commands.add_parser("schedule", help="print random faults for separate machines")
+    command.set_defaults(action=print_schedule)
+    command.add_argument("seed", type=int)
+    command.add_argument("--seconds", type=int, default=1800, help="at least (%(default)s)")
 
     command = commands.add_parser("suite", help="run fault scenarios on this machine")
     command.set_defaults(action=suite)

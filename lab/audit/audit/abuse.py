@@ -1,5 +1,6 @@
 """Too much load, too little room, and clients that misbehave."""
 
+import math
 import os
 import random
 import resource
@@ -9,7 +10,9 @@ from pathlib import Path
 
 from .client import tls_context
 from .cluster import Cluster
-from .overload import checking_rate, new_keys_are_checked
+from .new_keys import gaps_of_new_keys
+from .overload import checking_rate
+from .timing import CLOSE_CALL
 from .trial import Trial
 
 REFERENCE_RULES = (
@@ -29,10 +32,11 @@ def burst(trial: Trial) -> None:
     trial.cluster.launcher = ["taskset", "-c", ",".join(map(str, cores))]
     shape = ["--burst", "10", "--burst-start", "40", "--burst-seconds", "30"]
     trial.load(100, *shape, "--threads", "4")
+    trial.fault(40, 70)
     trial.judge()
     trial.expect("overloaded", bool(trial.history.gaps), "the monitors were not too small")
-    late_gaps = new_keys_are_checked(trial.history, trial.began + 80)
-    trial.outcome.breaches["new-keys-are-checked"] = list(late_gaps)
+    late = {gap["reason"] for gap in gaps_of_new_keys(trial.history, trial.began + 80, math.inf)}
+    trial.expect("no-close-call-after", CLOSE_CALL not in late, CLOSE_CALL)
     opened = [sightings[0].got - trial.began for sightings in trial.history.gaps.values()]
     trial.outcome.figures |= {
         "gapsAfterSecond80": sum(second > 80 for second in opened),
@@ -56,7 +60,11 @@ def flood(trial: Trial) -> None:
     rules = trial.cluster.folder / "flood.rules"
     rules.write_text(REFERENCE_RULES.read_text() + FLOOD_RULE)
     trial.load(40, "--rules", str(rules))
+    trial.fault(-math.inf, math.inf)
     trial.judge()
+    gaps = [sightings[-1].item for sightings in trial.history.gaps.values()]
+    others = {gap["reason"] for gap in gaps if gap["rules"] != ["flood"]} - {CLOSE_CALL}
+    trial.outcome.breaches["other-rules-are-checked"] = sorted(others)
 
 
 def full_disk(trial: Trial) -> None:

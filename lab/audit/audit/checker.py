@@ -6,12 +6,11 @@ from dataclasses import dataclass
 from . import safety
 from .client import Json
 from .history import History, unix
-from .timing import Timing
+from .timing import CLOSE_CALL, Timing
 
 SHOWN = 5
 WRONG = ("missed", "false", "falseLinks", "shortChains", "changed")
 FIGURES = ("messages", "violations", "reported", "underGap", "uncheckedShare", "late", "delayMaxMs")
-CLOSE_CALL = "an event lies within the clocks' error of a deadline"
 CLOSE_CALL_SHARE = 1e-5
 
 
@@ -53,6 +52,7 @@ def check(timing: Timing, verdict: Json) -> Outcome:
         "reports-are-prompt": timing.reports_are_prompt(),
         "checking-keeps-up": timing.checking_keeps_up(),
         "gaps-are-prompt": timing.gaps_are_prompt(),
+        "new-keys-are-checked": timing.new_keys_are_checked(),
         "gaps-close": timing.gaps_close(),
         "minority-is-silent": timing.minority_is_silent(),
         "cluster-time-is-steady": timing.cluster_time_is_steady(),

@@ -9,11 +9,13 @@ from collections.abc import Callable
 from pathlib import Path
 
 from .client import Client, Json
+from .memory import GIB, Memory
 
 VOTERS = 5
 PLACES = 7
 """The voters, and spare addresses for monitors that join."""
 PORTS_EACH = 4
+HEAP = 2 * GIB
 
 
 class Cluster:
@@ -25,6 +27,7 @@ class Cluster:
         self.admin = folder / "credentials" / "admin"
         self.monitors: dict[int, subprocess.Popen[bytes]] = {}
         self.processes: list[subprocess.Popen[bytes]] = []
+        self.memory = Memory()
         self.launcher: list[str] = []
         """Words to put before a monitor's command, such as `taskset`."""
         self.run("credentials", str(self.admin.parent), "--host", "127.0.0.1")
@@ -52,7 +55,10 @@ class Cluster:
             command = [str(self.causeline), "monitor", "--dir", str(self.data(i))]
             command += ["--address", self.addresses[i], "--log-size", "2g", "--state-size", "2g"]
             command += ["--credentials", str(self.admin.with_name("monitor")), "--threads", "2"]
-            self.monitors[i] = self.spawn(f"monitor-{i}.log", self.launcher + command, "-Xmx2g")
+            self.monitors[i] = self.spawn(
+                f"monitor-{i}.log", self.launcher + command, f"-Xmx{HEAP}"
+            )
+            self.memory.watch_monitor(self.monitors[i], HEAP)
 
     def kill(self, *monitors: int) -> None:
         for i in monitors:

@@ -113,6 +113,7 @@ def membership(trial: Trial) -> None:
 def node_killed(trial: Trial) -> None:
     """One application node in 40 dies for good, halfway through a minute."""
     trial.load(60, "--kill", "7=30")
+    trial.fault(30, 30)
     trial.judge()
     share = trial.outcome.figures["uncheckedShare"]
     trial.expect("under-1%-unchecked", share < 0.01, f"{share:.2%} unchecked")
@@ -121,5 +122,6 @@ def node_killed(trial: Trial) -> None:
 def node_paused(trial: Trial) -> None:
     """One application node is frozen for 15 s."""
     trial.load(60, "--pause", "7=20", "--pause-seconds", "15")
+    trial.fault(20, 35)
     trial.judge()
     trial.expect_gaps_end_by(45)

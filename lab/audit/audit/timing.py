@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .history import History, unix
+from .new_keys import gaps_of_new_keys
 from .safety import where
 from .windows import REFERENCE_WINDOWS
 
@@ -12,6 +13,7 @@ PROMISED_SECONDS = 10
 IN_FLIGHT_SECONDS = 1
 RECOVERY_SECONDS = 30
 WINDOW_SECONDS = 60
+CLOSE_CALL = "an event lies within the clocks' error of a deadline"
 
 
 @dataclass(frozen=True)
@@ -19,14 +21,17 @@ class Timing:
     history: History
     outages: list[tuple[float, float]]
     """From the loss of the majority until its monitors were started or reconnected."""
+    faults: list[tuple[float, float]]
+    """The other times that may cost a gap. Faults of one or two monitors may not."""
     recovery: float
-    """How long after an outage the cluster may take to keep its promises again."""
+    """How long after an outage the cluster may take over what was settled in it."""
     window: float
     """The longest time from a trigger to its verdict under a rule with no known window."""
 
     def excused(self, start: float, end: float) -> bool:
         return any(
-            lost - PROMISED_SECONDS <= start and lost <= end <= back + self.recovery
+            lost - PROMISED_SECONDS <= start < back + PROMISED_SECONDS
+            and lost <= end <= back + self.recovery
             for lost, back in self.outages
         )
 
@@ -61,6 +66,23 @@ class Timing:
                         f"{seen.item['reason']}"
                     )
                 earliest = min(earliest, start)
+
+    def calm_times(self) -> Iterator[tuple[float, float]]:
+        """From 10 s after each fault or outage until the next, and the time before the first."""
+        since = -math.inf
+        for start, end in sorted(self.outages + self.faults):
+            if since < start:
+                yield since, start
+            since = max(since, end + PROMISED_SECONDS)
+        yield since, math.inf
+
+    def new_keys_are_checked(self) -> Iterator[str]:
+        for since, until in self.calm_times():
+            for gap in gaps_of_new_keys(self.history, since, until):
+                if gap["reason"] != CLOSE_CALL:
+                    end = self.history.time(gap["to"]) if gap.get("to") else math.inf
+                    calm = f"after {since:.1f}" if since > -math.inf else "with no such fault"
+                    yield f"gap {gap['id']} covers new keys {calm}, to {end:.1f}: {gap['reason']}"
 
     def gaps_close(self) -> Iterator[str]:
         for gap_id, sightings in self.history.gaps.items():

@@ -10,8 +10,12 @@ from .checker import Outcome, check, check_no_gap
 from .client import Json
 from .cluster import Cluster, wait_until
 from .history import History
+from .memory import GIB
 from .recorder import Recorder
 from .timing import RECOVERY_SECONDS, WINDOW_SECONDS, Timing
+
+NODES = 40
+SIMULATOR_HEAP = 4 * GIB
 
 
 class Trial:
@@ -21,20 +25,24 @@ class Trial:
         self.record = cluster.folder / "record.jsonl"
         self.recorder = Recorder(self.record, cluster.addresses, cluster.admin, 10, apply_every=0)
         self.outages: list[tuple[float, float]] = []
+        self.faults: list[tuple[float, float]] = []
         self.simulator: subprocess.Popen[bytes]
         self.history: History
         self.outcome: Outcome
         self.began = 0.0
 
     def load(self, seconds: int, *options: str) -> None:
-        """Starts what is not running, and returns when the simulator's 40 nodes are live."""
+        """Starts what is not running, and returns when the simulator's nodes are live."""
         cluster = self.cluster
         cluster.start(*(i for i in cluster.members if i not in cluster.monitors))
         cluster.await_members()
         self.recorder.start()
         command = ["sim", "--truth", self.truth, "--seconds", str(seconds), "--json", *options]
-        self.simulator = cluster.spawn("sim.log", [str(cluster.causeline), *command], "-Xmx4g")
-        wait_until(lambda: len(cluster.status().get("nodes", [])) == 40, "the nodes are live")
+        self.simulator = cluster.spawn(
+            "sim.log", [str(cluster.causeline), *command], f"-Xmx{SIMULATOR_HEAP}"
+        )
+        cluster.memory.watch_simulator(self.simulator, SIMULATOR_HEAP, NODES)
+        wait_until(lambda: len(cluster.status().get("nodes", [])) == NODES, "the nodes are live")
         self.began = self.recorder.now()
 
     def at(self, second: float) -> None:
@@ -47,6 +55,10 @@ class Trial:
         yield
         self.outages.append((lost, self.recorder.now()))
 
+    def fault(self, start: float, end: float) -> None:
+        """Marks the seconds of the load that may cost a gap."""
+        self.faults.append((self.began + start, self.began + end))
+
     def judge(self) -> None:
         cluster = self.cluster
         if self.simulator.wait(timeout=600) != 0:
@@ -55,10 +67,12 @@ class Trial:
         cluster.spawn("verify.log", command, "-Xmx8g").wait()
         self.recorder.finish()
         self.history = History.read(self.record)
-        timing = Timing(self.history, self.outages, RECOVERY_SECONDS, WINDOW_SECONDS)
+        timing = Timing(self.history, self.outages, self.faults, RECOVERY_SECONDS, WINDOW_SECONDS)
         self.outcome = check(timing, self.last_line("verify.log"))
         ended = [i for i, process in cluster.monitors.items() if process.poll() is not None]
         self.expect("monitors-live", not ended, f"monitors {ended} ended by themselves")
+        self.outcome.breaches["memory-is-bounded"] = list(cluster.memory.breaches())
+        self.outcome.figures |= cluster.memory.figures()
 
     def expect(self, name: str, holds: bool, otherwise: str) -> None:
         self.outcome.breaches[name] = [] if holds else [otherwise]
