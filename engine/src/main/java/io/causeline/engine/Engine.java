@@ -39,10 +39,19 @@ public final class Engine {
     ingestion = new Ingestion(log, index, coverage, gaps, matcher, team);
   }
 
-  /** Sets the rules that are on. Call it before the first batch that was read under them. */
+  /** Sets rules that take the place of no others. */
   public void install(List<InstalledRule> rules) {
+    install(rules, List.of());
+  }
+
+  /**
+   * Sets the rules that are on. Call it before the first batch that was read under them.
+   *
+   * @param ended at least those that ended after some partition's {@code checkedThrough}
+   */
+  public void install(List<InstalledRule> rules, List<EndedRule> ended) {
     matcher.finishAdoptions();
-    matcher.install(rules);
+    matcher.install(rules, ended);
     ingestion.planChanged();
     Map<Integer, FleetGaps.NewRules> bySince = new HashMap<>();
     for (InstalledRule rule : rules) {

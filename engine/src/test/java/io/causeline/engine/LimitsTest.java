@@ -124,6 +124,39 @@ class LimitsTest {
     assertThat(scene.gaps()).anyMatch(gap -> gap.reason().contains("room"));
   }
 
+  @Test
+  void aSearchOverItsBudgetSaysSoInItsGap() throws RuleException {
+    var config = new EngineConfig(256 << 20);
+    config.searchBudget = 50;
+    Scene scene = new Scene(config, PAID);
+    Sent ack = scene.east.start("Payment", 7).wakes().sends(new Ack(7));
+    scene.east.start("Dock", 1).receives(passedOn(scene, ack, 200)).sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.gaps())
+        .singleElement()
+        .matches(gap -> gap.reason().matches("the search .* over its budget"));
+  }
+
+  @Test
+  void aPathTooLongToShowLeavesAChainThatSaysItIsIncomplete() throws RuleException {
+    Scene scene = new Scene(CONFIRMED.replace("5 steps or 1h", "1s"));
+    Sent release = scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.east.start("Truck", 7).receives(passedOn(scene, release, 5_000));
+    scene.pass(ofSeconds(3));
+
+    assertThat(scene.reports()).singleElement().matches(report -> !report.complete());
+  }
+
+  private static Sent passedOn(Scene scene, Sent first, int hops) {
+    Sent passed = first;
+    for (int hop = 0; hop < hops; hop++) {
+      passed = scene.west.start("Relay", hop).receives(passed).sends("on");
+    }
+    return passed;
+  }
+
   private static long sharingAPartitionWith7(int nth) {
     int partition = Keys.partition("confirmed", List.of(7L));
     return LongStream.iterate(8, id -> id + 1)

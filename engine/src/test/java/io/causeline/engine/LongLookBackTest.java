@@ -17,6 +17,8 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -155,6 +157,48 @@ class LongLookBackTest {
 
     assertThat(scene.reports()).hasSize(1);
     assertThat(chain(scene.reports().get(0))).contains("Truck/7 RECEIVE Release");
+  }
+
+  @Test
+  void aLateMessageThatIsCrowdedOutLeavesAChainThatSaysItIsIncomplete() throws RuleException {
+    Scene scene = new Scene(CONFIRMED.replace("5 steps or 1h", "5m"));
+    Entity dock = scene.east.start("Dock", 1);
+    Sent unconfirmed = dock.wakes().sends(new Release(7));
+    Sent confirmed = dock.wakes().sends(new Release(8));
+    List<Sent> crowd = Stream.generate(() -> dock.wakes().sends("late")).limit(3_000).toList();
+    scene.pass(ofSeconds(290));
+    scene.west.start("Truck", 7).receives(unconfirmed);
+    scene.west.start("Truck", 8).receives(confirmed).sends(new Confirm(8));
+    crowd.forEach(scene.west.start("Yard", 1)::receives);
+    scene.pass(ofSeconds(20));
+
+    assertThat(shipments(scene.reports())).containsExactly(7L);
+    assertThat(chain(scene.reports().get(0))).doesNotContain("Truck/7 RECEIVE Release");
+    assertThat(scene.reports().get(0).complete()).isFalse();
+    assertThat(scene.counts("confirmed").held()).isEqualTo(1);
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "within {0}")
+  @ValueSource(strings = {"10m", "5 steps or 10m"})
+  void twoMessagesThatEachOutlastTheLogGiveNoWrongAnswer(String window) throws RuleException {
+    Scene scene = new Scene(CONFIRMED.replace("5 steps or 1h", window));
+    Entity dock = scene.east.start("Dock", 1);
+    Sent unconfirmed = dock.wakes().sends(new Release(7));
+    Sent confirmed = dock.wakes().sends(new Release(8));
+    Instant released = scene.now();
+    scene.pass(ofSeconds(290));
+    unconfirmed = scene.west.start("Yard", 7).receives(unconfirmed).sends("go");
+    confirmed = scene.west.start("Yard", 8).receives(confirmed).sends("go");
+    scene.pass(ofSeconds(290));
+    scene.east.start("Truck", 7).receives(unconfirmed);
+    scene.east.start("Truck", 8).receives(confirmed).sends(new Confirm(8));
+    scene.pass(ofSeconds(30));
+
+    assertThat(shipments(scene.reports())).containsExactly(7L);
+    assertThat(scene.reports().get(0).complete()).isFalse();
+    assertThat(scene.isUnderGap("confirmed", 8, released)).isTrue();
+    assertThat(scene.gaps()).allMatch(gap -> gap.reason().contains("has left the step log"));
   }
 
   @ParameterizedTest(name = "it confirms in step {0}")

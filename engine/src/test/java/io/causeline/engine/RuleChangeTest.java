@@ -4,6 +4,7 @@ import static io.causeline.engine.Freight.CONFIRMED;
 import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.shipments;
 import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,8 +14,12 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.report.Gap;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RuleChangeTest {
   private static final String PAID_JUST_NOW = PAID.replace("48h", "5s");
@@ -70,6 +75,45 @@ class RuleChangeTest {
     scene.west.takePlan();
     scene.pass(ofHours(1));
     return scene;
+  }
+
+  @ParameterizedTest(name = "replaced: {0}")
+  @ValueSource(booleans = {false, true})
+  void aViolationThatIsStillOnItsWayWhenItsRuleEndsGetsAGap(boolean replaced) throws RuleException {
+    Scene scene = new Scene(PAID);
+    Entity dock = scene.east.start("Dock", 1);
+    dock.wakes().sends(new Release(6));
+    Instant longBefore = scene.now();
+    scene.pass(ofSeconds(5));
+    scene.east.delayed = true;
+    dock.wakes().sends(new Release(7));
+    Instant released = scene.now();
+    scene.pass(ofMillis(200));
+    scene.apply(replaced ? PAID_JUST_NOW : "");
+    scene.east.delayed = false;
+    scene.pass(ofSeconds(2));
+
+    assertThat(shipments(scene.reports())).containsExactly(6L);
+    assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
+    assertThat(scene.isUnderGap("paid", 6, longBefore)).isFalse();
+  }
+
+  @ParameterizedTest(name = "within {0}")
+  @ValueSource(strings = {"5 steps or 1h", "5 steps"})
+  void anOpenMatchGetsAGapThoughItsRuleEndsDuringATakeover(String window) throws RuleException {
+    int partition = Keys.partition("confirmed", List.of(7L));
+    Scene scene = new Scene(CONFIRMED.replace("5 steps or 1h", window));
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    Instant released = scene.now();
+    scene.pass(ofSeconds(10));
+    scene.engine.standBy(partition, scene.engine.progress());
+    scene.pass(ofSeconds(1));
+    scene.apply(CONFIRMED.replace("5 steps or 1h", "9 steps"));
+    scene.pass(ofSeconds(60));
+    scene.engine.act(partition);
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.isUnderGap("confirmed", 7, released)).isTrue();
   }
 
   @Test

@@ -38,9 +38,13 @@ final class Scene {
   final Node east;
   final Node west;
 
+  /** As for a monitor that dies before the ledger has them. */
+  boolean findingsAreLost;
+
   private final List<Node> nodes;
   private final Context context = new Context();
-  private final Map<String, InstalledRule> installed = new HashMap<>();
+  private List<InstalledRule> installed = List.of();
+  private final List<EndedRule> ended = new ArrayList<>();
   private final Map<String, Report> reports = new LinkedHashMap<>();
   private final Map<String, Gap> gaps = new LinkedHashMap<>();
   private final Set<String> cleared = new HashSet<>();
@@ -74,13 +78,19 @@ final class Scene {
   private void apply(String text, long at) throws RuleException {
     RuleSet rules = RuleCompiler.compile("test.rules", text);
     plan = rules.capturePlan(plan.version() + 1);
-    List<InstalledRule> on = new ArrayList<>();
+    List<InstalledRule> before = installed;
+    installed = new ArrayList<>();
     for (Rule rule : rules.rules()) {
-      on.add(
-          installed.computeIfAbsent(
-              rule.name(), name -> new InstalledRule(rule, ++serial, plan.version(), at)));
+      installed.add(
+          before.stream()
+              .filter(old -> old.rule().fingerprint().equals(rule.fingerprint()))
+              .findAny()
+              .orElseGet(() -> new InstalledRule(rule, ++serial, plan.version(), at)));
     }
-    engine.install(on);
+    before.stream()
+        .filter(old -> !installed.contains(old))
+        .forEach(old -> ended.add(new EndedRule(old, at)));
+    engine.install(installed, ended);
   }
 
   Sent fromOutside(Object message) {
@@ -115,6 +125,12 @@ final class Scene {
     engine.roster(nodes.stream().map(node -> node.state).toList(), now);
     engine.ingest(batches);
     Findings findings = engine.advance();
+    if (!findingsAreLost) {
+      store(findings);
+    }
+  }
+
+  private void store(Findings findings) {
     findings.reports().forEach(report -> reports.merge(report.id(), report, Report::grownBy));
     findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));
     findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));

@@ -33,9 +33,17 @@ public record Clause(
     List<Integer> indexKey) {
   public static final int NONE = -1;
 
+  /** Longer than any run, and safe to add to a time. */
+  public static final long FOREVER = Long.MAX_VALUE / 4;
+
   public Clause {
     through = List.copyOf(through);
     indexKey = List.copyOf(indexKey);
+  }
+
+  /** How long after its trigger a violation can be settled. */
+  public long reachMicros() {
+    return relation.backward() ? 0 : withinMicros == NONE ? FOREVER : withinMicros;
   }
 
   /** {@code target}, then {@code unless} if there is one. */

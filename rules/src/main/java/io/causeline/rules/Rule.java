@@ -32,6 +32,11 @@ public record Rule(
     return when.get(when.size() - 1);
   }
 
+  /** How long after its trigger a violation of any clause can be settled. */
+  public long reachMicros() {
+    return clauses.stream().mapToLong(Clause::reachMicros).max().orElse(0);
+  }
+
   /** Every pattern of the rule, in the order written. */
   public List<Pattern> patterns() {
     return selectors().stream().flatMap(selector -> selector.alternatives().stream()).toList();

@@ -30,6 +30,7 @@ public final class FleetGaps {
   private final Map<Integer, Long> blindThrough = new HashMap<>();
   private List<String> rules = List.of();
   private Map<Integer, NewRules> bySince = Map.of();
+  private long newestRuleAt;
 
   /** The rules that one version of the plan brought. */
   public record NewRules(long installedAt, List<String> names) {}
@@ -47,6 +48,7 @@ public final class FleetGaps {
   public void rules(Map<Integer, NewRules> installed) {
     bySince = new TreeMap<>(installed);
     rules = bySince.values().stream().flatMap(group -> group.names().stream()).toList();
+    newestRuleAt = bySince.values().stream().mapToLong(NewRules::installedAt).max().orElse(0);
     // A gap that is still open concerns the new rules too.
     for (Gap gap : List.copyOf(latest.values())) {
       if (gap.to() == null) {
@@ -156,6 +158,7 @@ public final class FleetGaps {
     Instant end = to == Long.MAX_VALUE ? null : Times.instant(to);
     boolean covered =
         known != null
+            && (to < newestRuleAt || known.rules().containsAll(names))
             && !known.from().isAfter(Times.instant(from))
             && (nodes == null || (known.nodes() != null && known.nodes().containsAll(nodes)))
             && (end == null || (known.to() != null && !known.to().isBefore(end)));

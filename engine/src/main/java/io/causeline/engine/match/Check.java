@@ -98,13 +98,9 @@ final class Check {
     return clause.negated() && rule.history() == null && !hasSteps() && earlier.isEmpty();
   }
 
-  /** How long after its trigger a violation can be settled. */
-  long reach() {
-    return clause.relation().backward() ? 0 : hasTime() ? clause.withinMicros() : Slot.FOREVER;
-  }
-
   long deadline(long triggerClock) {
-    return reach() == Slot.FOREVER ? KeyedCells.NEVER : triggerClock + reach();
+    long reach = clause.reachMicros();
+    return reach == Clause.FOREVER ? KeyedCells.NEVER : triggerClock + reach;
   }
 
   private boolean needsValues() {

@@ -37,7 +37,11 @@ final class Evidence {
   private final StepWindow stepWindow;
 
   /** The path from a trigger to the actor that owes an event, and the steps that it took. */
-  private record Way(LongArrayList path, LongArrayList steps) {}
+  private record Way(LongArrayList path, LongArrayList steps, boolean cutShort) {
+    Way(LongArrayList path, LongArrayList steps) {
+      this(path, steps, false);
+    }
+  }
 
   Evidence(Orders orders, Counter counter, StepWindow stepWindow) {
     this.orders = orders;
@@ -150,7 +154,7 @@ final class Evidence {
     // A path that came about after the trigger's excerpt was made may have expired since.
     return !way.path().isEmpty()
         || trial.check.namedActors.isEmpty()
-        || !stepWindow.hasExpired(trial.clock);
+        || !(way.cutShort() || stepWindow.hasExpired(trial.clock));
   }
 
   private void addOrder(Chain chain, long earlier, long later) {
@@ -184,6 +188,7 @@ final class Evidence {
       }
     }
     LongArrayList path = new LongArrayList();
+    boolean cutShort = false;
     for (int at = 0; at < actors.size() && path.isEmpty(); at++) {
       List<ActorPattern> actor = List.of(actors.get(at));
       path =
@@ -197,9 +202,10 @@ final class Evidence {
                       !on.onStrand
                           && on.clock <= ruling.closesAt
                           && counter.isAmong(on, actor, trial.bindings()));
+      cutShort |= orders.effects().wasCutShort();
     }
     if (path.isEmpty()) {
-      return new Way(path, steps);
+      return new Way(path, steps, cutShort);
     }
     int counted = ruling.stepsKnown ? ruling.steps : trial.check.clause.withinSteps();
     LongArrayList following =

@@ -145,6 +145,10 @@ final class Flagger {
             key.isEmpty() ? null : key,
             suspect));
     if (!view.cells.is(cell, Cells.FLAGGED)) {
+      long clock = view.cells.clock(cell);
+      if (judge.closesAt(check, clock) > coverage.frontier()) {
+        view.partition.recentGaps.noteTrigger(check.rule.name(), clock, coverage.frontier());
+      }
       view.cells.set(cell, Cells.FLAGGED, true);
       output.count(check, Count.UNCHECKED);
     }

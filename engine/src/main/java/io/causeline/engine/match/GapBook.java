@@ -53,7 +53,7 @@ final class GapBook {
   void add(Blanket blanket, @Nullable Partition partition) {
     Map<Long, List<String>> rulesByStart = new TreeMap<>();
     for (InstalledRule rule : plan.rules()) {
-      long reach = plan.reach(rule) + coverage.clocks.skewSince(0);
+      long reach = rule.rule().reachMicros() + coverage.clocks.skewSince(0);
       long uncoveredFrom =
           partition == null
               ? 0

@@ -44,6 +44,12 @@ final class Judge {
   }
 
   void judge(Trial trial, long state, Ruling ruling) {
+    orders.takeObstacle();
+    decide(trial, state, ruling);
+    ruling.blame(orders.takeObstacle());
+  }
+
+  private void decide(Trial trial, long state, Ruling ruling) {
     Clause clause = trial.check.clause;
     ruling.reset(state);
     frame(trial);
@@ -78,7 +84,9 @@ final class Judge {
     if (!clause.negated()) {
       // An event that may be missing settles nothing yet. A missing end of the window would.
       ruling.doubt = Doubt.NONE;
-      ruling.doubt(closing, Cause.LOSS);
+      boolean onlyUncounted =
+          !ruling.stepsKnown && coverage.links(trial.clock, seenTo) != Doubt.LOST;
+      ruling.doubt(closing, onlyUncounted ? Cause.ORDER : Cause.LOSS);
     } else if (!ruling.stepsKnown) {
       // Steps that expire uncounted would stretch the window over an event that is allowed.
       ruling.doubt(closing, Cause.ORDER);

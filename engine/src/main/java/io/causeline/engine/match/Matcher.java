@@ -1,5 +1,6 @@
 package io.causeline.engine.match;
 
+import io.causeline.engine.EndedRule;
 import io.causeline.engine.EngineConfig;
 import io.causeline.engine.InstalledRule;
 import io.causeline.engine.Team;
@@ -47,6 +48,7 @@ public final class Matcher {
   private final GapBook gapBook;
   private final Collector collector;
   private final Census census;
+  private final Endings endings;
 
   public Matcher(
       EngineConfig config,
@@ -57,6 +59,7 @@ public final class Matcher {
       FleetGaps fleetGaps) {
     plan = new Plan(config.chainEventsPerSecond);
     census = new Census(plan);
+    endings = new Endings(plan, log, coverage);
     this.team = team;
     this.log = log;
     this.coverage = coverage;
@@ -71,7 +74,8 @@ public final class Matcher {
     collector = new Collector(plan, coverage, gapBook, watches);
   }
 
-  public void install(List<InstalledRule> rules) {
+  public void install(List<InstalledRule> rules, List<EndedRule> ended) {
+    endings.set(ended);
     boolean someWent = plan.install(rules);
     Stream.of(workers).forEach(worker -> worker.routes.planChanged());
     Stream.of(partitions).forEach(partition -> partition.oweSweep(someWent, 0));
@@ -146,10 +150,8 @@ public final class Matcher {
     OpenSince openSince = OpenSince.UNKNOWN;
     for (Partition partition : partitions) {
       if (partition.acting) {
-        partition.blankets.stream()
-            .filter(blanket -> blanket.mattersUntil() > partition.covered)
-            .forEach(blanket -> gapBook.add(blanket, partition));
-        partition.blankets.clear();
+        endings.cover(partition);
+        stateBlankets(partition);
         partition.covered =
             Math.max(
                 partition.covered,
@@ -160,6 +162,7 @@ public final class Matcher {
       }
     }
     List<Gap> gaps = new ArrayList<>(gapBook.take());
+    gaps.addAll(endings.take());
     if (checkedThrough.isEmpty()) {
       fleetGaps.forgetBefore(
           Stream.of(partitions)
@@ -171,6 +174,16 @@ public final class Matcher {
       gaps.addAll(fleetGaps.take());
     }
     return collector.take(gaps, checkedThrough, openSince);
+  }
+
+  private void stateBlankets(Partition partition) {
+    for (Blanket blanket : partition.blankets) {
+      if (blanket.mattersUntil() > partition.covered) {
+        gapBook.add(blanket, partition);
+        partition.recentGaps.note(blanket, coverage.frontier());
+      }
+    }
+    partition.blankets.clear();
   }
 
   public long progress() {
@@ -208,10 +221,11 @@ public final class Matcher {
   public void standBy(int number, long checkedThrough) {
     Partition partition = partitions[number];
     partition.acting = false;
+    partition.judgedRules = List.of();
     partition.covered = Math.max(partition.covered, checkedThrough);
     if (!partition.blankets.isEmpty()) {
       long reach =
-          plan.rules().stream().mapToLong(plan::reach).max().orElse(0)
+          plan.rules().stream().mapToLong(rule -> rule.rule().reachMicros()).max().orElse(0)
               + coverage.clocks.skewSince(0);
       partition.blankets.removeIf(
           blanket -> Math.min(blanket.mattersUntil(), blanket.to() + reach) <= partition.covered);

@@ -1,9 +1,11 @@
 package io.causeline.engine.match;
 
+import io.causeline.engine.InstalledRule;
 import io.causeline.engine.loss.Intervals;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Cells;
 import io.causeline.engine.state.KeyedCells;
+import io.causeline.rules.Clause;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -33,6 +35,7 @@ final class Partition {
   final Intervals losses = new Intervals();
   final Map<String, Intervals> lossesBySlot = new HashMap<>();
   final List<Blanket> blankets = new ArrayList<>();
+  final RecentGaps recentGaps = new RecentGaps();
 
   /** Keys with a verdict that waits for a lagging node. */
   final LongArrayList waiting = new LongArrayList();
@@ -68,6 +71,12 @@ final class Partition {
 
   /** The start of the latest such loss. News of a loss can come before the frontier is there. */
   long sweepOwedUntil;
+
+  /** The rules for which this copy has been acting, and holds or has flagged every open match. */
+  List<InstalledRule> judgedRules = List.of();
+
+  /** It has stated the gaps for the rules that ended by this time. */
+  long endingsThrough;
 
   long sweptAt;
   long waitingOn;
@@ -121,7 +130,7 @@ final class Partition {
     boolean late = clock <= retiredThrough && (trigger || slot.part == Slot.Part.HISTORY_FROM);
     int flags = Cells.FRESH | (late ? Cells.LATE : 0);
     long expires =
-        slot.lookBack == Slot.FOREVER
+        slot.lookBack == Clause.FOREVER
             ? KeyedCells.NEVER
             : Visit.tidyTime(clock + Math.min(slot.lookBack, Visit.PARKED_AT_LEAST));
     return cells.add(key, slot.id, flags, record, clock, trigger, expires, slot.needsOrder());

@@ -68,7 +68,8 @@ final class Plan {
         }
       }
     }
-    lifelongRules = rules.stream().filter(rule -> reach(rule) == Slot.FOREVER).toList();
+    lifelongRules =
+        rules.stream().filter(rule -> rule.rule().reachMicros() == Clause.FOREVER).toList();
     return !checks.containsAll(before);
   }
 
@@ -92,7 +93,7 @@ final class Plan {
               Keys.code(rule.name()));
       Slot until = null;
       if (history != null) {
-        slot(spaceName + "/from", Part.HISTORY_FROM, history.from(), filing, Slot.FOREVER);
+        slot(spaceName + "/from", Part.HISTORY_FROM, history.from(), filing, Clause.FOREVER);
         until =
             history.until() == null
                 ? null
@@ -101,12 +102,12 @@ final class Plan {
       List<Slot> when = new ArrayList<>();
       for (Selector selector : rule.when()) {
         Part part = when.size() == rule.when().size() - 1 ? Part.TRIGGER : Part.EARLIER;
-        when.add(slot(prefix + "when" + when.size(), part, selector, filing, Slot.FOREVER));
+        when.add(slot(prefix + "when" + when.size(), part, selector, filing, Clause.FOREVER));
       }
       long lookBack =
           clause.relation().forward()
               ? 0
-              : clause.withinMicros() == Clause.NONE ? Slot.FOREVER : clause.withinMicros();
+              : clause.withinMicros() == Clause.NONE ? Clause.FOREVER : clause.withinMicros();
       Slot target = slot(prefix + "target", Part.TARGET, clause.target(), filing, lookBack);
       Slot unless =
           clause.unless() == null
@@ -176,10 +177,5 @@ final class Plan {
 
   List<Check> checksOf(InstalledRule rule) {
     return bySerial.getOrDefault(rule.serial(), List.of());
-  }
-
-  /** How long after its trigger a violation of this rule can be settled. */
-  long reach(InstalledRule rule) {
-    return checksOf(rule).stream().mapToLong(Check::reach).max().orElse(0);
   }
 }

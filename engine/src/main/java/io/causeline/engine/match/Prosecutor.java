@@ -7,6 +7,7 @@ import io.causeline.engine.match.Ruling.Cause;
 import io.causeline.engine.match.Ruling.Verdict;
 import io.causeline.engine.state.Cells;
 import io.causeline.engine.state.KeyedCells;
+import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -115,7 +116,7 @@ final class Prosecutor {
           && stepWindow.hasExpired(trial.clock)
           && !cells.is(cell, Cells.SETTLED)) {
         ruling.verdict = Verdict.IN_DOUBT;
-        ruling.doubt(Doubt.LOST, Cause.ORDER);
+        ruling.doubt(Doubt.LOST, Cause.EXPIRED);
       }
       if (keepsState && !ruling.closed && check.clause.relation().forward()) {
         // Where something was missing, an event can still turn up, so nothing is remembered.
@@ -323,7 +324,7 @@ final class Prosecutor {
     } else {
       view.cells.set(cell, Cells.UNSURE, true);
       keepUntil(1);
-      settledAt = Math.max(settledAt, Math.min(closesAt(check, cell), Slot.FOREVER));
+      settledAt = Math.max(settledAt, Math.min(closesAt(check, cell), Clause.FOREVER));
     }
   }
 

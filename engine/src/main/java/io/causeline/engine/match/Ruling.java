@@ -1,6 +1,7 @@
 package io.causeline.engine.match;
 
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.order.Obstacle;
 import io.causeline.engine.state.KeyedCells;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -22,6 +23,9 @@ final class Ruling {
   enum Cause {
     LOSS("records that could change the verdict are missing"),
     ORDER("the order of two events could not be found"),
+    SEARCH("the search for the order of two events ran over its budget"),
+    EXPIRED("the path between two events, if there is one, has left the step log"),
+    HAND_OFF("an entity moved within the clocks' error, or lived twice at once"),
     CLOCK("an event lies within the clocks' error of a deadline"),
     VALUE("a value or condition could not be evaluated"),
     HISTORY("the trigger lies outside its key's known history"),
@@ -85,6 +89,19 @@ final class Ruling {
     unmatched = false;
     looksMatched = false;
     state = oldState;
+  }
+
+  /** Says why an order is unknown, if the search can tell. */
+  void blame(Obstacle obstacle) {
+    if (cause == Cause.ORDER) {
+      cause =
+          switch (obstacle) {
+            case NONE -> Cause.ORDER;
+            case BUDGET -> Cause.SEARCH;
+            case EXPIRY -> Cause.EXPIRED;
+            case HAND_OFF -> Cause.HAND_OFF;
+          };
+    }
   }
 
   void doubt(Doubt more, Cause why) {

@@ -7,8 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One use of a selector, under which matching events are filed by key. */
 final class Slot {
-  static final long FOREVER = Long.MAX_VALUE / 4;
-
   enum Part {
     TRIGGER,
     EARLIER,

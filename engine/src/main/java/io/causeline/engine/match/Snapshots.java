@@ -16,6 +16,7 @@ import io.causeline.wire.Shape;
 import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -52,8 +53,10 @@ final class Snapshots {
     losses.addAll(partition.losses);
     losses.addAll(coverage.lostEvents());
     losses.write(out);
-    out.varint(partition.blankets.size());
-    for (Blanket blanket : partition.blankets) {
+    List<Blanket> blankets = new ArrayList<>(partition.blankets);
+    blankets.addAll(partition.recentGaps.asBlankets(coverage.frontier()));
+    out.varint(blankets.size());
+    for (Blanket blanket : blankets) {
       out.varint(blanket.from()).varint(blanket.to()).texts(blanket.rules()).text(blanket.node());
       out.text(blanket.reason()).varint(blanket.mattersUntil());
     }

@@ -71,6 +71,7 @@ final class Triggers {
       seen = new HashSet<>();
       tried = new HashSet<>();
     }
+    search.takeObstacle();
     workLimit = work + search.work() + WORK_MAX;
     List<@Nullable Object[]> ways = own(check, fact);
     for (@Nullable Object[] bindings : ways) {
@@ -83,6 +84,7 @@ final class Triggers {
     if (check.earlier.isEmpty()) {
       return found;
     }
+    doubts.blame(search.takeObstacle());
     if (!found.isEmpty() && found.size() == knownCount(cell)) {
       unproven.clear();
       doubts.reset(0);

@@ -5,6 +5,7 @@ import io.causeline.engine.match.Ruling.Cause;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Cells;
 import io.causeline.engine.state.KeyedCells;
+import io.causeline.rules.Clause;
 import java.util.Arrays;
 import java.util.List;
 
@@ -192,7 +193,7 @@ final class Visit {
       boolean unneeded = clock < forgetBefore;
       if (slot.part != Slot.Part.TRIGGER) {
         long expires =
-            slot.check == null || slot.lookBack == Slot.FOREVER
+            slot.check == null || slot.lookBack == Clause.FOREVER
                 ? KeyedCells.NEVER
                 : clock + slot.lookBack + skew;
         long wanted = slot.check == null ? KeyedCells.NEVER : oldestTrigger[touch(slot.check)];

@@ -26,6 +26,7 @@ public final class Causes {
   private boolean whole;
   private int found;
   private long work;
+  private Obstacle obstacle = Obstacle.NONE;
 
   public Causes(Graph graph, int budget) {
     this.graph = graph;
@@ -36,6 +37,15 @@ public final class Causes {
     return work;
   }
 
+  /**
+   * What has kept searches from an answer since the last call; the latest, if there were several.
+   */
+  public Obstacle takeObstacle() {
+    Obstacle met = obstacle;
+    obstacle = Obstacle.NONE;
+    return met;
+  }
+
   /** Whether {@code a} causes {@code b}, by way of allowed actors and their own two. */
   public Answer causes(long a, long b, @Nullable Predicate<Vertex> through) {
     if (!graph.load(a, from) || !graph.load(b, record)) {
@@ -44,7 +54,12 @@ public final class Causes {
     allowed = through;
     ownActor = record.actor;
     walk(budget);
-    return found != Side.NO_VISIT ? Answer.YES : whole ? Answer.NO : Answer.UNKNOWN;
+    if (found != Side.NO_VISIT || whole) {
+      return Answer.of(found != Side.NO_VISIT);
+    }
+    boolean expired = from.clock <= graph.log().horizon();
+    obstacle = walk.size() > budget ? Obstacle.BUDGET : expired ? Obstacle.EXPIRY : Obstacle.NONE;
+    return Answer.UNKNOWN;
   }
 
   /** The records from the cause that was last found to its effect. */

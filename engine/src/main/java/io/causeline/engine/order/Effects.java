@@ -15,6 +15,7 @@ public final class Effects {
   private final IntArrayList parents = new IntArrayList();
   private final Vertex record = new Vertex();
   private final Vertex effect = new Vertex();
+  private boolean cutShort;
 
   public Effects(Graph graph) {
     this.graph = graph;
@@ -43,6 +44,11 @@ public final class Effects {
     return path;
   }
 
+  /** After a walk that found no goal: whether it stopped at its limit. */
+  public boolean wasCutShort() {
+    return cutShort;
+  }
+
   private int walk(long id, int limit, int lookAhead, Predicate<Vertex> goal) {
     reached.clear();
     parents.clear();
@@ -68,6 +74,7 @@ public final class Effects {
         }
       }
     }
+    cutShort = reached.size() >= limit;
     return -1;
   }
 

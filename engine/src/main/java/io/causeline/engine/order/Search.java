@@ -47,6 +47,7 @@ public final class Search {
   private int backwardEnd;
   private int offeredVisit;
   private long work;
+  private Obstacle obstacle = Obstacle.NONE;
 
   public Search(Graph graph, HandOffs handOffs, Coverage coverage, int budget) {
     this.graph = graph;
@@ -60,13 +61,23 @@ public final class Search {
     return work;
   }
 
+  /**
+   * What has kept searches from an answer since the last call; the latest, if there were several.
+   */
+  public Obstacle takeObstacle() {
+    Obstacle met = obstacle;
+    obstacle = Obstacle.NONE;
+    return met;
+  }
+
   /** Whether {@code a} happened before {@code b}, by way of allowed actors and their own two. */
   public Answer before(long a, long b, @Nullable Predicate<Vertex> through) {
     if (Stamp.node(a) == Stamp.node(b) && a >= b) {
       return Answer.NO;
     }
     if (!graph.load(a, from) || !graph.load(b, to)) {
-      return Answer.UNKNOWN;
+      return unknown(
+          graph.log().isExpired(a) || graph.log().isExpired(b) ? Obstacle.EXPIRY : Obstacle.NONE);
     }
     if (from.clock > to.clock) {
       return no();
@@ -119,6 +130,7 @@ public final class Search {
             && coverage.links(from.clock, to.clock) == Doubt.NONE
             && !coverage.hidesHandOff(from.clock, to.clock);
     int share = nothingLost ? 1 : inLog ? SHARE_WHEN_IN_DOUBT : SHARE_WHEN_EXPIRED;
+    Obstacle missing = inLog ? Obstacle.NONE : Obstacle.EXPIRY;
     int limit = Math.max(budget / share, Math.min(budget, 1000));
     while (!backward.isExhausted()) {
       boolean crossed = forward.isExhausted() || forward.nextClock() > backward.nextClock();
@@ -126,17 +138,27 @@ public final class Search {
         break;
       }
       if ((crossed && inLog && !pastIsWhole) || forward.size() + backward.size() > limit) {
-        return Answer.UNKNOWN;
+        return unknown(nothingLost ? Obstacle.BUDGET : missing);
       }
       if (expand(crossed || backward.size() <= forward.size() ? backward : forward)) {
         return Answer.YES;
       }
     }
-    return (nothingLost || pastIsWhole) && !edgeInDoubt ? no() : Answer.UNKNOWN;
+    if ((nothingLost || pastIsWhole) && !edgeInDoubt) {
+      return no();
+    }
+    return unknown(nothingLost ? Obstacle.HAND_OFF : missing);
   }
 
   private Answer no() {
-    return coverage.mayCrossCloseHandOff(from.clock, to.clock) ? Answer.UNKNOWN : Answer.NO;
+    return coverage.mayCrossCloseHandOff(from.clock, to.clock)
+        ? unknown(Obstacle.HAND_OFF)
+        : Answer.NO;
+  }
+
+  private Answer unknown(Obstacle met) {
+    obstacle = met;
+    return Answer.UNKNOWN;
   }
 
   private boolean expand(Side side) {
