@@ -17,8 +17,6 @@ import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import io.causeline.wire.protocol.Frame;
 import io.causeline.wire.protocol.Frames;
-import io.netty.pkitesting.CertificateBuilder;
-import io.netty.pkitesting.X509Bundle;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocket;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,19 +58,7 @@ class MonitorTest {
 
   @BeforeEach
   void issueCredentials() throws Exception {
-    X509Bundle authority =
-        new CertificateBuilder()
-            .subject("CN=test")
-            .setIsCertificateAuthority(true)
-            .buildSelfSigned();
-    for (Access role : Access.values()) {
-      X509Bundle own =
-          new CertificateBuilder().subject("OU=" + role.unit()).buildIssuedBy(authority);
-      Path into = Files.createDirectories(credentials(role));
-      Files.writeString(into.resolve(Credentials.AUTHORITY_FILE), authority.getCertificatePEM());
-      Files.writeString(into.resolve(Credentials.CERTIFICATE_FILE), own.getCertificatePEM());
-      Files.writeString(into.resolve(Credentials.KEY_FILE), own.getPrivateKeyPEM());
-    }
+    TestCredentials.issue(folder);
   }
 
   @AfterEach
@@ -178,13 +165,17 @@ class MonitorTest {
     try (Socket plain = new Socket(address.host(), address.agentPort())) {
       assertThatIOException().isThrownBy(() -> ask(plain, hello));
     }
+    try (SSLSocket older = connect(address.agentPort(), Access.AGENT)) {
+      older.setEnabledProtocols(new String[] {"TLSv1.2"});
+      assertThatIOException().isThrownBy(() -> ask(older, hello));
+    }
     assertThat(ask(address.agentPort(), Access.AGENT, Frames.encode(new Frame.Ack(1))))
         .isEqualTo(new Frame.Refused(Frame.Reason.REJECTED, "did not expect Ack"));
 
     assertThat(ask(address.agentPort(), Access.AGENT, hello)).isInstanceOf(Frame.Welcome.class);
     Status status = client.status();
     assertThat(status.nodes()).hasSize(1);
-    assertThat(status.monitors().get(0).figures()).containsEntry("badConnectionsTotal", 6L);
+    assertThat(status.monitors().get(0).figures()).containsEntry("badConnectionsTotal", 7L);
     assertThatIOException()
         .isThrownBy(() -> Monitor.start(config(0)))
         .withMessageContaining("another monitor is using");
@@ -221,10 +212,14 @@ class MonitorTest {
   }
 
   private Frame ask(int port, Access role, byte[] bytes) throws IOException {
-    var sockets = Credentials.load(credentials(role)).context().getSocketFactory();
-    try (Socket socket = sockets.createSocket(InetAddress.getLoopbackAddress(), port)) {
+    try (Socket socket = connect(port, role)) {
       return ask(socket, bytes);
     }
+  }
+
+  private SSLSocket connect(int port, Access role) throws IOException {
+    var sockets = Credentials.load(credentials(role)).context().getSocketFactory();
+    return (SSLSocket) sockets.createSocket(InetAddress.getLoopbackAddress(), port);
   }
 
   private static Frame ask(Socket socket, byte[] bytes) throws IOException {

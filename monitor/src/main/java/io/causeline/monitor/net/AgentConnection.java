@@ -8,9 +8,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
 import java.net.ProtocolException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,14 +35,15 @@ public final class AgentConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (channel.isWritable() || frame instanceof Frame.Refused) {
       transport.write(channel, Unpooled.wrappedBuffer(Frames.encode(frame)));
     } else {
-      var unused = channel.close();
+      transport.fail(channel, new IOException("the agent does not read"));
+      channel = null;
     }
   }
 
   @Override
   public void close() {
     if (channel != null) {
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      transport.closeAfterWrites(channel);
       channel = null;
     }
   }
@@ -74,7 +75,7 @@ public final class AgentConnection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     channel = null;
-    transport.fail(context, cause);
+    transport.fail(context.channel(), cause);
   }
 
   @Override

@@ -38,6 +38,6 @@ public final class PeerInbound extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    transport.fail(context, cause);
+    transport.fail(context.channel(), cause);
   }
 }

@@ -122,8 +122,13 @@ public final class PeerOutbound implements PeerLinks {
     }
 
     private void connect(InetSocketAddress address) {
-      if (!closed && !address.isUnresolved()) {
-        socket = transport.connect(address, this).channel();
+      if (closed || address.isUnresolved()) {
+        return;
+      }
+      Channel opened = transport.connect(address, this).channel();
+      // Out of file descriptors, Netty returns a stand-in that throws when it is closed.
+      if (opened.isRegistered()) {
+        socket = opened;
         socket.closeFuture().addListener(done -> close());
       }
     }
@@ -167,7 +172,7 @@ public final class PeerOutbound implements PeerLinks {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      transport.fail(context, cause);
+      transport.fail(context.channel(), cause);
     }
   }
 }

@@ -8,13 +8,12 @@ import io.causeline.wire.protocol.Frames;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -25,9 +24,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import io.netty.util.ReferenceCountUtil;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -37,18 +35,29 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** The monitor's one network thread, and the framing and mutual TLS that all its sockets share. */
 public final class Transport implements Executor, AutoCloseable {
   private static final int CONNECT_MILLIS = 1_000;
-  private static final int IDLE_SECONDS = 20;
+  private static final int SILENCE_SECONDS = 20;
+
+  /** Enough for the largest frame at 14 kB a second. It ends a trickle that is never silent. */
+  private static final int FRAME_SECONDS = 300;
+
+  private static final int LAST_WRITES_SECONDS = 3;
+
+  /** Netty's message about what is not TLS can hold every byte of it. */
+  private static final int CAUSE_LENGTH_MAX = 300;
+
+  /** Set on a connection whose end is decided, so that what follows from it is not counted. */
+  private static final AttributeKey<Boolean> ENDING = AttributeKey.valueOf("causeline.ending");
 
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("causeline-network"), NioIoHandler.newFactory());
   private final EventLoop thread = group.next();
+  private final Strangers strangers = new Strangers();
   private final @Nullable Credentials credentials;
   private final Executor handshakes;
   private final Counters counters;
@@ -102,15 +111,7 @@ public final class Transport implements Executor, AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    secure(channel, false, role);
-                    int length = Frames.LENGTH_BYTES;
-                    channel
-                        .pipeline()
-                        .addLast(
-                            new LengthFieldBasedFrameDecoder(
-                                frameBytesMax + length, 0, length, 0, length),
-                            new ReadTimeoutHandler(IDLE_SECONDS),
-                            handlers.get());
+                    accept(channel, role, frameBytesMax, handlers.get());
                   }
                 })
             .bind(host, port)
@@ -119,6 +120,18 @@ public final class Transport implements Executor, AutoCloseable {
       throw new IOException(
           "cannot listen on " + host + ":" + port + ": " + bound.cause().getMessage());
     }
+  }
+
+  void accept(Channel channel, Access role, int frameBytesMax, ChannelHandler handler) {
+    channel.pipeline().addLast(new ReadTimeoutHandler(SILENCE_SECONDS));
+    secure(channel, false, role);
+    int length = Frames.LENGTH_BYTES;
+    channel
+        .pipeline()
+        .addLast(
+            new LengthFieldBasedFrameDecoder(frameBytesMax + length, 0, length, 0, length),
+            new ReadTimeoutHandler(FRAME_SECONDS),
+            handler);
   }
 
   /** Opens a connection to a monitor. The handler sees it active once the monitor is proven. */
@@ -146,16 +159,38 @@ public final class Transport implements Executor, AutoCloseable {
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 
-  /** Closes a connection. A mere break is not counted: monitors and applications stop. */
-  void fail(ChannelHandlerContext context, Throwable cause) {
+  /** Closes a connection once what was written has left, or soon if the other end does not read. */
+  void closeAfterWrites(Channel channel) {
+    channel.attr(ENDING).set(true);
+    Future<?> deadline =
+        channel.eventLoop().schedule(() -> cut(channel), LAST_WRITES_SECONDS, TimeUnit.SECONDS);
+    channel.closeFuture().addListener(closed -> deadline.cancel(false));
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  /** Closes the socket itself. TLS would first wait to have its own farewell read. */
+  static void cut(Channel channel) {
+    var unused = channel.pipeline().firstContext().close();
+  }
+
+  /**
+   * Closes a connection, unless TLS already has, and counts its first failure. A mere break is not
+   * counted: monitors and applications stop.
+   */
+  void fail(Channel channel, Throwable cause) {
+    boolean first = channel.attr(ENDING).getAndSet(true) == null;
     if (cause instanceof Error || Counters.isFatal(cause)) {
       counters.bug(cause);
-    } else if (context.channel().isOpen() && !(cause instanceof SocketException)) {
+    } else if (first && !(cause instanceof SocketException)) {
+      String text = cause.toString();
       counters.warn(
           Count.BAD_CONNECTIONS,
-          "closed the connection with " + context.channel().remoteAddress() + ": " + cause);
+          "closed the connection with "
+              + channel.remoteAddress()
+              + ": "
+              + text.substring(0, Math.min(text.length(), CAUSE_LENGTH_MAX)));
     }
-    var unused = context.close();
+    var unused = channel.close();
   }
 
   @Override
@@ -187,55 +222,11 @@ public final class Transport implements Executor, AutoCloseable {
     SSLEngine engine = credentials.context().createSSLEngine();
     engine.setUseClientMode(asClient);
     engine.setNeedClientAuth(!asClient);
-    channel.pipeline().addLast(new SslHandler(engine, handshakes), new RoleCheck(engine, role));
-  }
-
-  /** Lets nothing in until the other end has shown the right role, and then says so. */
-  private final class RoleCheck extends ChannelInboundHandlerAdapter {
-    private final SSLEngine engine;
-    private final Access role;
-    private boolean passed;
-
-    RoleCheck(SSLEngine engine, Access role) {
-      this.engine = engine;
-      this.role = role;
-    }
-
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-      // Held back until the handshake is done.
-    }
-
-    @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event)
-        throws SSLPeerUnverifiedException {
-      if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-        Access shown = Credentials.accessOf(engine.getSession());
-        if (shown != role) {
-          throw new SSLPeerUnverifiedException(
-              "this port is for the role " + role.unit() + ", not " + shown.unit());
-        }
-        passed = true;
-        context.fireChannelActive();
-      } else if (event instanceof SslHandshakeCompletionEvent handshake) {
-        counters.warn(
-            Count.BAD_CONNECTIONS,
-            "no TLS with " + context.channel().remoteAddress() + ": " + handshake.cause());
-      }
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object bytes) {
-      if (passed) {
-        context.fireChannelRead(bytes);
-      } else {
-        ReferenceCountUtil.release(bytes);
-      }
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      fail(context, cause);
+    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+    SslHandler tls = new SslHandler(engine, handshakes);
+    channel.pipeline().addLast(tls, new RoleCheck(engine, role));
+    if (!asClient) {
+      strangers.admit(channel, tls);
     }
   }
 }

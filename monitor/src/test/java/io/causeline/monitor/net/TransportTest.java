@@ -95,7 +95,7 @@ class TransportTest {
             new ChannelInboundHandlerAdapter() {
               @Override
               public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                transport.fail(context, cause);
+                transport.fail(context.channel(), cause);
               }
             });
     channel.pipeline().fireExceptionCaught(failure);

@@ -1,0 +1,54 @@
+package io.causeline.monitor.net;
+
+import io.causeline.wire.protocol.Credentials;
+import io.causeline.wire.protocol.Credentials.Access;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** Lets nothing in until the other end has shown the right role, and then says so. */
+final class RoleCheck extends ChannelInboundHandlerAdapter {
+  private final SSLEngine engine;
+  private final Access role;
+  private boolean passed;
+
+  RoleCheck(SSLEngine engine, Access role) {
+    this.engine = engine;
+    this.role = role;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    // Held back until the handshake is done.
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLException {
+    if (!(event instanceof SslHandshakeCompletionEvent handshake) || passed) {
+      return;
+    }
+    if (!handshake.isSuccess()) {
+      throw new SSLException("no TLS: " + handshake.cause(), handshake.cause());
+    }
+    Access shown = Credentials.accessOf(engine.getSession());
+    if (shown != role) {
+      throw new SSLPeerUnverifiedException(
+          "this port is for the role " + role.unit() + ", not " + shown.unit());
+    }
+    passed = true;
+    context.fireChannelActive();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    if (passed) {
+      context.fireChannelRead(bytes);
+    } else {
+      ReferenceCountUtil.release(bytes);
+    }
+  }
+}
