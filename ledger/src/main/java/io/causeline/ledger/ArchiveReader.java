@@ -90,9 +90,14 @@ final class ArchiveReader implements Archive {
           }
           return places.size() <= limit;
         });
-    return new Page(
-        places.stream().limit(limit).map(at -> report(Layout.idAt(at)).orElseThrow()).toList(),
-        places.size() > limit ? places.get(limit) : null);
+    List<Report> reports = new ArrayList<>();
+    for (String place : places) {
+      if (reports.size() == limit || (!reports.isEmpty() && reading.bytesRead() > PAGE_BYTES)) {
+        return new Page(reports, place);
+      }
+      reports.add(report(Layout.idAt(place)).orElseThrow());
+    }
+    return new Page(reports, null);
   }
 
   @Override

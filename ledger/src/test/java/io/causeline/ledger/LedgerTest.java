@@ -105,6 +105,16 @@ class LedgerTest {
   }
 
   @Test
+  void aPageOfLongChainsIsShortAndSkipsNothing() throws Exception {
+    for (int number = 0; number < 3; number++) {
+      ledger.submit(Samples.findings(List.of(Samples.report(number, 3_000)), List.of())).get();
+    }
+
+    assertThat(ledger.archive().search(Search.ALL, null, 100).reports().size()).isEqualTo(2);
+    assertThat(keys(Search.ALL)).containsExactly(2L, 1L, 0L);
+  }
+
+  @Test
   void reportsAreFoundByAnyMixOfFiltersUntilDeleted() throws Exception {
     ledger.submit(Samples.reports(0, 40)).get();
     Archive archive = ledger.archive();
