@@ -55,6 +55,9 @@ final class ReadRoutes {
     routes.get("/api/v1/gaps", this::gaps);
     routes.get("/api/v1/gaps/{id}", this::gap);
     routes.get("/api/v1/rules", this::rules);
+    // Left to itself, Javalin answers HEAD with 200 and never asks the path's handler.
+    routes.head("/api/v1/ready", http -> awaitCurrent());
+    routes.head("/api/v1/*", http -> http.status(405).header("Allow", "GET"));
   }
 
   private Archive archive() {

@@ -16,14 +16,22 @@ import java.util.function.Consumer;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A guarded HTTP server that holds the web page, and answers each failure as JSON. */
 final class WebServer {
+  private static final Logger LOG = LoggerFactory.getLogger(WebServer.class);
+
+  /** Jetty has no limit, and the monitor needs file descriptors for its disk and its agents. */
+  private static final int CONNECTIONS_MOST = 2_000;
+
   private WebServer() {}
 
   static Javalin start(
@@ -45,11 +53,22 @@ final class WebServer {
               })
           .start();
     } catch (JavalinBindException e) {
-      throw Refusal.badInput("cannot listen on " + listen + ": the port is in use");
+      throw Refusal.badInput("cannot listen on " + listen + ": " + rootOf(e).getMessage());
     }
   }
 
+  private static Throwable rootOf(Throwable failure) {
+    return failure.getCause() == null ? failure : rootOf(failure.getCause());
+  }
+
   private static void answerFailures(RoutesConfig routes) {
+    routes.exception(
+        Exception.class,
+        (cause, http) -> {
+          LOG.error("a request failed", cause);
+          http.status(500)
+              .json(new Requests.Failure("internal error; the server's log has the cause"));
+        });
     routes.exception(Refusal.class, (cause, http) -> refuse(http, cause.httpStatus(), cause));
     routes.exception(RefusedException.class, (cause, http) -> refuse(http, 400, cause));
     routes.exception(UnavailableException.class, (cause, http) -> refuse(http, 503, cause));
@@ -79,6 +98,7 @@ final class WebServer {
             AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
     connector.setHost(listen.getHostString());
     connector.setPort(listen.getPort());
+    jetty.addBean(new NetworkConnectionLimit(CONNECTIONS_MOST, connector));
     return connector;
   }
 

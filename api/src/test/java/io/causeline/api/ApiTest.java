@@ -9,6 +9,8 @@ import io.causeline.ledger.Search;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
+import io.javalin.Javalin;
+import io.javalin.http.Handler;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -286,6 +288,33 @@ class ApiTest {
   void namesTheCauseOfABadRequest(String request, String body, int status, String cause)
       throws IOException {
     assertThat(ask(request, body == null ? "" : body, JSON)).contains(" " + status + " ", cause);
+  }
+
+  @Test
+  void headNeverVouchesForWhatItDidNotAsk(@TempDir Path own) throws Exception {
+    assertThat(ask("HEAD /api/v1/ready", "")).contains(" 200 ");
+    assertThat(ask("HEAD /api/v1/reports/none", "")).contains(" 405 ");
+    TestMonitor stopped = new TestMonitor(own);
+    try (ApiServer api = stopped.serve()) {
+      stopped.close();
+      assertThat(answer(send(api.port(), "HEAD /api/v1/ready", ""))).contains(" 503 ");
+    }
+  }
+
+  @Test
+  void aBugIsAnsweredAsJsonWithoutItsDetails() throws IOException {
+    Handler buggy =
+        http -> {
+          throw new IllegalStateException("secret");
+        };
+    Javalin web = WebServer.start(TestMonitor.ANY_PORT, null, routes -> routes.get("/bug", buggy));
+    try {
+      assertThat(answer(send(web.port(), "GET /bug", "")))
+          .contains(" 500 ", "{\"error\":\"internal error")
+          .doesNotContain("secret");
+    } finally {
+      web.stop();
+    }
   }
 
   @Test
