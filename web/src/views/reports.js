@@ -122,7 +122,7 @@ function drawList(page, search, searching) {
     return searching
       ? section(
           "No report fits",
-          note("A key or an actor must be given whole, as a report shows it."),
+          note("A key or an actor must be given whole, and without quotes."),
         )
       : section(
           "No reports",

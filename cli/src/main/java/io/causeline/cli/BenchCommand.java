@@ -22,7 +22,6 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     description = "Measure messages checked per monitor core-second, on five monitors of its own.")
 final class BenchCommand implements Callable<Integer> {
-  private static final int MONITORS = 5;
   private static final int SEED = 1;
 
   @Option(
@@ -52,14 +51,9 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path dir = Files.createTempDirectory("causeline-bench");
-    int port = UpCommand.freePorts(MONITORS * MonitorAddress.PORTS);
-    LocalCluster cluster =
-        LocalCluster.save(
-            dir,
-            new LocalCluster.Layout(
-                LocalCluster.FORMAT, MONITORS, port, heapBytes >> 20, tls, List.of()));
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster)));
+    int port = Ports.findFree(ScratchCluster.MONITORS * MonitorAddress.PORTS);
+    LocalCluster cluster = ScratchCluster.create("bench", port, heapBytes >> 20, tls, () -> {});
+    Path dir = cluster.dir();
     cluster.start(List.of());
     RuleFile ruleFile = reference ? RuleFile.REFERENCE : RuleFile.PAID_RELEASE;
     Path rules = Files.writeString(dir.resolve(ruleFile.fileName()), ruleFile.text());
@@ -102,14 +96,5 @@ final class BenchCommand implements Callable<Integer> {
       throw Refusal.unavailable(output + arguments[0] + " failed, so the run gives no figure");
     }
     return Json.MAPPER.readTree(output);
-  }
-
-  private static void cleanUp(LocalCluster cluster) {
-    try {
-      Processes.kill(ProcessHandle.current().children().toList());
-      cluster.delete();
-    } catch (IOException | InterruptedException e) {
-      System.err.println("The benchmark's folder was not removed: " + e.getMessage());
-    }
   }
 }

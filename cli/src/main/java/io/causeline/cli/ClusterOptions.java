@@ -3,14 +3,15 @@ package io.causeline.cli;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.monitor.MonitorAddress;
-import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.Spec;
 
 /** Says which cluster a command talks to: a local one by its folder, or any by its addresses. */
 final class ClusterOptions {
@@ -21,57 +22,43 @@ final class ClusterOptions {
       names = "--cluster",
       paramLabel = "HOST:PORT",
       split = ",",
-      defaultValue = "${env:CAUSELINE_CLUSTER}",
       description = "The monitors of any cluster. Default: $CAUSELINE_CLUSTER.")
   @Nullable List<MonitorAddress> addresses;
 
   @Option(
       names = "--credentials",
       paramLabel = "FOLDER",
-      defaultValue = "${env:CAUSELINE_CREDENTIALS}",
       description = "With --cluster: a role's folder. Default: $CAUSELINE_CREDENTIALS.")
   @Nullable Path credentials;
 
-  List<MonitorAddress> monitors() throws IOException {
-    if (dir != null) {
-      return LocalCluster.open(dir).monitors();
-    }
-    if (addresses == null) {
-      throw Refusal.badInput("name the cluster with --dir D or --cluster HOST:PORT,...");
-    }
-    return addresses;
-  }
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command;
 
   /** Where agents and simulated nodes connect, as host:port. */
   List<String> agentAddresses() throws IOException {
-    return monitors().stream().map(MonitorAddress::toString).toList();
+    List<MonitorAddress> monitors = dir == null ? remote() : local(dir).monitors();
+    return monitors.stream().map(MonitorAddress::toString).toList();
   }
 
-  /** The given folder if it is an agent's, else the agent's beside it; null without credentials. */
+  /** Null for a cluster without TLS. */
   @Nullable Path agentCredentials() throws IOException {
     if (dir != null) {
-      return LocalCluster.open(dir).credentials(Access.AGENT);
+      return local(dir).credentials(Access.AGENT);
     }
-    if (credentials == null) {
-      return null;
-    }
-    Path folder = credentials.toAbsolutePath().normalize();
-    return Files.exists(folder.resolve(Credentials.HASH_KEY_FILE))
-        ? folder
-        : folder.resolveSibling(Access.AGENT.unit());
+    return credentials == null ? null : RoleFolder.ofAgent(credentials);
   }
 
   AgentFlag agentFlag() throws IOException {
     return dir != null
-        ? LocalCluster.open(dir).agentFlag()
-        : new AgentFlag(Home.agentJar(), monitors()).with("credentials", agentCredentials());
+        ? local(dir).agentFlag()
+        : new AgentFlag(Home.agentJar(), remote()).with("credentials", agentCredentials());
   }
 
   ApiClient client() throws IOException {
     if (dir == null) {
-      return client(monitors(), credentials);
+      return Clients.of(remote(), credentials);
     }
-    LocalCluster local = LocalCluster.open(dir);
+    LocalCluster local = local(dir);
     // Its ports may by now belong to another cluster, whose answers would be wrong.
     if (!local.isRunning()) {
       throw Refusal.unavailable("the cluster is down; start it with: causeline up --dir " + dir);
@@ -79,14 +66,19 @@ final class ClusterOptions {
     return local.client();
   }
 
-  static ApiClient client(List<MonitorAddress> monitors, @Nullable Path credentials)
-      throws IOException {
-    if (credentials != null && Files.isDirectory(credentials.resolve(Access.READER.unit()))) {
-      throw Refusal.badInput(
-          "--credentials takes one role's folder, such as " + credentials.resolve("reader"));
+  /** A folder overrides the environment, but not another option. */
+  private LocalCluster local(Path folder) throws IOException {
+    ParseResult given = command.commandLine().getParseResult();
+    if (given.hasMatchedOption("--cluster") || given.hasMatchedOption("--credentials")) {
+      throw Refusal.badInput("give either --dir, or --cluster with its --credentials");
     }
-    return new ApiClient(
-        monitors.stream().map(at -> at.host() + ":" + at.httpPort()).toList(),
-        credentials == null ? null : Credentials.load(credentials));
+    return LocalCluster.open(folder);
+  }
+
+  private List<MonitorAddress> remote() {
+    if (addresses == null) {
+      throw Refusal.badInput("name the cluster with --dir D or --cluster HOST:PORT,...");
+    }
+    return addresses;
   }
 }

@@ -41,6 +41,10 @@ final class CredentialsCommand implements Callable<Integer> {
     }
     table.row(root.resolve("authority"), "", "issuing these again; keep it off the cluster");
     Out.lines(table.toString());
+    if (!hosts.isEmpty() && !made.contains(Access.MONITOR)) {
+      Out.line(
+          "--host changed nothing. To use it, first remove " + root.resolve(Access.MONITOR.unit()));
+    }
     return Exit.OK;
   }
 

@@ -6,7 +6,6 @@ import io.causeline.api.Refusal;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.workload.RuleFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,7 +23,6 @@ import picocli.CommandLine.Option;
     description =
         "Watch a three-JVM Pekko application with planted bugs, and print its violations.")
 final class DemoCommand implements Callable<Integer> {
-  private static final int MONITORS = 5;
   private static final int NODES = 3;
   private static final int HEAP_MIB = 512;
 
@@ -51,17 +49,12 @@ final class DemoCommand implements Callable<Integer> {
     if (seconds < 1) {
       throw Refusal.badInput("--seconds must be at least 1");
     }
-    int monitorPorts = MONITORS * MonitorAddress.PORTS;
-    int port = UpCommand.freePorts(monitorPorts + NODES);
-    Path dir = Files.createTempDirectory("causeline-demo");
-    LocalCluster cluster =
-        LocalCluster.save(
-            dir,
-            new LocalCluster.Layout(
-                LocalCluster.FORMAT, MONITORS, port, HEAP_MIB, false, List.of()));
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(dir)));
+    int monitorPorts = ScratchCluster.MONITORS * MonitorAddress.PORTS;
+    int port = Ports.findFree(monitorPorts + NODES);
+    LocalCluster cluster = ScratchCluster.create("demo", port, HEAP_MIB, false, this::startNoMore);
+    Path dir = cluster.dir();
 
-    Out.line("Starting " + MONITORS + " monitors...");
+    Out.line("Starting " + ScratchCluster.MONITORS + " monitors...");
     cluster.start(QUICK_START);
     ApiClient client = cluster.client();
     client.applyRules("paid-release.rules", RuleFile.PAID_RELEASE.text());
@@ -133,16 +126,9 @@ final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  /** Nothing of the demo is kept, so nothing needs an orderly stop. */
-  private void cleanUp(Path dir) {
+  private void startNoMore() {
     synchronized (lifecycle) {
       stopping = true;
-    }
-    try {
-      Processes.kill(ProcessHandle.current().children().toList());
-      LocalCluster.open(dir).delete();
-    } catch (IOException | InterruptedException e) {
-      System.err.println("could not remove " + dir + ": " + e.getMessage());
     }
   }
 }

@@ -58,21 +58,26 @@ final class LocalCluster {
 
   /** Makes a cluster's folder, or stores a new layout in one. */
   static LocalCluster save(Path dir, Layout layout) throws IOException {
-    Secrets.ensureHashKey(dir.resolve(Credentials.HASH_KEY_FILE));
     if (layout.tls()) {
       Authority.issueMissing(dir.resolve("credentials"), List.of());
+    } else {
+      Secrets.ensureHashKey(dir.resolve(Credentials.HASH_KEY_FILE));
     }
     Secrets.write(dir.resolve(LAYOUT_FILE), Json.MAPPER.writeValueAsBytes(layout));
     return new LocalCluster(dir, layout);
   }
 
-  /** Keeps other {@code up} and {@code down} commands waiting until the result is closed. */
+  /** Keeps other {@code up} commands waiting until the result is closed. */
   static FileChannel lock(Path dir) throws IOException {
     Files.createDirectories(dir);
     FileChannel file =
         FileChannel.open(dir.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     file.lock();
     return file;
+  }
+
+  Path dir() {
+    return dir;
   }
 
   Layout layout() {
@@ -88,7 +93,7 @@ final class LocalCluster {
   }
 
   ApiClient client() throws IOException {
-    return ClusterOptions.client(monitors(), credentials(Access.ADMIN));
+    return Clients.of(monitors(), credentials(Access.ADMIN));
   }
 
   /** The processor time that the monitors have used, as the system counts it. All must be up. */
@@ -164,7 +169,7 @@ final class LocalCluster {
     }
     return new AgentFlag(jar, monitors())
         .with("credentials", credentials(Access.AGENT))
-        .with("hash-key", dir.resolve(Credentials.HASH_KEY_FILE))
+        .with("hash-key", layout.tls() ? null : dir.resolve(Credentials.HASH_KEY_FILE))
         .with("spool", dir.resolve("spool"));
   }
 

@@ -1,16 +1,13 @@
 package io.causeline.cli;
 
-import io.causeline.api.Refusal;
 import io.causeline.monitor.MonitorAddress;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** One monitor of a local cluster, run as a background process. */
 record LocalMonitor(Path dir, MonitorAddress address) {
@@ -61,22 +58,6 @@ record LocalMonitor(Path dir, MonitorAddress address) {
   }
 
   void requireFreePorts() {
-    if (!portsAreFree(address.port(), MonitorAddress.PORTS)) {
-      throw Refusal.badInput(
-          "another program uses one of the ports %d to %d"
-              .formatted(address.port(), address.port() + MonitorAddress.PORTS - 1));
-    }
-  }
-
-  static boolean portsAreFree(int first, int count) {
-    return IntStream.range(first, first + count).allMatch(LocalMonitor::isFree);
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return probe.isBound();
-    } catch (IOException inUse) {
-      return false;
-    }
+    Ports.requireFree(InetAddress.getLoopbackAddress(), address.port(), MonitorAddress.PORTS);
   }
 }

@@ -1,7 +1,6 @@
 package io.causeline.cli;
 
 import io.causeline.api.Refusal;
-import io.causeline.monitor.MonitorAddress;
 import io.causeline.rules.RuleException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,11 +8,12 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine.TypeConversionException;
 
 /** The {@code causeline} command. Each subcommand is a class that returns an {@link Exit} code. */
 @Command(
@@ -46,6 +46,7 @@ import picocli.CommandLine.TypeConversionException;
       WatchCommand.class,
       CollectCommand.class,
       ShipCommand.class,
+      HelpCommand.class,
     })
 public final class Main {
   private Main() {}
@@ -64,26 +65,15 @@ public final class Main {
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new Main())
-        .registerConverter(MonitorAddress.class, Main::address)
-        .setExpandAtFiles(false)
-        .setCaseInsensitiveEnumValuesAllowed(true)
+    return Arguments.configure(new CommandLine(new Main()))
         .setParameterExceptionHandler((mistake, args) -> explainUsage(mistake))
         .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command));
-  }
-
-  private static MonitorAddress address(String text) {
-    try {
-      return MonitorAddress.parse(text);
-    } catch (IllegalArgumentException e) {
-      throw new TypeConversionException(e.getMessage());
-    }
   }
 
   private static int explainUsage(ParameterException mistake) {
     CommandLine command = mistake.getCommandLine();
     command.getErr().println(Text.safeLines(String.valueOf(mistake.getMessage())));
-    if (command.getSubcommands().isEmpty()) {
+    if (command.getSubcommands().isEmpty() || command.getCommand() instanceof Callable) {
       command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
     } else {
       command.usage(command.getErr());

@@ -4,7 +4,9 @@ import io.causeline.api.Refusal;
 import io.causeline.monitor.Monitor;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.monitor.MonitorConfig;
+import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,7 +39,6 @@ final class MonitorCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       split = ",",
       required = true,
-      defaultValue = "${env:CAUSELINE_CLUSTER}",
       description = "The cluster's first monitors, the same on each. Default: $CAUSELINE_CLUSTER.")
   List<MonitorAddress> members;
 
@@ -50,7 +51,6 @@ final class MonitorCommand implements Callable<Integer> {
   @Option(
       names = "--credentials",
       paramLabel = "FOLDER",
-      defaultValue = "${env:CAUSELINE_CREDENTIALS}",
       description =
           "A monitor's credentials; needed off loopback. Default: $CAUSELINE_CREDENTIALS.")
   @Nullable Path credentials;
@@ -90,25 +90,29 @@ final class MonitorCommand implements Callable<Integer> {
     Logger.getLogger("").setLevel(Level.WARNING);
     Monitor monitor;
     try {
-      String host = Objects.requireNonNullElse(bind, address.host());
-      monitor =
-          Monitor.start(
-              new MonitorConfig(
-                  dir,
-                  address,
-                  host,
-                  members,
-                  credentials,
-                  webhooks,
-                  logBytes,
-                  stateBytes,
-                  threads));
+      monitor = Monitor.start(checkedConfig());
     } catch (IllegalArgumentException e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }
     Runtime.getRuntime().addShutdownHook(new Thread(monitor::close));
     Out.line("Monitor " + address + " is running");
+    if (!members.contains(address)) {
+      Out.line(
+          "--cluster does not list it, so it takes part only after 'monitors add' or 'replace'");
+    }
     new CountDownLatch(1).await();
     return Exit.OK;
+  }
+
+  private MonitorConfig checkedConfig() throws IOException {
+    String host = Objects.requireNonNullElse(bind, address.host());
+    MonitorConfig config =
+        new MonitorConfig(
+            dir, address, host, members, credentials, webhooks, logBytes, stateBytes, threads);
+    if (credentials != null) {
+      RoleFolder.require(Access.MONITOR, credentials);
+    }
+    Ports.requireFree(InetAddress.getByName(host), address.port(), MonitorAddress.PORTS);
+    return config;
   }
 }

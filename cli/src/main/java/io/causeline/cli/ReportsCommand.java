@@ -60,7 +60,10 @@ final class ReportsCommand implements Callable<Integer> {
     if (limit != null && limit < 1) {
       throw Refusal.badInput("--limit must be at least 1");
     }
-    if (json && format == null) {
+    if (format != null && format != Export.JSON && (json || groups)) {
+      throw Refusal.badInput("with --json or --groups, the only --format is json");
+    }
+    if (json) {
       format = Export.JSON;
     }
     ApiClient client = cluster.client();
@@ -78,13 +81,14 @@ final class ReportsCommand implements Callable<Integer> {
 
   private void list(ApiClient client, boolean selects) {
     if (selects) {
-      client.search(
-          selection.search(), Objects.requireNonNullElse(limit, Long.MAX_VALUE), this::printOnce);
+      selection.find(client, Objects.requireNonNullElse(limit, Long.MAX_VALUE), this::printOnce);
     } else {
       client.readReports(change -> printOnce(change.report()));
     }
     if (printed.isEmpty() && format == null) {
-      Out.line("No reports. 'causeline status' shows what has been checked.");
+      Out.line(
+          (selects ? "No report fits." : "No reports.")
+              + " 'causeline status' shows what has been checked.");
     }
   }
 

@@ -9,8 +9,10 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(name = "delete", description = "Delete reports for good. Nothing else ever deletes one.")
 final class ReportsDeleteCommand implements Callable<Integer> {
@@ -25,14 +27,20 @@ final class ReportsDeleteCommand implements Callable<Integer> {
   @Option(names = "--all", description = "Every report.")
   boolean all;
 
+  @Spec CommandSpec command;
+
   @Override
   public Integer call() throws IOException {
+    // They would go to 'reports' and be ignored, and the wrong reports would be deleted.
+    if (!command.parent().commandLine().getParseResult().matchedArgs().isEmpty()) {
+      throw Refusal.badInput("put every option and id after the word 'delete'");
+    }
     if (Stream.of(!ids.isEmpty(), all, !selection.picksAll()).filter(given -> given).count() != 1) {
       throw Refusal.badInput("give one of: ids, --all, or options that select, such as --rule");
     }
     ApiClient client = cluster.client();
     if (ids.isEmpty()) {
-      client.search(selection.search(), Long.MAX_VALUE, report -> ids.add(report.id()));
+      selection.find(client, Long.MAX_VALUE, report -> ids.add(report.id()));
     } else {
       ids.forEach(client::report);
     }

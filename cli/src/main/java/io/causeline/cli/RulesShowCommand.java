@@ -1,5 +1,7 @@
 package io.causeline.cli;
 
+import io.causeline.rules.RuleException;
+import io.causeline.rules.SourceText;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -10,8 +12,8 @@ final class RulesShowCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
 
   @Override
-  public Integer call() throws IOException {
-    Out.lines(cluster.client().rules().text());
+  public Integer call() throws IOException, RuleException {
+    Out.lines(SourceText.normalize("the cluster's rules", cluster.client().rules().text()));
     return Exit.OK;
   }
 }

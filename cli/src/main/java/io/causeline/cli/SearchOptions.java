@@ -1,9 +1,14 @@
 package io.causeline.cli;
 
+import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.ledger.Search;
+import io.causeline.report.Report;
+import io.causeline.rules.Spelling;
 import java.time.Instant;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -15,7 +20,7 @@ final class SearchOptions {
   @Option(
       names = "--key",
       paramLabel = "VALUE",
-      description = "Only those with a variable of this value.")
+      description = "Only those with a variable of this value, without quotes.")
   @Nullable String key;
 
   @Option(
@@ -36,15 +41,37 @@ final class SearchOptions {
   @Option(names = "--to", paramLabel = "TIME", description = "Only those settled at or before it.")
   @Nullable Instant to;
 
-  Search search() {
-    // An unset shell variable must not turn a narrow choice into all reports.
-    if (Stream.of(rule, key, actor, group).anyMatch(""::equals)) {
-      throw Refusal.badInput("--rule, --key, --actor and --group cannot be empty");
+  boolean picksAll() {
+    return search().equals(Search.ALL);
+  }
+
+  /** Passes on the reports that fit, latest first, up to a limit. */
+  void find(ApiClient client, long limit, Consumer<Report> consumer) {
+    if (rule != null) {
+      requireKnown(rule, client);
+    }
+    client.search(search(), limit, consumer);
+  }
+
+  private Search search() {
+    if (actor != null && !actor.contains("/")) {
+      throw Refusal.badInput("--actor takes a kind and an id, such as Dock/D-12");
+    }
+    if (from != null && to != null && from.isAfter(to)) {
+      throw Refusal.badInput("--from is later than --to");
     }
     return new Search(rule, key, actor, group, from, to);
   }
 
-  boolean picksAll() {
-    return search().equals(Search.ALL);
+  /** A misspelt name must not pass for a rule that holds. A removed rule may still have reports. */
+  private static void requireKnown(String rule, ApiClient client) {
+    Set<String> known = new TreeSet<>();
+    client.status().rules().forEach(installed -> known.add(installed.name()));
+    if (!known.contains(rule)) {
+      client.groups().forEach(reported -> known.add(reported.rule()));
+    }
+    if (!known.contains(rule)) {
+      throw Refusal.badInput("no rule is named '" + rule + "'" + Spelling.hint(rule, known));
+    }
   }
 }

@@ -151,8 +151,7 @@ final class SimCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, RuleException {
-    String ruleText =
-        rules == null ? RuleFile.REFERENCE.text() : RulesApplyCommand.checkedText(rules);
+    String ruleText = rules == null ? RuleFile.REFERENCE.text() : CheckedRules.read(rules).text();
     int processes = peers == null ? 1 : peers.size();
     int needed = (int) Math.ceil(rate * burst / processes / RATE_PER_THREAD);
     int workers = threads != null ? threads : Math.max(1, Math.min(nodes / processes, needed));

@@ -8,13 +8,13 @@ import io.causeline.monitor.MonitorAddress;
 import io.causeline.rules.RuleException;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,11 +23,6 @@ import picocli.CommandLine.Option;
     name = "up",
     description = "Start a local cluster in the background, or restart its monitors that are down.")
 final class UpCommand implements Callable<Integer> {
-  private static final int FIRST_PORT = 7400;
-  private static final int PORT_BLOCK = 100;
-  private static final int PORT_TRIES = 200;
-  private static final int EPHEMERAL_PORTS = 32_768;
-  private static final int LAST_PORT = 65_535;
   private static final long HEAP_MIB_LEAST = 256;
   private static final long HEAP_MIB_USUAL_MOST = 2048;
 
@@ -43,7 +38,10 @@ final class UpCommand implements Callable<Integer> {
       description = "Its first port; each monitor takes 4. Default: any free ones.")
   @Nullable Integer port;
 
-  @Option(names = "--rules", paramLabel = "FILE", description = "Rules to install.")
+  @Option(
+      names = "--rules",
+      paramLabel = "FILE",
+      description = "Rules to install in place of the present ones.")
   @Nullable Path rules;
 
   @Option(
@@ -62,14 +60,14 @@ final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, RuleException {
-    String ruleText = rules == null ? null : RulesApplyCommand.checkedText(rules);
+    CheckedRules checked = rules == null ? null : CheckedRules.read(rules);
     try (FileChannel unused = LocalCluster.lock(dir)) {
       LocalCluster cluster =
           LocalCluster.save(dir, LocalCluster.existsIn(dir) ? changedLayout() : newLayout());
       int started = cluster.start(List.of());
       ApiClient client = cluster.client();
-      if (ruleText != null) {
-        client.applyRules(String.valueOf(rules), ruleText);
+      if (checked != null) {
+        checked.install(client);
       }
       Out.line(
           Text.count(cluster.monitors().size(), "monitor") + " ready (" + started + " started)");
@@ -83,21 +81,14 @@ final class UpCommand implements Callable<Integer> {
   private LocalCluster.Layout newLayout() {
     int count = Objects.requireNonNullElse(monitors, 5);
     int ports = count * MonitorAddress.PORTS;
-    if (count < 1 || count > PORT_BLOCK / MonitorAddress.PORTS) {
-      throw Refusal.badInput("--monitors must be from 1 to " + PORT_BLOCK / MonitorAddress.PORTS);
+    if (count < 1 || count > Ports.BLOCK / MonitorAddress.PORTS) {
+      throw Refusal.badInput("--monitors must be from 1 to " + Ports.BLOCK / MonitorAddress.PORTS);
     }
-    int first = port == null ? freePorts(ports) : port;
-    if (first < 1 || first > LAST_PORT - ports + 1) {
-      throw Refusal.badInput("--port must be from 1 to " + (LAST_PORT - ports + 1));
+    int first = port == null ? Ports.findFree(ports) : port;
+    if (first < 1 || first > Ports.LAST - ports + 1) {
+      throw Refusal.badInput("--port must be from 1 to " + (Ports.LAST - ports + 1));
     }
-    if (!LocalMonitor.portsAreFree(first, ports)) {
-      throw Refusal.badInput(
-          "ports "
-              + first
-              + " to "
-              + (first + ports - 1)
-              + " are not all free; try another --port");
-    }
+    Ports.requireFree(InetAddress.getLoopbackAddress(), first, ports);
     return new LocalCluster.Layout(
         LocalCluster.FORMAT, count, first, heapMib(usualHeapMib(count)), tls, webhooks(List.of()));
   }
@@ -144,15 +135,5 @@ final class UpCommand implements Callable<Integer> {
     long machineMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     return Math.max(HEAP_MIB_LEAST, Math.min(HEAP_MIB_USUAL_MOST, machineMib / 3 / count));
-  }
-
-  /** Chosen at random, so that clusters which start at one moment do not choose alike. */
-  static int freePorts(int count) {
-    return ThreadLocalRandom.current()
-        .ints(PORT_TRIES, FIRST_PORT / PORT_BLOCK, EPHEMERAL_PORTS / PORT_BLOCK)
-        .map(block -> block * PORT_BLOCK)
-        .filter(first -> LocalMonitor.portsAreFree(first, count))
-        .findFirst()
-        .orElseThrow(() -> Refusal.unavailable("no ports are free"));
   }
 }

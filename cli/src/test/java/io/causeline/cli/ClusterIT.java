@@ -137,18 +137,17 @@ class ClusterIT {
   @Test
   @Order(3)
   void eachRoleGetsOnlyItsPartOfTheApi() throws Exception {
-    ApiClient reader = ClusterOptions.client(cluster.monitors(), role("reader"));
-    ApiClient agent = ClusterOptions.client(cluster.monitors(), role("agent"));
+    ApiClient reader = Clients.of(cluster.monitors(), role("reader"));
+    ApiClient agent = Clients.of(cluster.monitors(), role("agent"));
 
     assertThat(reader.reports()).isNotEmpty();
     assertThatThrownBy(() -> reader.applyRules("x", "")).hasMessageContaining("cannot change");
     assertThatThrownBy(() -> reader.deleteReports(List.of())).hasMessageContaining("cannot change");
     assertThatThrownBy(agent::reports).hasMessageContaining("cannot use the API");
     assertThatThrownBy(() -> agent.applyRules("x", "")).hasMessageContaining("cannot use the API");
-    assertThatThrownBy(ClusterOptions.client(cluster.monitors(), null)::status)
+    assertThatThrownBy(Clients.of(cluster.monitors(), null)::status)
         .hasMessageContaining("--credentials");
-    assertThatThrownBy(
-            ClusterOptions.client(cluster.monitors(), scratch.resolve("other/admin"))::status)
+    assertThatThrownBy(Clients.of(cluster.monitors(), scratch.resolve("other/admin"))::status)
         .hasMessageContaining("--credentials");
   }
 
@@ -187,7 +186,7 @@ class ClusterIT {
         config,
         Files.readString(examples.resolve("prometheus.yml")).replaceFirst("\\[m0.*]", targets));
     Files.copy(examples.resolve("alerts.yml"), config.resolveSibling("alerts.yml"));
-    String address = "127.0.0.1:" + UpCommand.freePorts(1);
+    String address = "127.0.0.1:" + Ports.findFree(1);
     List<String> command =
         List.of(
             "prometheus",
@@ -250,6 +249,7 @@ class ClusterIT {
   void deletesOneRulesReports() throws Exception {
     List<Report> before = cluster.client().reports();
     String rule = before.get(0).rule();
+    assertThat(causeline("reports", "--rule", rule + "x").err()).contains("did you mean '" + rule);
     causeline("reports", "delete", "--rule", rule).succeeded();
 
     assertThat(cluster.client().reports())
@@ -261,6 +261,12 @@ class ClusterIT {
   @Test
   @Order(9)
   void clearsTheRulesOnlyWhenAskedTo() throws Exception {
+    String text = "rule r {\n  when A sends Ping must cause B stops within 1s\n}\n";
+    Path windows = Files.writeString(scratch.resolve("crlf.rules"), text.replace("\n", "\r\n"));
+    assertThat(causeline("up", "--rules", windows).succeeded())
+        .contains("Removed the rule paid-release");
+    assertThat(causeline("rules", "show").succeeded()).isEqualTo(text);
+
     causeline("rules", "clear").succeeded();
     assertThat(cluster.client().rules().text()).isEmpty();
   }

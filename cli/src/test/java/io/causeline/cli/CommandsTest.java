@@ -1,6 +1,7 @@
 package io.causeline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.report.Event;
 import io.causeline.report.Report;
@@ -10,10 +11,12 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.X509TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +44,17 @@ class CommandsTest {
       reports abc --follow --dir $D               | only one of
       reports delete --dir $D                     | give one of
       reports delete --dir $D --rule=             | cannot be empty
+      reports --key 7 delete --all --dir $D       | after the word 'delete'
+      reports --dir $D delete --all               | after the word 'delete'
+      reports --actor Dock --dir $D               | a kind and an id
+      reports --from 2027-01-04 --dir $D          | a time with its zone
+      reports --groups --format otlp --dir $D     | the only --format is json
+      up --dir=                                   | cannot be empty
+      status --cluster http://localhost:7403      | not one host:port
+      status --cluster localhost:1+localhost:5    | not one host:port
+      status --dir $D --cluster localhost:1       | either --dir
+      nodes gone a --dir $D --credentials $D      | either --dir
+      agent-flag --cluster localhost:1 --credentials $D/none | none/cert.pem
       credentials $D --host a/b                   | not a host name
       """)
   void badInputExitsWithTwoAndItsCause(String line, String cause) {
@@ -66,6 +80,37 @@ class CommandsTest {
     assertThat(dir.resolve("monitor/hash.key")).doesNotExist();
     assertThat(Files.getPosixFilePermissions(dir.resolve("admin/key.pem")))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void aFolderOfTheWrongRoleIsNamed() throws IOException {
+    Authority.issueMissing(dir, List.of());
+
+    assertThat(RoleFolder.ofAgent(dir.resolve("admin"))).isEqualTo(dir.resolve("agent"));
+    assertThatThrownBy(() -> RoleFolder.ofAgent(dir)).hasMessageContaining("one role's folder");
+    assertThatThrownBy(() -> RoleFolder.require(Credentials.Access.MONITOR, dir.resolve("admin")))
+        .hasMessageContaining("the monitor's are needed");
+  }
+
+  @Test
+  void everyAuthorityOfABundleIsTrusted() throws IOException {
+    Authority.issueMissing(dir.resolve("a"), List.of());
+    Authority.issueMissing(dir.resolve("b"), List.of());
+    byte[] second = Files.readAllBytes(dir.resolve("b/reader/ca.pem"));
+    Files.write(dir.resolve("a/reader/ca.pem"), second, StandardOpenOption.APPEND);
+
+    var trust = Credentials.load(dir.resolve("a/reader")).trust().getTrustManagers()[0];
+
+    assertThat(((X509TrustManager) trust).getAcceptedIssuers()).hasSize(2);
+  }
+
+  @Test
+  void aLocalClusterUnderTlsHasOnlyItsCredentialsHashKey() throws IOException {
+    LocalCluster.save(
+        dir, new LocalCluster.Layout(LocalCluster.FORMAT, 1, 1, 256, true, List.of()));
+
+    assertThat(dir.resolve("credentials/agent/hash.key")).exists();
+    assertThat(dir.resolve("hash.key")).doesNotExist();
   }
 
   @Test

@@ -73,6 +73,9 @@ public final class TruthLog implements AutoCloseable {
   public static TruthLog create(
       Path folder, int number, String name, Schema schema, TruthClock clock) throws IOException {
     Path path = Files.createDirectories(folder).resolve("node-" + number + Format.SUFFIX);
+    if (Files.exists(path)) {
+      throw new IOException(path + " is from an earlier run; give each run a new folder");
+    }
     FileChannel file =
         FileChannel.open(
             path, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE);

@@ -22,6 +22,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509KeyManager;
 
 /**
  * One party's credentials for mutual TLS, from a folder of PEM files. A certificate's {@code OU} is
@@ -29,9 +30,10 @@ import javax.net.ssl.TrustManagerFactory;
  * its server is a {@link Access#MONITOR}.
  */
 public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSLContext context) {
-  /** The cluster's certificate authority. */
+  /** The cluster's certificate authority, or several. */
   public static final String AUTHORITY_FILE = "ca.pem";
 
+  /** The holder's certificate, then those of any intermediate authorities. */
   public static final String CERTIFICATE_FILE = "cert.pem";
 
   /** An unencrypted PKCS #8 key. */
@@ -39,6 +41,8 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
 
   /** The secret for keyed hashes. Only agents' folders have it. */
   public static final String HASH_KEY_FILE = "hash.key";
+
+  private static final String OWN_ALIAS = "own";
 
   /** The role that a certificate grants. */
   public enum Access {
@@ -55,16 +59,18 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
 
   public static Credentials load(Path folder) throws IOException {
     try {
-      Certificate own = certificate(folder.resolve(CERTIFICATE_FILE));
-      PrivateKey key = privateKey(folder.resolve(KEY_FILE), own.getPublicKey().getAlgorithm());
+      Certificate[] chain = certificates(folder.resolve(CERTIFICATE_FILE));
+      PrivateKey key = privateKey(folder.resolve(KEY_FILE), chain[0].getPublicKey().getAlgorithm());
       char[] noPassword = new char[0];
       KeyStore identity = emptyStore();
-      identity.setKeyEntry("own", key, noPassword, new Certificate[] {own});
+      identity.setKeyEntry(OWN_ALIAS, key, noPassword, chain);
       KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
       keys.init(identity, noPassword);
 
       KeyStore authorities = emptyStore();
-      authorities.setCertificateEntry("authority", certificate(folder.resolve(AUTHORITY_FILE)));
+      for (Certificate authority : certificates(folder.resolve(AUTHORITY_FILE))) {
+        authorities.setCertificateEntry("authority-" + authorities.size(), authority);
+      }
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(authorities);
 
@@ -74,6 +80,11 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException("cannot load the credentials in " + folder + ": " + e, e);
     }
+  }
+
+  /** The role of whoever holds these. */
+  public Access access() throws SSLPeerUnverifiedException {
+    return accessOf(((X509KeyManager) keys.getKeyManagers()[0]).getCertificateChain(OWN_ALIAS)[0]);
   }
 
   /** The role of the other end of a session whose handshake is done. */
@@ -104,9 +115,14 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
     return store;
   }
 
-  private static Certificate certificate(Path file) throws IOException, GeneralSecurityException {
+  private static Certificate[] certificates(Path file)
+      throws IOException, GeneralSecurityException {
     try (InputStream in = Files.newInputStream(file)) {
-      return CertificateFactory.getInstance("X.509").generateCertificate(in);
+      var all = CertificateFactory.getInstance("X.509").generateCertificates(in);
+      if (all.isEmpty()) {
+        throw new IOException(file + " holds no certificate");
+      }
+      return all.toArray(Certificate[]::new);
     }
   }
 

@@ -1,0 +1,20 @@
+package io.causeline.cli;
+
+import io.causeline.api.ApiClient;
+import io.causeline.monitor.MonitorAddress;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes clients of a cluster's API. */
+final class Clients {
+  private Clients() {}
+
+  static ApiClient of(List<MonitorAddress> monitors, @Nullable Path credentials)
+      throws IOException {
+    return new ApiClient(
+        monitors.stream().map(at -> at.host() + ":" + at.httpPort()).toList(),
+        credentials == null ? null : RoleFolder.load(credentials));
+  }
+}
