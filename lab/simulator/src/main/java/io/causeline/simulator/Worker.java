@@ -65,9 +65,10 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     generator = new Generator(world, settings.load(), self, workers);
     for (int number = self; number < settings.nodes(); number += workers) {
       String name = "sim-" + number;
+      // The log comes first, so that a used folder leaves no silent node in the cluster.
+      TruthLog truth = TruthLog.create(host.truth(), number, name, FreightTruth.SCHEMA, clock);
       long skewMicros = World.mix(settings.seed() + number) % SKEW_MICROS_MAX;
       Recorder recorder = sender.open(host.recorder().apply(name).withClockSkew(skewMicros));
-      TruthLog truth = TruthLog.create(host.truth(), number, name, FreightTruth.SCHEMA, clock);
       nodes.add(new Node(number, world, recorder, truth, this, figures));
     }
     for (Node node : nodes) {
