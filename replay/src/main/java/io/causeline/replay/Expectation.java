@@ -35,7 +35,7 @@ record Expectation(
         case HELD -> counts.held();
         case VIOLATED -> counts.violated();
         case UNCHECKED -> counts.unchecked();
-        case OPEN -> counts.triggers() - counts.held() - counts.violated() - counts.unchecked();
+        case OPEN -> counts.open();
         case UNTRIGGERED -> counts.triggers() == 0 ? 1 : 0;
       };
     }

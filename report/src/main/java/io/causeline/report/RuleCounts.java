@@ -17,6 +17,11 @@ public record RuleCounts(
     List<String> errors) {
   public static final RuleCounts NONE = new RuleCounts(0, 0, 0, 0, List.of(), List.of());
 
+  /** Triggers that have no verdict yet. */
+  public long open() {
+    return triggers - held - violated - unchecked;
+  }
+
   public RuleCounts plus(RuleCounts more) {
     return new RuleCounts(
         triggers + more.triggers,

@@ -2,7 +2,6 @@ package io.causeline.bench.engine;
 
 import io.causeline.engine.Engine;
 import io.causeline.engine.EngineConfig;
-import io.causeline.engine.InstalledRule;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
 import io.causeline.report.Report;
@@ -24,7 +23,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -86,16 +84,7 @@ public final class ReferenceCommand implements Callable<Integer> {
         engine.act(partition);
       }
     }
-    engine.install(
-        IntStream.range(0, rules.rules().size())
-            .mapToObj(
-                at ->
-                    new InstalledRule(
-                        rules.rules().get(at),
-                        at + 1,
-                        Nodes.PLAN_VERSION,
-                        VirtualRun.START_MICROS - 1))
-            .toList());
+    engine.install(Rig.installed(rules, VirtualRun.START_MICROS));
     try (Tape tape = new Tape(file)) {
       play(tape, engine);
     }

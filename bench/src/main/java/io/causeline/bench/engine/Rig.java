@@ -11,6 +11,7 @@ import io.causeline.report.RuleCounts;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
+import io.causeline.rules.RuleSet;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
 import java.nio.ByteBuffer;
@@ -48,19 +49,24 @@ final class Rig {
     var config = new EngineConfig(6L << 30);
     config.stateMemory = this::reserve;
     engine = new Engine(config);
-    List<InstalledRule> installed = new ArrayList<>();
-    for (Rule rule : RuleCompiler.compile("bench.rules", rules).rules()) {
-      installed.add(
-          new InstalledRule(rule, installed.size() + 1, Nodes.PLAN_VERSION, Nodes.START - 1));
-    }
     engine.actForAll();
-    engine.install(installed);
+    engine.install(installed(RuleCompiler.compile("bench.rules", rules), Nodes.START));
     engine.roster(roster, Nodes.START);
   }
 
   private LongBuffer reserve(int longs) {
     reservedBytes += (long) longs * Long.BYTES;
     return offHeap(longs);
+  }
+
+  /** The rules as installed just before nodes that join at that time. */
+  static List<InstalledRule> installed(RuleSet rules, long joinedAt) {
+    List<InstalledRule> installed = new ArrayList<>();
+    for (Rule rule : rules.rules()) {
+      installed.add(
+          new InstalledRule(rule, installed.size() + 1, Nodes.PLAN_VERSION, joinedAt - 1));
+    }
+    return installed;
   }
 
   static List<NodeState> roster(int nodes, long joinedAt) {
@@ -96,7 +102,7 @@ final class Rig {
   }
 
   long openMatches() {
-    return counts.triggers() - counts.held() - counts.violated() - counts.unchecked();
+    return counts.open();
   }
 
   /** Prints how the reports compare with the planted violations, and returns whether they agree. */
