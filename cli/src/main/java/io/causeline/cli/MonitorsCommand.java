@@ -20,7 +20,8 @@ final class MonitorsCommand {
 
   @Command(description = "Admit a monitor. It votes once it runs and has caught up.")
   int add(
-      @Mixin ClusterOptions cluster, @Parameters(paramLabel = "HOST:PORT") MonitorAddress monitor)
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "HOST:PORT", description = "Its --address.") MonitorAddress monitor)
       throws IOException {
     cluster.client().addMonitor(monitor.toString());
     Out.line("Admitted " + monitor);
@@ -29,7 +30,8 @@ final class MonitorsCommand {
 
   @Command(description = "Take a monitor out of the cluster.")
   int remove(
-      @Mixin ClusterOptions cluster, @Parameters(paramLabel = "HOST:PORT") MonitorAddress monitor)
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "HOST:PORT", description = "Its --address.") MonitorAddress monitor)
       throws IOException {
     cluster.client().removeMonitor(monitor.toString());
     Out.line("Removed " + monitor);
@@ -39,8 +41,13 @@ final class MonitorsCommand {
   @Command(description = "Give one monitor's place to another, in one step.")
   int replace(
       @Mixin ClusterOptions cluster,
-      @Parameters(index = "0", paramLabel = "OLD") MonitorAddress old,
-      @Parameters(index = "1", paramLabel = "NEW") MonitorAddress replacement)
+      @Parameters(
+              index = "0",
+              paramLabel = "OLD",
+              description = "The monitor that leaves, live or dead.")
+          MonitorAddress old,
+      @Parameters(index = "1", paramLabel = "NEW", description = "The --address of its successor.")
+          MonitorAddress replacement)
       throws IOException {
     cluster.client().replaceMonitor(old.toString(), replacement.toString());
     Out.line(replacement + " takes the place of " + old + " once it has caught up");

@@ -24,6 +24,7 @@ import picocli.CommandLine.Parameters;
     name = "reports",
     description =
         "Show violations with their chains: all, oldest first, or a selection, latest first.",
+    synopsisSubcommandLabel = "[COMMAND]",
     subcommands = ReportsDeleteCommand.class)
 final class ReportsCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
