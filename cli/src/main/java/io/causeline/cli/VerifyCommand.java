@@ -63,7 +63,7 @@ final class VerifyCommand implements Callable<Integer> {
     }
     Outcome outcome;
     try {
-      var verifier = new Verifier(logs, Duration.ofMillis(toleranceMillis));
+      var verifier = new Verifier(logs, Duration.ofMillis(toleranceMillis), System.err::println);
       outcome = verifier.check(rules, claims(client, verifier.endMicros()));
     } catch (CannotVerify e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
@@ -77,6 +77,7 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   private Claims claims(ApiClient client, long logEnd) throws IOException, InterruptedException {
+    System.err.println("Fetching reports and gaps");
     List<Sighting> sightings = Sighting.readAll(truth);
     Instant end = Times.instant(logEnd + Sighting.medianClusterAhead(sightings));
     if (!Watcher.awaitChecked(client, end, Duration.ofSeconds(waitSeconds))) {

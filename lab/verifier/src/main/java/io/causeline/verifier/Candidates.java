@@ -19,7 +19,7 @@ final class Candidates {
     matcher = new Matcher(kinds, selector);
     key = selector.alwaysBound().stream().filter(known::contains).mapToInt(v -> v).toArray();
     Run run = kinds.run();
-    index = new KeyIndex(run, Ranges.map(run.size, (from, to) -> scan(run, from, to, variables)));
+    index = new KeyIndex(run, Ranges.map(run.size, (from, to) -> scan(from, to, variables)));
   }
 
   /** Those in a span of time, both ends included, that may agree with the bindings. */
@@ -32,25 +32,24 @@ final class Candidates {
   }
 
   /** Those in a span of time that certainly match, in order of time. */
-  IntArrayList matching(@Nullable Object[] bindings, long from, long to, Fields fields) {
+  IntArrayList matching(@Nullable Object[] bindings, long from, long to) {
     var events = new IntArrayList();
     Slice slice = between(bindings, from, to);
     for (int i = slice.from(); i < slice.to(); i++) {
-      if (matcher.test(event(i), bindings, fields) == Answer.YES) {
+      if (matcher.test(event(i), bindings) == Answer.YES) {
         events.add(event(i));
       }
     }
     return events;
   }
 
-  private LongArrayList scan(Run run, int from, int to, int variables) {
+  private LongArrayList scan(int from, int to, int variables) {
     var entries = new LongArrayList();
-    var fields = new Fields(run);
     @Nullable Object[] unbound = new Object[variables];
     for (int event = from; event < to; event++) {
       if (matcher.mayMatch(event)) {
         int first = entries.size();
-        for (Match match : matcher.matches(event, unbound, fields)) {
+        for (Match match : matcher.matches(event, unbound)) {
           long entry = KeyIndex.entry(hash(match.bindings()), event);
           if (entries.size() == first || !entries.subList(first, entries.size()).contains(entry)) {
             entries.add(entry);

@@ -198,7 +198,7 @@ final class ChainDuties {
     return inquiry
         .plan
         .targets()
-        .matching(inquiry.trigger.bindings(), from, to, desk.fields())
+        .matching(inquiry.trigger.bindings(), from, to)
         .intStream()
         .filter(event -> event != trigger)
         .toArray();

@@ -1,16 +1,16 @@
 package io.causeline.verifier;
 
 /**
- * One thread's view of the run.
+ * One thread's view of the run. Only its order is its own.
  *
  * @param tolerance by how many microseconds the log and the monitors may differ about an interval
  */
-record Desk(Run run, Lives lives, long tolerance, Fields fields, Order order) {
-  Desk(Run run, Lives lives, long tolerance) {
-    this(run, lives, tolerance, new Fields(run), new Order(run));
+record Desk(Run run, Fields fields, Lives lives, Horizons horizons, long tolerance, Order order) {
+  Desk(Run run, Fields fields, Lives lives, Horizons horizons, long tolerance) {
+    this(run, fields, lives, horizons, tolerance, new Order(run, horizons));
   }
 
   Desk forAnotherThread() {
-    return new Desk(run, lives, tolerance);
+    return new Desk(run, fields, lives, horizons, tolerance);
   }
 }

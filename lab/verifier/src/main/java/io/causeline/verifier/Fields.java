@@ -1,6 +1,5 @@
 package io.causeline.verifier;
 
-import io.causeline.truth.Cursor;
 import io.causeline.truth.MessageType;
 import java.math.BigInteger;
 import java.util.LinkedHashMap;
@@ -8,18 +7,16 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/** Reads messages' fields from the log's files. For one thread. */
+/** Gives messages' fields the values that rules and reports use. */
 final class Fields {
   private static final Pattern WHOLE = Pattern.compile("0|-?[1-9][0-9]*");
 
   private final Run run;
-  private final Cursor[] cursors;
-  private int lastSend = Run.NONE;
-  private int lastNode;
+  private final Payloads payloads;
 
-  Fields(Run run) {
+  Fields(Run run, Payloads payloads) {
     this.run = run;
-    cursors = new Cursor[run.nodes.size()];
+    this.payloads = payloads;
   }
 
   /** The number 42 and the text "42" are one value. */
@@ -37,15 +34,7 @@ final class Fields {
   /** A field of the message that the event sends or receives. */
   Object value(int event, int field) {
     int send = run.message(event);
-    if (send != lastSend) {
-      lastSend = send;
-      lastNode = run.node(send);
-      if (cursors[lastNode] == null) {
-        cursors[lastNode] = run.nodes.get(lastNode).cursor();
-      }
-      cursors[lastNode].reread(Integer.toUnsignedLong(run.position[send]));
-    }
-    return normal(typeOf(send).fields().get(field).value(cursors[lastNode].value(field)));
+    return normal(typeOf(send).fields().get(field).value(payloads.value(send, field)));
   }
 
   MessageType typeOf(int send) {

@@ -16,9 +16,9 @@ final class HistoryEvents {
   }
 
   /** Those of the trigger's key in a span of time, in order of time. */
-  IntArrayList between(Trigger trigger, long fromMicros, long toMicros, Fields fields) {
+  IntArrayList between(Trigger trigger, long fromMicros, long toMicros) {
     @Nullable Object[] keyOnly = new Object[trigger.bindings().length];
     key.forEach(variable -> keyOnly[variable] = trigger.bindings()[variable]);
-    return candidates.matching(keyOnly, fromMicros, toMicros, fields);
+    return candidates.matching(keyOnly, fromMicros, toMicros);
   }
 }

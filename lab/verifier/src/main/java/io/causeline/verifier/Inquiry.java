@@ -85,7 +85,7 @@ final class Inquiry {
   List<Match> matches(int event) {
     return event == trigger.event()
         ? List.of()
-        : plan.targets().matcher.matches(event, trigger.bindings(), desk.fields());
+        : plan.targets().matcher.matches(event, trigger.bindings());
   }
 
   /** What a match adds to the count: its event, or its value of the distinct variable. */
@@ -159,7 +159,7 @@ final class Inquiry {
     Answer excused = Answer.NO;
     for (int i = slice.from(); i < slice.to() && excused != Answer.YES; i++) {
       int between = excuses.event(i);
-      Answer matches = excuses.matcher.test(between, match.bindings(), desk.fields());
+      Answer matches = excuses.matcher.test(between, match.bindings());
       if (matches != Answer.NO
           && desk.order().before(first, between)
           && desk.order().before(between, second)) {

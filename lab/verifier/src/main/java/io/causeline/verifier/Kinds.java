@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Says which actors a kind's name stands for: those born with it, and those declared so. */
-record Kinds(Run run, List<Kind> declared) {
+record Kinds(Run run, Fields fields, List<Kind> declared) {
 
   /** Tests the lanes of incarnations. A null name is {@code any}. */
   IntPredicate named(@Nullable String name) {

@@ -9,17 +9,20 @@ import io.causeline.truth.EventKind;
 import io.causeline.truth.Field;
 import io.causeline.truth.MessageType;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Matches events against a selector. In bindings, null is a variable that has no value yet. */
 final class Matcher {
   private final Run run;
+  private final Fields fields;
   private final List<Alternative> alternatives = new ArrayList<>();
 
-  /** By an event's kind and type, whether any alternative could match it. */
-  private final boolean[][] possible = new boolean[EventKind.values().length][];
+  /** By an event's shape, whether any alternative could match it. */
+  private final boolean[] possible = new boolean[Run.SHAPES];
+
+  /** One more than the last type: the slot of events that have none. */
+  private final int untyped;
 
   /** One way in which an event fits a pattern's shape. Its {@code where} is not yet applied. */
   record Match(Pattern pattern, @Nullable Object[] bindings) {
@@ -43,16 +46,16 @@ final class Matcher {
 
   Matcher(Kinds actorKinds, Selector selector) {
     run = actorKinds.run();
-    int types = Math.max(run.schema.messages().size(), run.schema.kinds().size());
-    Arrays.setAll(possible, kind -> new boolean[types + 1]);
+    fields = actorKinds.fields();
+    untyped = Math.max(run.schema.messages().size(), run.schema.kinds().size());
     for (Pattern pattern : selector.alternatives()) {
-      int[][] fieldsByType = new int[types + 1][];
+      int[][] fieldsByType = new int[untyped + 1][];
       List<EventKind> kinds = kindsOf(pattern);
-      for (int type = 0; type <= types; type++) {
+      for (int type = 0; type <= untyped; type++) {
         if (pattern.type() == null || isOfType(type, pattern.type())) {
           fieldsByType[type] = locateFields(pattern, type);
           for (EventKind kind : kinds) {
-            possible[kind.ordinal()][type] = true;
+            possible[Run.shape(kind.ordinal(), type == untyped ? Run.NO_TYPE : type)] = true;
           }
         }
       }
@@ -63,15 +66,15 @@ final class Matcher {
 
   /** A quick test that every matching event passes. */
   boolean mayMatch(int event) {
-    return possible[run.kind(event).ordinal()][typeSlot(event)];
+    return possible[run.shape(event)];
   }
 
   /** Each way in which the event fits, with its variables added to a copy of {@code given}. */
-  List<Match> matches(int event, @Nullable Object[] given, Fields fields) {
+  List<Match> matches(int event, @Nullable Object[] given) {
     List<Match> matches = new ArrayList<>(alternatives.size());
     int life = run.life(event);
     for (Alternative alternative : alternatives) {
-      int[] places = alternative.fieldsByType[typeSlot(event)];
+      int[] places = alternative.fieldsByType[Math.min(run.type(event), untyped)];
       if (places == null
           || !alternative.kinds.contains(run.kind(event))
           || !alternative.actor.admitsKind(life)) {
@@ -92,17 +95,12 @@ final class Matcher {
   }
 
   /** Whether the event matches in any way, conditions included. */
-  Answer test(int event, @Nullable Object[] given, Fields fields) {
+  Answer test(int event, @Nullable Object[] given) {
     Answer answer = Answer.NO;
-    for (Match match : matches(event, given, fields)) {
+    for (Match match : matches(event, given)) {
       answer = answer.or(match.condition());
     }
     return answer;
-  }
-
-  /** Events with no type share the last slot. */
-  private int typeSlot(int event) {
-    return Math.min(run.type(event), possible[0].length - 1);
   }
 
   private static boolean unify(Term term, Object value, @Nullable Object[] bindings) {

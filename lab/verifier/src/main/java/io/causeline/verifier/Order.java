@@ -18,6 +18,7 @@ final class Order {
   static final IntPredicate ANY_LANE = lane -> true;
 
   private final Run run;
+  private final Horizons horizons;
   private final Future future = new Future();
   private final Past past = new Past();
   private IntPredicate passable = ANY_LANE;
@@ -25,8 +26,9 @@ final class Order {
   private long latest;
   private boolean met;
 
-  Order(Run run) {
+  Order(Run run, Horizons horizons) {
     this.run = run;
+    this.horizons = horizons;
   }
 
   boolean before(int first, int second) {
@@ -175,6 +177,9 @@ final class Order {
     @Override
     void scanStep(int from, int lowest) {
       for (int event = from; event >= lowest && run.time(event) >= earliest; event--) {
+        if (horizons.isOutOfNews(event, earliest)) {
+          return;
+        }
         if (run.opens(event)) {
           run.forEachPredecessor(event, this);
           if (event > lowest) {

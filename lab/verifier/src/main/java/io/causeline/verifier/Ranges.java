@@ -8,9 +8,12 @@ import java.util.stream.IntStream;
  * Spreads work on a range of numbers over all cores. A small range stays on the caller's thread.
  */
 final class Ranges {
-  private static final int SIZE = 1 << 18;
+  private static final int SIZE = 1 << 16;
 
-  /** Work on {@code from} (inclusive, a multiple of 64) to {@code to} (exclusive). */
+  /** {@code from} is included and is a multiple of 64; {@code to} is excluded. */
+  record Range(int from, int to) {}
+
+  /** Work on one range. */
   interface Task<T> {
     T run(int from, int to);
   }
@@ -22,11 +25,16 @@ final class Ranges {
 
   private Ranges() {}
 
-  static <T> List<T> map(int size, Task<T> task) {
+  /** The ranges that make up 0 to {@code size}. */
+  static List<Range> of(int size) {
     return IntStream.rangeClosed(0, size / SIZE)
-        .parallel()
-        .mapToObj(i -> task.run(i * SIZE, (int) Math.min(size, (i + 1L) * SIZE)))
+        .mapToObj(i -> new Range(i * SIZE, (int) Math.min(size, (i + 1L) * SIZE)))
         .toList();
+  }
+
+  static <T> List<T> map(int size, Task<T> task) {
+    List<Range> ranges = of(size);
+    return Cores.map(ranges.size(), i -> task.run(ranges.get(i).from, ranges.get(i).to));
   }
 
   static void forEach(int size, Action action) {

@@ -6,7 +6,6 @@ import io.causeline.verifier.Inquiry.Breach;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +31,9 @@ final class ReportAudit {
       return Violation.of(inquiry.trigger, breach);
     }
   }
+
+  /** Something false or lacking in a chain. */
+  record Fault(Failure kind, String why) {}
 
   ReportAudit(Report report, Triggers triggers, ClausePlan plan, Desk desk, Timeline timeline) {
     this.report = report;
@@ -79,12 +81,12 @@ final class ReportAudit {
         && refuting.stream().anyMatch(historyIsUntrue);
   }
 
-  void checkChain(Tally tally) {
-    checkChain(placement, chosen, (kind, why) -> fail(tally, kind, why));
+  /** What is wrong with the chain, as a chain of the violation that was claimed. */
+  List<Fault> chainFaults() {
+    return chainFaults(placement, chosen);
   }
 
-  private void checkChain(
-      Placement placed, @Nullable Reading reading, BiConsumer<Failure, String> faults) {
+  private List<Fault> chainFaults(Placement placed, @Nullable Reading reading) {
     if (reading != null) {
       placed.choose(report.trigger(), reading.inquiry.trigger.event());
       if (reading.partnerId != null) {
@@ -94,22 +96,25 @@ final class ReportAudit {
       }
     }
     Chain chain = placed.finish();
-    chain.falsehoods.forEach(falsehood -> faults.accept(Failure.FALSE_LINK, falsehood));
+    List<Fault> faults = new ArrayList<>();
+    chain.falsehoods.forEach(falsehood -> faults.add(new Fault(Failure.FALSE_LINK, falsehood)));
     if (reading == null) {
-      return;
+      return faults;
     }
     Inquiry inquiry = reading.inquiry;
     for (String id : report.matches()) {
       int event = chain.event(id);
       if (event == Run.NONE
           || inquiry.matches(event).stream().allMatch(match -> match.condition() == Answer.NO)) {
-        faults.accept(Failure.FALSE_LINK, "it lists " + id + " as a match, which it is not");
+        faults.add(
+            new Fault(Failure.FALSE_LINK, "it lists " + id + " as a match, which it is not"));
       }
     }
     new ChainDuties(report, chain, inquiry, desk, timeline::mayBeLost)
         .lacking(reading.breach).stream()
             .findFirst()
-            .ifPresent(lack -> faults.accept(Failure.SHORT_CHAIN, lack));
+            .ifPresent(lack -> faults.add(new Fault(Failure.SHORT_CHAIN, lack)));
+    return faults;
   }
 
   /** Twins may differ in their causes alone, so the readings that fit the whole chain go first. */
@@ -121,9 +126,7 @@ final class ReportAudit {
   }
 
   private boolean fitsChain(Reading reading) {
-    List<Failure> faults = new ArrayList<>();
-    checkChain(newPlacement(), reading, (kind, why) -> faults.add(kind));
-    return faults.isEmpty();
+    return chainFaults(newPlacement(), reading).isEmpty();
   }
 
   private Placement newPlacement() {
@@ -159,7 +162,7 @@ final class ReportAudit {
     return true;
   }
 
-  private void fail(Tally tally, Failure kind, String why) {
+  void fail(Tally tally, Failure kind, String why) {
     tally.fail(
         kind,
         () ->

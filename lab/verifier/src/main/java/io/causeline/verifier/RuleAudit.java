@@ -14,7 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class RuleAudit {
   private static final long PROMISED_MICROS = 10_000_000;
-  private static final int FEW_REPORTS = 500;
 
   private final Rule rule;
   private final Kinds kinds;
   private final Desk desk;
   private final Timeline timeline;
   private final Tally tally;
+  private final Progress progress;
   private final Triggers triggers;
   private final Coverage standingGaps;
   private final Coverage gapsEverSeen;
@@ -38,18 +38,19 @@ final class RuleAudit {
 
   private record Sweep(long triggers, long unchecked, List<Found> found) {}
 
-  RuleAudit(Rule rule, Kinds kinds, Desk desk, Timeline timeline, Tally tally) {
+  RuleAudit(Rule rule, Kinds kinds, Desk desk, Timeline timeline, Tally tally, Progress progress) {
     this.rule = rule;
     this.kinds = kinds;
     this.desk = desk;
     this.timeline = timeline;
     this.tally = tally;
+    this.progress = progress;
     triggers = new Triggers(kinds, rule);
     standingGaps = new Coverage(desk.run(), rule, timeline.gaps);
     gapsEverSeen = new Coverage(desk.run(), rule, timeline.gapVersions);
   }
 
-  void run() {
+  RuleOutcome run() {
     long triggersBefore = tally.triggers;
     long violationsBefore = tally.violations;
     long reportedBefore = tally.reported;
@@ -64,18 +65,18 @@ final class RuleAudit {
       Map<Violation, Report> reports = checkReports(plan);
       violations(plan).forEach((violation, ways) -> settle(clause, ways, reports.get(violation)));
     }
-    tally.rules.add(
-        new RuleOutcome(
-            rule.name(),
-            tally.triggers - triggersBefore,
-            tally.violations - violationsBefore,
-            tally.reported - reportedBefore));
+    return new RuleOutcome(
+        rule.name(),
+        tally.triggers - triggersBefore,
+        tally.violations - violationsBefore,
+        tally.reported - reportedBefore);
   }
 
   /** Each certain violation, with the one or two triggers from which it can be seen. */
   private Map<Violation, List<Found>> violations(ClausePlan plan) {
     Map<Violation, List<Found>> violations = new LinkedHashMap<>();
-    for (Sweep sweep : Ranges.map(desk.run().size, (from, to) -> sweep(plan, from, to))) {
+    for (Sweep sweep :
+        spread("triggers", plan, Ranges.of(desk.run().size), range -> sweep(plan, range))) {
       tally.triggers += sweep.triggers;
       tally.unchecked += sweep.unchecked;
       for (Found found : sweep.found) {
@@ -87,14 +88,14 @@ final class RuleAudit {
     return violations;
   }
 
-  private Sweep sweep(ClausePlan plan, int from, int to) {
+  private Sweep sweep(ClausePlan plan, Ranges.Range range) {
     Desk own = desk.forAnotherThread();
     List<Found> found = new ArrayList<>();
     long installedAt = timeline.installedAt(rule.name());
     long concernedFrom = installedAt < desk.run().startMicros ? 0 : installedAt + desk.tolerance();
     long count = 0;
     long unchecked = 0;
-    for (int event = from; event < to; event++) {
+    for (int event = range.from(); event < range.to(); event++) {
       if (!triggers.last.mayMatch(event) || desk.run().time(event) <= concernedFrom) {
         continue;
       }
@@ -118,8 +119,12 @@ final class RuleAudit {
             .filter(report -> report.clause() == plan.clause().number())
             .toList();
     List<ReportAudit> audits =
-        spread(reports)
-            .map(each -> new ReportAudit(each, triggers, plan, desk.forAnotherThread(), timeline))
+        spread(
+                "reports",
+                plan,
+                reports,
+                each -> new ReportAudit(each, triggers, plan, desk.forAnotherThread(), timeline))
+            .stream()
             // A report that fits either of two twins must leave one to a report that fits no other.
             .sorted(Comparator.comparingInt(ReportAudit::readingCount))
             .toList();
@@ -132,12 +137,17 @@ final class RuleAudit {
         tally.doubtful += reading != null && !reading.breach().certain() ? 1 : 0;
       }
     }
-    spread(audits).forEach(audit -> audit.checkChain(tally));
+    List<List<ReportAudit.Fault>> faults = spread("chains", plan, audits, ReportAudit::chainFaults);
+    for (int i = 0; i < audits.size(); i++) {
+      ReportAudit audit = audits.get(i);
+      faults.get(i).forEach(fault -> audit.fail(tally, fault.kind(), fault.why()));
+    }
     return claimed;
   }
 
-  private static <T> Stream<T> spread(List<T> items) {
-    return items.size() < FEW_REPORTS ? items.stream() : items.parallelStream();
+  private <I, T> List<T> spread(String what, ClausePlan plan, List<I> items, Function<I, T> work) {
+    String part = what + " of clause " + plan.clause().number();
+    return progress.map(part, desk.run().size, items, work);
   }
 
   /** Whether an event that the clause looks for came before a beginning of its key's history. */
@@ -151,13 +161,13 @@ final class RuleAudit {
     }
     Trigger trigger = inquiry.trigger;
     long time = desk.run().time(trigger.event());
-    IntArrayList begun = beginnings.between(trigger, Long.MIN_VALUE, time, desk.fields());
+    IntArrayList begun = beginnings.between(trigger, Long.MIN_VALUE, time);
     if (begun.isEmpty()) {
       return false;
     }
     long latest = desk.run().time(begun.topInt());
     Candidates targets = inquiry.plan.targets();
-    return !targets.matching(trigger.bindings(), Long.MIN_VALUE, latest, desk.fields()).isEmpty();
+    return !targets.matching(trigger.bindings(), Long.MIN_VALUE, latest).isEmpty();
   }
 
   private void settle(Clause clause, List<Found> ways, @Nullable Report report) {

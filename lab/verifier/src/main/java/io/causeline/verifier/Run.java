@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
- * A whole run as a graph, in columns of 14 bytes an event. Fields stay in the mapped files.
+ * A whole run as a graph, in columns of 10 bytes an event.
  *
  * <p>Events are numbered node by node and lane by lane, where a lane is an incarnation, a
  * continuation, or a lone root or dead letter. So an actor's own order is the order of the numbers,
@@ -21,6 +21,9 @@ final class Run {
   static final char HAND_OVER = 1 << 11;
   static final int KIND_SHIFT = 12;
   private static final EventKind[] KINDS = EventKind.values();
+  static final int SHAPES = shape(KINDS.length, 0);
+  private static final int SENDS = setOf(EventKind.SEND, EventKind.ROOT);
+  private static final int OPENERS = ~(SENDS | setOf(EventKind.FAIL, EventKind.STOP));
 
   final Schema schema;
   final List<NodeLog> nodes;
@@ -40,16 +43,16 @@ final class Run {
   /** For a send, one of its receives. For anything else, the event that it receives or resumes. */
   final int[] link;
 
-  /** Unsigned, in the node's file. */
-  final int[] position;
-
   final int[] laneFirst;
 
   /** The incarnation that the lane is, or that set it up. */
   final int[] laneOwner;
 
   final long[] laneId;
-  private final int[] timeLow;
+
+  /** Since the start, unsigned. The high halves are kept only if the run is that long. */
+  final int[] timeLow;
+
   private final int[] timeHigh;
 
   Marks laneStarts = new Marks(0, event -> false);
@@ -73,7 +76,6 @@ final class Run {
     clockErrorMicros = clockError;
     traits = new char[size];
     link = new int[size];
-    position = new int[size];
     timeLow = new int[size];
     timeHigh = new int[(end - start) >>> Integer.SIZE == 0 ? 0 : size];
     laneFirst = new int[lanes + 1];
@@ -102,16 +104,30 @@ final class Run {
     return traits[event] & NO_TYPE;
   }
 
+  /** Kind and type as one number below {@link #SHAPES}, for tables. */
+  int shape(int event) {
+    return shape(traits[event] >>> KIND_SHIFT, type(event));
+  }
+
+  static int shape(int kindOrdinal, int type) {
+    return kindOrdinal * (NO_TYPE + 1) + type;
+  }
+
   boolean isSend(int event) {
-    return kind(event) == EventKind.SEND || kind(event) == EventKind.ROOT;
+    return isOneOf(SENDS, event);
   }
 
   /** Whether the event begins a stretch of activity, and so causes the sends that follow it. */
   boolean opens(int event) {
-    return switch (kind(event)) {
-      case SEND, ROOT, FAIL, STOP -> false;
-      default -> true;
-    };
+    return isOneOf(OPENERS, event);
+  }
+
+  private static int setOf(EventKind one, EventKind other) {
+    return 1 << one.ordinal() | 1 << other.ordinal();
+  }
+
+  private boolean isOneOf(int kinds, int event) {
+    return (kinds >>> (traits[event] >>> KIND_SHIFT) & 1) != 0;
   }
 
   int node(int event) {

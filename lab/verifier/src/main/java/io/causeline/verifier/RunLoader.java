@@ -12,31 +12,34 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.List;
-import java.util.function.IntConsumer;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Builds a {@link Run}. Reading a log again is cheaper than memory, so it reads each four times: to
- * size the lanes, to number the events, to fill the columns, and to note the records' positions.
+ * size the lanes, to number the events, to link them, and to take their times and fields.
  */
 final class RunLoader {
   private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
   private static final int EVENTS_MAX = Integer.MAX_VALUE - 64;
-  private static final int HEAP_BYTES_PER_EVENT = 16;
-
-  /** In bytes or events: below this, other threads cost more than they give. */
-  private static final int SMALL_RUN = 100_000;
+  private static final int HEAP_BYTES_PER_EVENT = 12;
 
   private final Run run;
+  private final Progress progress;
   private final List<Survey> surveys;
   private final int[] nodeFirstLane;
   private final Int2IntOpenHashMap nodeByNumber = new Int2IntOpenHashMap();
 
+  /** What the logs hold. The run is ready once {@link Lives} has ordered its incarnations. */
+  record Loaded(Run run, Fields fields) {}
+
+  private interface Reader {
+    void accept(int node, Cursor at, int event);
+  }
+
   /** What a first reading of one log shows. */
   private static final class Survey {
     final IntArrayList laneSizes = new IntArrayList();
+    final Payloads.Extents extents;
     final long end;
     final long clockError;
     long start = Long.MAX_VALUE;
@@ -44,10 +47,14 @@ final class RunLoader {
     int lone;
 
     Survey(NodeLog log) {
+      extents = new Payloads.Extents(log.schema().messages());
       Cursor cursor = log.cursor();
       while (cursor.next()) {
         start = Math.min(start, cursor.micros());
         events++;
+        if (cursor.kind() == EventKind.SEND || cursor.kind() == EventKind.ROOT) {
+          extents.include(cursor);
+        }
         if (cursor.lane() == TruthLog.NO_LANE) {
           lone++;
         } else if (cursor.lane() == laneSizes.size()) {
@@ -58,19 +65,14 @@ final class RunLoader {
       }
       end = cursor.micros();
       clockError = cursor.errorMicros();
-      if (cursor.position() >>> Integer.SIZE != 0) {
-        throw new CannotVerify("The log of " + log.name() + " is over the limit of 4 GiB");
-      }
     }
   }
 
-  private RunLoader(Truth truth) {
+  private RunLoader(Truth truth, Progress progress) {
+    this.progress = progress;
     List<NodeLog> nodes = truth.nodes();
-    Stream<NodeLog> logs =
-        nodes.stream().mapToLong(NodeLog::size).sum() < SMALL_RUN
-            ? nodes.stream()
-            : nodes.parallelStream();
-    surveys = logs.map(Survey::new).toList();
+    long bytes = nodes.stream().mapToLong(NodeLog::size).sum();
+    surveys = progress.map("reading 1 of 4", bytes, nodes, Survey::new);
     long events = surveys.stream().mapToLong(survey -> survey.events).sum();
     if (events * HEAP_BYTES_PER_EVENT > Runtime.getRuntime().maxMemory()) {
       throw new CannotVerify(
@@ -98,18 +100,25 @@ final class RunLoader {
     run = new Run(nodes, nodeFirst, nodeFirstLane[nodes.size()], start, end, error);
   }
 
-  /** The run is ready for use once {@link Lives} has ordered its incarnations. */
-  static Run load(Truth truth) {
-    return new RunLoader(truth).load();
+  static Loaded load(Truth truth, Progress progress) {
+    return new RunLoader(truth, progress).load();
   }
 
-  private Run load() {
-    forEachNode(this::layOutLanes);
+  private Loaded load() {
+    IntStream.range(0, run.nodes.size()).forEach(this::layOutLanes);
     // Until the last reading, this column maps an event's place in its file to its number.
-    int[] numbers = run.position;
-    forEachNode(node -> read(node, (at, event) -> numbers[place(node, at.id())] = event));
-    forEachNode(node -> read(node, (at, event) -> fill(node, at, event, numbers)));
-    forEachNode(node -> read(node, (at, event) -> run.position[event] = (int) at.position()));
+    int[] numbers = run.timeLow;
+    readAll(2, (node, at, event) -> numbers[place(node, at.id())] = event);
+    readAll(3, (node, at, event) -> fill(node, at, event, numbers));
+    var payloads = new Payloads(run, surveys.stream().map(survey -> survey.extents).toList());
+    readAll(
+        4,
+        (node, at, event) -> {
+          run.setTime(event, at.micros());
+          if (run.isSend(event)) {
+            payloads.store(event, at);
+          }
+        });
     run.laneStarts = new Marks(run.size, this::beginsLane);
     run.steps = new Marks(run.size, event -> run.kind(event) == EventKind.RECEIVE);
     run.moreEffects = Pairs.sorted(Ranges.map(run.size, this::linkBack));
@@ -120,12 +129,19 @@ final class RunLoader {
         Ranges.map(run.size, (from, to) -> IntStream.range(from, to).filter(run::isSend).count())
             .stream()
             .reduce(0L, Long::sum);
-    return run;
+    return new Loaded(run, new Fields(run, payloads));
   }
 
-  private void forEachNode(IntConsumer action) {
-    IntStream nodes = IntStream.range(0, run.nodes.size());
-    (run.size < SMALL_RUN ? nodes : nodes.parallel()).forEach(action);
+  private void readAll(int reading, Reader reader) {
+    List<Integer> nodes = IntStream.range(0, run.nodes.size()).boxed().toList();
+    progress.map(
+        "reading " + reading + " of 4",
+        run.size,
+        nodes,
+        node -> {
+          read(node, reader);
+          return true;
+        });
   }
 
   private void layOutLanes(int node) {
@@ -143,7 +159,7 @@ final class RunLoader {
     }
   }
 
-  private void read(int node, ObjIntConsumer<Cursor> consumer) {
+  private void read(int node, Reader reader) {
     int[] next = new int[surveys.get(node).laneSizes.size()];
     System.arraycopy(run.laneFirst, nodeFirstLane[node], next, 0, next.length);
     int nextLone = run.nodeFirstLone[node];
@@ -151,7 +167,7 @@ final class RunLoader {
     // Counted, since a log that is still being written grows between readings.
     for (long left = surveys.get(node).events; left > 0 && cursor.next(); left--) {
       int lane = cursor.lane();
-      consumer.accept(cursor, lane == TruthLog.NO_LANE ? nextLone++ : next[lane]++);
+      reader.accept(node, cursor, lane == TruthLog.NO_LANE ? nextLone++ : next[lane]++);
     }
   }
 
@@ -164,7 +180,6 @@ final class RunLoader {
     boolean typed = kind == EventKind.SEND || kind == EventKind.ROOT || kind == EventKind.START;
     run.traits[event] =
         (char) (kind.ordinal() << Run.KIND_SHIFT | (typed ? at.type() : Run.NO_TYPE));
-    run.setTime(event, at.micros());
     run.link[event] = Run.NONE;
     if (at.cause() != EventIds.NONE) {
       int sender = nodeByNumber.getOrDefault(EventIds.node(at.cause()), Run.NONE);

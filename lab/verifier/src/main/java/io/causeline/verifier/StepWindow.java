@@ -94,7 +94,8 @@ final class StepWindow {
   /** Gallops, because the answer is usually near and a search costs more the further it goes. */
   private int firstAfterTrigger(int life) {
     IntPredicate after = event -> desk.order().before(trigger, event);
-    int low = run.firstAt(life, run.time(trigger));
+    int low =
+        life == run.lane(trigger) ? trigger : desk.horizons().firstToHear(life, run.time(trigger));
     int end = Ranges.first(low, run.laneEnd(life), event -> run.time(event) > latest);
     for (long stride = 1; low < end; stride *= 2) {
       int probe = (int) Math.min(end, low + stride) - 1;

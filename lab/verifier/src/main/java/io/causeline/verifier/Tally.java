@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** Adds up an {@link Outcome}. Any thread may record a failure; the rest is for one thread. */
+/** Adds up an {@link Outcome}. For one thread. */
 final class Tally {
   private static final int DETAILS_PER_KIND = 5;
 
@@ -26,13 +26,13 @@ final class Tally {
   private final Map<Failure, Long> failures = new EnumMap<>(Failure.class);
   private final List<String> details = new ArrayList<>();
 
-  synchronized void fail(Failure kind, Supplier<String> detail) {
+  void fail(Failure kind, Supplier<String> detail) {
     if (failures.merge(kind, 1L, Long::sum) <= DETAILS_PER_KIND) {
       details.add(kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ": " + detail.get());
     }
   }
 
-  synchronized Outcome outcome(long messages, long gaps, boolean watched) {
+  Outcome outcome(long messages, long gaps, boolean watched) {
     delays.sort(null);
     return new Outcome(
         messages,

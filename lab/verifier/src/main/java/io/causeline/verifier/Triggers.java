@@ -34,7 +34,7 @@ final class Triggers {
 
   /** The event's triggers: one for each set of values. */
   List<Trigger> at(int event, Desk desk) {
-    List<Match> matches = last.matches(event, new Object[rule.variables().size()], desk.fields());
+    List<Match> matches = last.matches(event, new Object[rule.variables().size()]);
     if (earlier.isEmpty() && matches.size() == 1) {
       Match only = matches.get(0);
       Answer real = only.condition();
@@ -65,7 +65,7 @@ final class Triggers {
         Slice slice = next.between(match.bindings(), Long.MIN_VALUE, desk.run().time(event));
         for (int i = slice.to() - 1; i >= slice.from() && !isFound(match); i--) {
           int candidate = next.event(i);
-          for (Match longer : next.matcher.matches(candidate, match.bindings(), desk.fields())) {
+          for (Match longer : next.matcher.matches(candidate, match.bindings())) {
             if (!isFound(longer) && desk.order().before(candidate, event)) {
               extend(candidate, longer);
             }

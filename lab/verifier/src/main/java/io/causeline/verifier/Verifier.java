@@ -4,12 +4,14 @@ import io.causeline.report.Report;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleSet;
 import io.causeline.truth.Truth;
+import io.causeline.verifier.RunLoader.Loaded;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Works out every violation from a ground-truth log alone, and holds the monitors to it. */
 public final class Verifier {
@@ -19,12 +21,23 @@ public final class Verifier {
    */
   public static final Duration DEFAULT_TOLERANCE = Duration.ofMillis(100);
 
+  private final Progress progress;
   private final Desk desk;
 
   /** Loads the log. {@code tolerance} is added to the error that the log's clocks state. */
   public Verifier(Truth truth, Duration tolerance) {
-    Run run = RunLoader.load(truth);
-    desk = new Desk(run, new Lives(run), tolerance.toNanos() / 1_000 + 2 * run.clockErrorMicros);
+    this(truth, tolerance, line -> {});
+  }
+
+  /** Also tells {@code progressLines} how long each phase took, and how far a slow one has come. */
+  public Verifier(Truth truth, Duration tolerance, Consumer<String> progressLines) {
+    progress = new Progress(progressLines);
+    Loaded loaded = progress.phase("Loading", () -> RunLoader.load(truth, progress));
+    Run run = loaded.run();
+    Lives lives = progress.phase("Ordering", () -> new Lives(run));
+    Horizons horizons = progress.phase("Indexing", () -> new Horizons(run));
+    long toleranceMicros = tolerance.toNanos() / 1_000 + 2 * run.clockErrorMicros;
+    desk = new Desk(run, loaded.fields(), lives, horizons, toleranceMicros);
   }
 
   /** The last moment at which any node ran, in microseconds on the log's clock. */
@@ -41,9 +54,12 @@ public final class Verifier {
     var timeline = new Timeline(desk.run(), claims);
     checkStillServed(claims, tally);
     checkClausesExist(rules, timeline.reports, tally);
-    var kinds = new Kinds(desk.run(), rules.kinds());
+    var kinds = new Kinds(desk.run(), desk.fields(), rules.kinds());
     for (Rule rule : rules.rules()) {
-      new RuleAudit(rule, kinds, desk, timeline, tally).run();
+      tally.rules.add(
+          progress.phase(
+              "Rule " + rule.name(),
+              () -> new RuleAudit(rule, kinds, desk, timeline, tally, progress).run()));
     }
     return tally.outcome(desk.run().messages, timeline.gaps.size(), timeline.watched);
   }

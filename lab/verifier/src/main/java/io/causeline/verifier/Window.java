@@ -81,8 +81,7 @@ final class Window {
   }
 
   private void findEnds(HistoryEvents ends, Trigger trigger, long until) {
-    IntArrayList events =
-        ends.between(trigger, triggerTime - desk.tolerance(), until, desk.fields());
+    IntArrayList events = ends.between(trigger, triggerTime - desk.tolerance(), until);
     for (int i = 0; i < events.size() && certainEnd == Run.NONE; i++) {
       Answer afterTrigger = notAfter(trigger.event(), events.getInt(i));
       if (afterTrigger != Answer.NO && possibleEnd == Run.NONE) {

@@ -59,7 +59,7 @@ class CoverageTest {
     for (; now < START + MICROS; now++) {
       pick(logs).rootSend(tick, now);
     }
-    run = RunLoader.load(Truth.of(logs));
+    run = RunLoader.load(Truth.of(logs), new Progress(line -> {})).run();
   }
 
   @Test

@@ -1,0 +1,100 @@
+package io.causeline.verifier;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.truth.ActorKind;
+import io.causeline.truth.Field;
+import io.causeline.truth.MessageType;
+import io.causeline.truth.Schema;
+import io.causeline.truth.Truth;
+import io.causeline.truth.TruthLog;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Searches skip the steps of an actor that is far behind, and must still find every path. */
+class BacklogTest {
+  private static final int ACTORS = 4;
+  private static final int ALLOWED_STEPS = 3;
+
+  private final Schema schema = new Schema();
+  private final MessageType work = schema.message("Work");
+  private final ActorKind workers = schema.entity("Worker", Field.number("id"));
+  private long now;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void orderAndStepsAgreeWithAPlainSearch(long seed) throws IOException {
+    var random = new Random(seed);
+    var loaded = RunLoader.load(backlog(random), new Progress(line -> {}));
+    Run run = loaded.run();
+    var lives = new Lives(run);
+    var desk = new Desk(run, loaded.fields(), lives, new Horizons(run), 0);
+    for (int trial = 0; trial < 100; trial++) {
+      int first = random.nextInt(run.size);
+      BitSet later = futureOf(run, first);
+      for (int second : random.ints(100, 0, run.size).toArray()) {
+        assertThat(desk.order().before(first, second)).isEqualTo(later.get(second));
+      }
+      for (int life = 0; life < ACTORS; life++) {
+        int[] steps =
+            IntStream.range(run.laneFirst[life], run.laneEnd(life))
+                .filter(event -> later.get(event) && run.opens(event))
+                .limit(ALLOWED_STEPS + 1)
+                .toArray();
+        var window =
+            new StepWindow(desk, first, ALLOWED_STEPS, Window.NEVER, IntArrayList.of(life));
+        assertThat(window.steps().toIntArray()).containsExactly(steps);
+      }
+    }
+  }
+
+  /** Actor {@code n} keeps {@code 100 n} messages waiting. Many events share a microsecond. */
+  private Truth backlog(Random random) throws IOException {
+    TruthLog log = TruthLog.inMemory(0, "node", schema, () -> now);
+    List<Queue<Long>> mailboxes =
+        Stream.<Queue<Long>>generate(ArrayDeque::new).limit(ACTORS).toList();
+    IntStream.range(0, ACTORS).forEach(id -> log.start(workers, id));
+    for (int turn = 0; turn < 5_000; turn++) {
+      now += random.nextInt(2);
+      int actor = random.nextInt(ACTORS);
+      Queue<Long> recipient = mailboxes.get(random.nextInt(ACTORS));
+      if (mailboxes.get(actor).size() > 100 * actor) {
+        log.receive(actor, mailboxes.get(actor).remove());
+        recipient.add(log.send(actor, work));
+      } else if (random.nextBoolean()) {
+        recipient.add(log.rootSend(work));
+      }
+    }
+    return Truth.of(List.of(log));
+  }
+
+  private static BitSet futureOf(Run run, int start) {
+    var reached = new BitSet();
+    var pending = IntArrayList.of(start);
+    IntConsumer visit =
+        event -> {
+          if (!reached.get(event)) {
+            reached.set(event);
+            pending.push(event);
+          }
+        };
+    while (!pending.isEmpty()) {
+      int event = pending.popInt();
+      run.forEachSuccessor(event, visit);
+      if (event + 1 < run.laneEnd(run.lane(event))) {
+        visit.accept(event + 1);
+      }
+    }
+    return reached;
+  }
+}
