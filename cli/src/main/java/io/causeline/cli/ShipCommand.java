@@ -1,8 +1,10 @@
 package io.causeline.cli;
 
+import io.causeline.api.Refusal;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.verifier.Shipping;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -19,8 +21,12 @@ final class ShipCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    int files = Shipping.send(truth, new InetSocketAddress(collector.host(), collector.port()));
-    Out.line("Shipped " + files + " files");
+    try {
+      int files = Shipping.send(truth, new InetSocketAddress(collector.host(), collector.port()));
+      Out.line("Shipped " + Text.count(files, "file"));
+    } catch (ConnectException e) {
+      throw Refusal.unavailable("no 'collect' answers at " + collector + ": " + e.getMessage());
+    }
     return Exit.OK;
   }
 }

@@ -128,7 +128,12 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
 
   private static PrivateKey privateKey(Path file, String algorithm)
       throws IOException, GeneralSecurityException {
-    byte[] der = Base64.getMimeDecoder().decode(Files.readString(file).replaceAll("-----.*", ""));
+    String pem = Files.readString(file);
+    if (!pem.contains("-----BEGIN PRIVATE KEY-----")) {
+      throw new IOException(
+          file + " is not unencrypted PKCS #8; convert it with: openssl pkcs8 -topk8 -nocrypt");
+    }
+    byte[] der = Base64.getMimeDecoder().decode(pem.replaceAll("-----.*", ""));
     return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(der));
   }
 }
