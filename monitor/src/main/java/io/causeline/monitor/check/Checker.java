@@ -142,7 +142,7 @@ public final class Checker {
       return false;
     }
     if (rules.version() != current.rulesVersion) {
-      engine.install(rules.rules());
+      engine.install(rules.rules(), rules.ended());
       current.rulesVersion = rules.version();
     }
     tellRoster(current, view);

@@ -1,7 +1,12 @@
 package io.causeline.monitor.check;
 
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import io.causeline.engine.EndedRule;
 import io.causeline.engine.InstalledRule;
 import io.causeline.ledger.RuleSet.Installed;
+import io.causeline.ledger.View;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleCompiler;
@@ -9,27 +14,30 @@ import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
 import io.causeline.wire.CapturePlan;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.stream.Collectors;
 
 /** The ledger's rule file in compiled form. Compiling is slow, so it has a thread of its own. */
 public final class Rulebook {
+  private static final String SOURCE = "the installed rules";
+
   private final Executor compiler;
   private final Counters counters;
   private int followed;
-  private volatile Edition current = new Edition(0, List.of(), CapturePlan.EMPTY.encode());
+  private volatile Edition current =
+      new Edition(0, List.of(), List.of(), CapturePlan.EMPTY.encode());
 
   /**
    * One version of the rules.
    *
    * @param rules those that are switched on
+   * @param ended those that went before everything up to their end had been checked
    * @param plan what agents must capture for them, encoded
    */
-  public record Edition(int version, List<InstalledRule> rules, byte[] plan) {}
+  public record Edition(
+      int version, List<InstalledRule> rules, List<EndedRule> ended, byte[] plan) {}
 
   /** {@code compiler} must run its tasks in order. */
   public Rulebook(Executor compiler, Counters counters) {
@@ -43,35 +51,62 @@ public final class Rulebook {
   }
 
   /** Starts to compile the file if it is new. One thread calls it. */
-  public void follow(io.causeline.ledger.RuleSet stored) {
-    if (stored.version() > followed) {
-      followed = stored.version();
-      compiler.execute(() -> compile(stored));
+  public void follow(View view) {
+    if (view.rules().version() > followed) {
+      followed = view.rules().version();
+      compiler.execute(() -> compile(view));
     }
   }
 
-  private void compile(io.causeline.ledger.RuleSet stored) {
-    RuleSet compiled;
+  private void compile(View view) {
+    var stored = view.rules();
     try {
-      compiled = RuleCompiler.compile("the installed rules", stored.text());
+      RuleSet compiled = RuleCompiler.compile(SOURCE, stored.text());
+      Set<String> off =
+          stored.rules().stream().filter(rule -> !rule.on()).map(Installed::name).collect(toSet());
+      byte[] plan = compiled.without(off).capturePlan(stored.version()).encode();
+      current = new Edition(stored.version(), switchedOn(compiled, stored), ended(view), plan);
     } catch (RuleException e) {
       // Another release accepted the file. This monitor checks nothing until there is a new one.
       counters.bug(e);
-      return;
     }
+  }
+
+  private List<EndedRule> ended(View view) {
+    List<EndedRule> ended = new ArrayList<>();
+    var next = view.rules();
+    for (int at = view.earlierRules().size() - 1;
+        at >= 0 && next.appliedAt() > view.overallCheckedThrough();
+        at--) {
+      var earlier = view.earlierRules().get(at);
+      try {
+        for (InstalledRule rule :
+            switchedOn(RuleCompiler.compile(SOURCE, earlier.text()), earlier)) {
+          if (next.rules().stream()
+              .noneMatch(kept -> kept.on() && kept.serial() == rule.serial())) {
+            ended.add(new EndedRule(rule, next.appliedAt()));
+          }
+        }
+      } catch (RuleException e) {
+        // A file that has been replaced must not keep the new one from being checked.
+        counters.bug(e);
+      }
+      next = earlier;
+    }
+    return ended;
+  }
+
+  private static List<InstalledRule> switchedOn(
+      RuleSet compiled, io.causeline.ledger.RuleSet stored) {
     Map<String, Installed> installed =
-        stored.rules().stream().collect(Collectors.toMap(Installed::name, rule -> rule));
+        stored.rules().stream().collect(toMap(Installed::name, rule -> rule));
     List<InstalledRule> on = new ArrayList<>();
-    Set<String> off = new HashSet<>();
     for (Rule rule : compiled.rules()) {
       Installed state = installed.get(rule.name());
       if (state != null && state.on()) {
         on.add(new InstalledRule(rule, state.serial(), state.since(), state.installedAt()));
-      } else {
-        off.add(rule.name());
       }
     }
-    byte[] plan = compiled.without(off).capturePlan(stored.version()).encode();
-    current = new Edition(stored.version(), List.copyOf(on), plan);
+    return List.copyOf(on);
   }
 }

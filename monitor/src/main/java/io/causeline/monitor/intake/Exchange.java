@@ -97,7 +97,7 @@ public final class Exchange {
     peers.tick();
     boolean leads = peers.self().equals(view.health().leader());
     keepTime(view, leads);
-    around.rulebook().follow(view.rules());
+    around.rulebook().follow(view);
     intake.tick(view);
     agents = intake.nodes();
     if (peers.inTouchFor(0) && checker.needsFrom() > 0) {

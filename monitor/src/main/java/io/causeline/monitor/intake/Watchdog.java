@@ -10,7 +10,6 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
-import io.causeline.rules.Clause;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,7 +92,8 @@ public final class Watchdog {
       String name = rule.rule().name();
       long openSince =
           late.stream().mapToLong(part -> view.openSince().get(name, part)).min().orElse(0);
-      long start = Math.max(rule.installedAt(), Math.max(openSince, from - reach(rule)));
+      long start =
+          Math.max(rule.installedAt(), Math.max(openSince, from - rule.rule().reachMicros()));
       if (start <= to) {
         rulesByStart.computeIfAbsent(start, unused -> new ArrayList<>()).add(name);
       }
@@ -121,17 +121,5 @@ public final class Watchdog {
     boolean ended =
         node.status() == NodeState.Status.EXITED || node.status() == NodeState.Status.GONE;
     return node.joinedAt() <= to && (!ended || node.since() >= from);
-  }
-
-  /** How long after its trigger a violation of the rule can be settled. */
-  private static long reach(InstalledRule rule) {
-    long reach = 0;
-    for (Clause clause : rule.rule().clauses()) {
-      if (!clause.relation().backward()) {
-        boolean timed = clause.withinMicros() != Clause.NONE;
-        reach = Math.max(reach, timed ? clause.withinMicros() : Long.MAX_VALUE);
-      }
-    }
-    return reach;
   }
 }

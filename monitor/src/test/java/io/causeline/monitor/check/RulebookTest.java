@@ -1,0 +1,75 @@
+package io.causeline.monitor.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.causeline.engine.EndedRule;
+import io.causeline.engine.InstalledRule;
+import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.RuleSet.Installed;
+import io.causeline.ledger.View;
+import io.causeline.monitor.peer.Counters;
+import io.causeline.report.OpenSince;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RulebookTest {
+  @Test
+  void listsTheRulesThatEndedAfterWhatIsChecked() {
+    List<RuleSet> earlier =
+        List.of(
+            file(1, on("early", 1), on("kept", 2), on("changed", 3), on("off", 4)),
+            file(2, on("kept", 2), on("changed", 3), on("off", 4)),
+            file(3, on("kept", 2), on("changed", 5), on("off", 4)));
+    RuleSet latest =
+        file(4, on("kept", 2), on("changed", 5), new Installed("off", "", 4, 1, 0, false));
+    var rulebook = new Rulebook(Runnable::run, new Counters());
+
+    rulebook.follow(view(latest, earlier, 250));
+
+    assertThat(rulebook.current().rules()).extracting(InstalledRule::serial).containsExactly(2, 5);
+    assertThat(rulebook.current().ended())
+        .extracting(rule -> rule.installed().serial(), EndedRule::endedAt)
+        .containsExactlyInAnyOrder(tuple(3, 300L), tuple(4, 400L));
+  }
+
+  private static Installed on(String name, int serial) {
+    return new Installed(name, "", serial, 1, 0, true);
+  }
+
+  private static RuleSet file(int version, Installed... rules) {
+    String text =
+        Stream.of(rules)
+            .map(
+                rule ->
+                    "rule " + rule.name() + " { when any sends A must be caused by any sends B }")
+            .collect(Collectors.joining("\n"));
+    return new RuleSet(version, version * 100L, text, List.of(rules), 0);
+  }
+
+  private static View view(RuleSet latest, List<RuleSet> earlier, long checkedThrough) {
+    return new View(
+        1,
+        0,
+        latest,
+        earlier,
+        List.of(),
+        Map.of(),
+        List.of(checkedThrough),
+        OpenSince.UNKNOWN,
+        Map.of(),
+        false,
+        Set.of(),
+        0,
+        0,
+        0,
+        0,
+        Map.of(),
+        List.of(),
+        new View.Health(null, List.of(), null, null));
+  }
+}
