@@ -64,7 +64,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Duration tolerance = Duration.of(2L * agents.clockError, ChronoUnit.MICROS);
     Outcome outcome = new Verifier(truth, tolerance).check(ruleSet, claims);
     List<String> faults = new ArrayList<>(outcome.details());
-    faults.addAll(monitors.faults);
+    faults.addAll(monitors.ledger.faults);
     if (twists.isEmpty() && !claims.gaps().isEmpty()) {
       Gap gap = claims.gaps().get(0);
       faults.add("needless gap: " + gap.withSuspects(List.of()));

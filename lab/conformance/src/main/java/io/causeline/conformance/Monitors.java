@@ -1,32 +1,28 @@
 package io.causeline.conformance;
 
 import io.causeline.conformance.Agents.Arrival;
+import io.causeline.engine.EndedRule;
 import io.causeline.engine.Engine;
 import io.causeline.engine.EngineConfig;
 import io.causeline.engine.InstalledRule;
-import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
-import io.causeline.report.OpenSince;
-import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.rules.RuleSet;
 import io.causeline.verifier.Claims;
-import io.causeline.verifier.Sighting;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Drives the real engine in simulated time, and plays the parts of the ledger and of a watcher. */
+/** Drives the real engine in simulated time. */
 final class Monitors {
   private static final long SILENT_AFTER_MICROS = 5_000_000;
   private static final long BACK_WITHIN_MICROS = 2_000_000;
@@ -35,8 +31,7 @@ final class Monitors {
   /** Longer than the time for which a report grows. The longest window is added to it. */
   private static final long RUN_OUT_MICROS = 20_000_000;
 
-  /** Broken promises that the verifier cannot see. */
-  final List<String> faults = new ArrayList<>();
+  final Ledger ledger = new Ledger();
 
   private final Agents agents;
   private final Set<Twist> twists;
@@ -45,28 +40,28 @@ final class Monitors {
   /** The first acts. A second reads every batch, and waits for the hand-over. */
   private final List<Engine> engines = new ArrayList<>();
 
-  private final Map<String, Report> reports = new LinkedHashMap<>();
-  private final Map<String, Gap> gaps = new LinkedHashMap<>();
-  private final List<Sighting> sightings = new ArrayList<>();
-  private final List<InstalledRule> installed = new ArrayList<>();
+  private final EngineConfig config = new EngineConfig(64 << 20);
+  private final @Nullable Crashes crashes;
+  private final List<InstalledRule> rules = new ArrayList<>();
+  private final long rulesEndAt;
+  private List<InstalledRule> installed = List.of();
+  private List<EndedRule> ended = List.of();
   private final Map<String, Instant> installedAt = new HashMap<>();
   private final boolean standsBy;
   private final long longestWindow;
-  private final long[] checkedThrough = new long[Keys.PARTITIONS];
   private final long[] watermarks;
-  private OpenSince openSince = OpenSince.UNKNOWN;
   private List<NodeState> roster = new ArrayList<>();
   private long now = Agents.JOINED_AT;
   private final long handOverAt;
   private long shedFrom;
   private long shedUntil;
 
-  Monitors(RuleSet rules, Agents agents, int nodes, Set<Twist> twists, Dice dice, long tickMicros) {
+  Monitors(
+      RuleSet ruleSet, Agents agents, int nodes, Set<Twist> twists, Dice dice, long tickMicros) {
     this.agents = agents;
     this.twists = twists;
     this.dice = dice;
     longestWindow = RandomRules.WINDOW_TICKS_MAX * tickMicros;
-    var config = new EngineConfig(64 << 20);
     // A flood of reports is overload, which only a twist may bring.
     config.chainEventsPerSecond = Integer.MAX_VALUE;
     if (twists.contains(Twist.SMALL_BUDGET)) {
@@ -76,11 +71,10 @@ final class Monitors {
     if (twists.contains(Twist.SHORT_STEP_LOG)) {
       config.stepLogMicros = tickMicros * dice.pick(10, 50);
     }
-    for (var rule : rules.rules()) {
+    for (var rule : ruleSet.rules()) {
       installedAt.put(rule.name(), Times.instant(agents.rulesInstalledAt));
-      installed.add(
-          new InstalledRule(
-              rule, installed.size() + 1, Agents.PLAN_VERSION, agents.rulesInstalledAt));
+      rules.add(
+          new InstalledRule(rule, rules.size() + 1, Agents.PLAN_VERSION, agents.rulesInstalledAt));
     }
     engines.add(new Engine(config));
     engines.get(0).actForAll();
@@ -99,6 +93,24 @@ final class Monitors {
     handOverAt = dice.between(RandomRun.START_MICROS, agents.end + 500_000);
     shedFrom = twists.contains(Twist.SHEDDING) ? dice.between(now, agents.end) : Long.MAX_VALUE;
     shedUntil = Long.MAX_VALUE;
+    rulesEndAt =
+        twists.contains(Twist.REMOVED_RULES)
+            ? dice.between(Math.max(agents.rulesInstalledAt, RandomRun.START_MICROS), agents.end)
+            : Long.MAX_VALUE;
+    crashes = twists.contains(Twist.CRASHES) ? crashes() : null;
+  }
+
+  private Crashes crashes() {
+    while (engines.size() <= Crashes.COUNT) {
+      engines.add(new Engine(config));
+      engines.get(engines.size() - 1).actForAll();
+    }
+    return new Crashes(engines, () -> withRules(new Engine(config)), ledger, dice, agents.end);
+  }
+
+  private Engine withRules(Engine engine) {
+    engine.install(installed, ended);
+    return engine;
   }
 
   Claims run() {
@@ -132,12 +144,16 @@ final class Monitors {
       }
       turn(waiting);
     }
-    if (allCheckedThrough() < agents.end) {
-      faults.add("checkedThrough stalled: at " + Times.instant(allCheckedThrough()));
+    if (ledger.allCheckedThrough() < agents.end) {
+      ledger.faults.add("checkedThrough stalled: at " + Times.instant(ledger.allCheckedThrough()));
     }
     boolean cut = twists.stream().anyMatch(twist -> twist.cutsChains);
     return new Claims(
-        List.copyOf(reports.values()), List.copyOf(gaps.values()), sightings, cut, installedAt);
+        List.copyOf(ledger.reports.values()),
+        List.copyOf(ledger.gaps.values()),
+        ledger.sightings,
+        cut,
+        installedAt);
   }
 
   private void setStatus(int id, Status status, long since) {
@@ -158,24 +174,13 @@ final class Monitors {
     if (now > agents.removedAt && dice.percent(30)) {
       setStatus(roster.size(), Status.GONE, agents.removedAt);
     }
-    if (now >= agents.rulesInstalledAt - agents.clockError && !installed.isEmpty()) {
-      engines.forEach(each -> each.install(List.copyOf(installed)));
-      installed.clear();
-    }
-    for (int partition = 0;
-        standsBy && engines.size() > 1 && partition < Keys.PARTITIONS;
-        partition++) {
-      engines.get(1).standBy(partition, checkedThrough[partition]);
-    }
-    for (Engine each : engines) {
-      each.roster(roster, now);
-      each.stored(openSince);
-      each.ingest(List.copyOf(batches));
-      store(each.advance());
-    }
+    changeRules();
+    var turn = new Turn(now, List.copyOf(batches));
     batches.clear();
-    if (engines.size() > 1 && now >= handOverAt && shedUntil == Long.MAX_VALUE) {
-      handOver();
+    if (crashes == null) {
+      takeOrHandOver(turn);
+    } else {
+      crashes.take(turn, roster);
     }
     if (now >= shedFrom) {
       shed(true);
@@ -187,11 +192,40 @@ final class Monitors {
     }
   }
 
+  private void changeRules() {
+    if (now >= agents.rulesInstalledAt - agents.clockError
+        && installed.isEmpty()
+        && ended.isEmpty()) {
+      installed = rules;
+      engines.forEach(this::withRules);
+    }
+    if (now >= rulesEndAt && ended.isEmpty()) {
+      installed = List.of();
+      ended = rules.stream().map(rule -> new EndedRule(rule, rulesEndAt)).toList();
+      engines.forEach(this::withRules);
+      // The verifier knows no end of a rule, so later triggers are excused in this way.
+      List<String> names = List.copyOf(installedAt.keySet());
+      Instant from = Times.instant(rulesEndAt + 1);
+      ledger.store(
+          new Gap("removed", names, from, null, "removed", null, null, null, List.of()), now);
+    }
+  }
+
+  private void takeOrHandOver(Turn turn) {
+    if (standsBy && engines.size() > 1) {
+      ledger.standBy(engines.get(1));
+    }
+    engines.forEach(each -> ledger.store(turn.take(each, roster, ledger), now));
+    if (engines.size() > 1 && now >= handOverAt && shedUntil == Long.MAX_VALUE) {
+      handOver();
+    }
+  }
+
   private void handOver() {
     Engine first = engines.remove(0);
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       if (!standsBy) {
-        engines.get(0).adopt(partition, first.export(partition), checkedThrough[partition]);
+        engines.get(0).adopt(partition, first.export(partition), ledger.checkedThrough[partition]);
       }
       engines.get(0).act(partition);
     }
@@ -201,42 +235,5 @@ final class Monitors {
     for (int partition = 0; partition < Keys.PARTITIONS; partition += 2) {
       engines.get(0).shed(partition, shed);
     }
-  }
-
-  private long allCheckedThrough() {
-    return Arrays.stream(checkedThrough).min().orElseThrow();
-  }
-
-  private void store(Findings findings) {
-    for (Report report : findings.reports()) {
-      if (gaps.isEmpty() && !reports.containsKey(report.id()) && wasDeclaredClosed(report)) {
-        faults.add("a match was declared closed: that of report " + report.id());
-      }
-      if (gaps.isEmpty()
-          && !reports.containsKey(report.id())
-          && Times.micros(report.settledAt()) <= allCheckedThrough()) {
-        faults.add("checkedThrough ran ahead: of report " + report.id());
-      }
-      sightings.add(Sighting.of(now, reports.merge(report.id(), report, Report::grownBy)));
-    }
-    for (Gap gap : findings.gaps()) {
-      sightings.add(Sighting.of(now, gaps.merge(gap.id(), gap, Gap::mergedWith)));
-    }
-    findings
-        .checkedThrough()
-        .forEach((p, time) -> checkedThrough[p] = Math.max(checkedThrough[p], time));
-    openSince = openSince.mergedWith(findings.openSince());
-  }
-
-  private boolean wasDeclaredClosed(Report report) {
-    long closedBefore =
-        IntStream.range(0, Keys.PARTITIONS)
-            .mapToLong(partition -> openSince.get(report.rule(), partition))
-            .min()
-            .orElseThrow();
-    return report.events().stream()
-        .anyMatch(
-            event ->
-                event.id().equals(report.trigger()) && Times.micros(event.time()) < closedBefore);
   }
 }

@@ -37,7 +37,11 @@ enum Twist {
   /** Several nodes freeze at one moment with records unsent, and resume about 6 s later in turn. */
   FROZEN_NODES(false),
   /** The last node dies in mid-run and is removed, and its entities start afresh elsewhere. */
-  REMOVED_NODE(true);
+  REMOVED_NODE(true),
+  /** The engine that acts dies with findings unstored, and so does its heir. */
+  CRASHES(true),
+  /** The rules are removed in mid-run. */
+  REMOVED_RULES(true);
 
   /** Whether a chain may rightly lack events because of it. */
   final boolean cutsChains;
@@ -58,9 +62,20 @@ enum Twist {
     if (extras.percent(12)) {
       twists.add(FROZEN_NODES);
     }
-    // By remainder, so that the rare seeds from before this twist keep their meaning.
+    // By remainder, so that the rare seeds from before these twists keep their meaning.
     if (seed % 9 == 5) {
       twists.add(REMOVED_NODE);
+    }
+    if (seed % 31 == 10 || seed % 31 == 25 || seed % 31 == 26) {
+      twists.add(CRASHES);
+      twists.remove(HAND_OVER);
+      // A loss that only one copy suffers is what makes the copies differ.
+      if (extras.percent(40)) {
+        twists.add(SHEDDING);
+      }
+    }
+    if (seed % 31 == 0 || seed % 31 == 10) {
+      twists.add(REMOVED_RULES);
     }
     // Skewing follows the events in causal order, which only distinct times give.
     if (twists.contains(SKEWED_CLOCKS)) {

@@ -1,0 +1,73 @@
+package io.causeline.conformance;
+
+import io.causeline.engine.Engine;
+import io.causeline.report.Findings;
+import io.causeline.report.Gap;
+import io.causeline.report.OpenSince;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import io.causeline.verifier.Sighting;
+import io.causeline.wire.Keys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Stores findings as the real ledger does, and notes when a watcher would see each. */
+final class Ledger {
+  /** Broken promises that the verifier cannot see. */
+  final List<String> faults = new ArrayList<>();
+
+  final Map<String, Report> reports = new LinkedHashMap<>();
+  final Map<String, Gap> gaps = new LinkedHashMap<>();
+  final List<Sighting> sightings = new ArrayList<>();
+  final long[] checkedThrough = new long[Keys.PARTITIONS];
+  OpenSince openSince = OpenSince.UNKNOWN;
+
+  void standBy(Engine engine) {
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      engine.standBy(partition, checkedThrough[partition]);
+    }
+  }
+
+  long allCheckedThrough() {
+    return Arrays.stream(checkedThrough).min().orElseThrow();
+  }
+
+  void store(Findings findings, long now) {
+    for (Report report : findings.reports()) {
+      if (gaps.isEmpty() && !reports.containsKey(report.id()) && wasDeclaredClosed(report)) {
+        faults.add("a match was declared closed: that of report " + report.id());
+      }
+      if (gaps.isEmpty()
+          && !reports.containsKey(report.id())
+          && Times.micros(report.settledAt()) <= allCheckedThrough()) {
+        faults.add("checkedThrough ran ahead: of report " + report.id());
+      }
+      sightings.add(Sighting.of(now, reports.merge(report.id(), report, Report::grownBy)));
+    }
+    findings.gaps().forEach(gap -> store(gap, now));
+    findings
+        .checkedThrough()
+        .forEach((p, time) -> checkedThrough[p] = Math.max(checkedThrough[p], time));
+    openSince = openSince.mergedWith(findings.openSince());
+  }
+
+  void store(Gap gap, long now) {
+    sightings.add(Sighting.of(now, gaps.merge(gap.id(), gap, Gap::mergedWith)));
+  }
+
+  private boolean wasDeclaredClosed(Report report) {
+    long closedBefore =
+        IntStream.range(0, Keys.PARTITIONS)
+            .mapToLong(partition -> openSince.get(report.rule(), partition))
+            .min()
+            .orElseThrow();
+    return report.events().stream()
+        .anyMatch(
+            event ->
+                event.id().equals(report.trigger()) && Times.micros(event.time()) < closedBefore);
+  }
+}
