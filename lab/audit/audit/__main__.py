@@ -9,7 +9,7 @@ import tempfile
 import threading
 from pathlib import Path
 
-from . import abuse, scenarios, schedule
+from . import abuse, scenarios, schedule, upkeep
 from .checker import check
 from .cluster import Cluster
 from .history import History
@@ -33,6 +33,10 @@ SCENARIOS = {
         abuse.full_disk,
         abuse.slow_readers,
         abuse.garbage,
+        upkeep.rolling_restart,
+        upkeep.recovered,
+        upkeep.subscribers,
+        upkeep.bad_requests,
     )
 }
 

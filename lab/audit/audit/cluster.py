@@ -30,6 +30,8 @@ class Cluster:
         self.memory = Memory()
         self.launcher: list[str] = []
         """Words to put before a monitor's command, such as `taskset`."""
+        self.options: list[str] = []
+        """Words to put after it."""
         self.run("credentials", str(self.admin.parent), "--host", "127.0.0.1")
 
     def spawn(self, log: str, command: list[str], jvm: str = "") -> subprocess.Popen[bytes]:
@@ -55,6 +57,7 @@ class Cluster:
             command = [str(self.causeline), "monitor", "--dir", str(self.data(i))]
             command += ["--address", self.addresses[i], "--log-size", "2g", "--state-size", "2g"]
             command += ["--credentials", str(self.admin.with_name("monitor")), "--threads", "2"]
+            command += self.options
             self.monitors[i] = self.spawn(
                 f"monitor-{i}.log", self.launcher + command, f"-Xmx{HEAP}"
             )

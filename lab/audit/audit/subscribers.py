@@ -1,0 +1,66 @@
+"""A webhook receiver and a reader of the event stream, which note the ids that they are given."""
+
+import http.client
+import json
+import threading
+import time
+from contextlib import suppress
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from itertools import cycle
+
+from .cluster import Cluster
+
+
+class Webhook(HTTPServer):
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), WebhookCall)
+        self.url = f"http://127.0.0.1:{self.server_port}/"
+        self.ids: set[str] = set()
+        self.failing = False
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+
+class WebhookCall(BaseHTTPRequestHandler):
+    server: Webhook
+
+    def do_POST(self) -> None:
+        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        failing = self.server.failing
+        if not failing:
+            self.server.ids.update(each for group in body["reports"] for each in group["ids"])
+        self.send_response(500 if failing else 204)
+        self.end_headers()
+
+    def log_message(self, format: str, *args: object) -> None:
+        """Silences the default, a line on standard error for each call."""
+
+
+class Stream:
+    """Reads from one monitor until the stream ends, and resumes on the next."""
+
+    def __init__(self, cluster: Cluster, monitors: list[int], stopping: threading.Event) -> None:
+        self.ids: set[str] = set()
+        self.positions: list[int] = []
+
+        def follow() -> None:
+            for monitor in cycle(monitors):
+                with suppress(OSError, http.client.HTTPException):
+                    self.read(cluster.client(monitor).connection)
+                if stopping.is_set():
+                    return
+                time.sleep(0.2)
+
+        threading.Thread(target=follow, daemon=True).start()
+
+    def read(self, connection: http.client.HTTPConnection) -> None:
+        last = self.positions[-1] if self.positions else 0
+        connection.request("GET", "/api/v1/stream", headers={"Last-Event-ID": str(last)})
+        event: dict[str, str] = {}
+        for line in connection.getresponse():
+            name, _, value = line.decode().partition(":")
+            event[name] = value.strip()
+            if line == b"\n":
+                if "data" in event:
+                    self.ids.add(json.loads(event["data"])["id"])
+                    self.positions.append(int(event["id"]))
+                event = {}
