@@ -14,10 +14,14 @@ import org.apache.pekko.actor.AbstractActor;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
 import org.apache.pekko.actor.Address;
+import org.apache.pekko.actor.ExtendedActorSystem;
 import org.apache.pekko.actor.Props;
 import org.apache.pekko.cluster.Cluster;
 import org.apache.pekko.cluster.MemberStatus;
 import org.apache.pekko.pattern.Patterns;
+import org.apache.pekko.remote.RemoteActorRefProvider;
+import org.apache.pekko.remote.artery.ArteryTransport;
+import scala.Option;
 
 /** One member of a cluster, which takes a command a line and answers each with a line. */
 public final class MemberApp {
@@ -64,6 +68,10 @@ public final class MemberApp {
       case "await" -> awaitMembers(Integer.parseInt(words.get(1)));
       case "circle" -> circle(words.get(1), new ArrayList<>(words.subList(2, words.size())));
       case "post" -> Doer.tell(post, Note.root("lap").with(words.subList(1, 2)));
+      case "quarantine" -> quarantine(words.get(1), Long.parseLong(words.get(2)));
+      case "uid" -> {
+        return cluster.selfUniqueAddress().longUid();
+      }
       case "collect" -> returned.acquire();
       case "sweep" -> {
         return sweep(words.get(1));
@@ -109,6 +117,16 @@ public final class MemberApp {
       gauge.tell(Gauge.pattern(size), ActorRef.noSender());
     }
     return Patterns.ask(gauge, "reset", patience).toCompletableFuture().get();
+  }
+
+  /** Quarantines a peer without telling it, and waits until Artery has forgotten that. */
+  private void quarantine(String port, long uid) throws InterruptedException {
+    var provider = (RemoteActorRefProvider) ((ExtendedActorSystem) system).provider();
+    var association = ((ArteryTransport) provider.transport()).association(address(port));
+    association.quarantine("as planned", Option.apply(uid), true);
+    while (!association.isRemovedAfterQuarantined()) {
+      Thread.sleep(20);
+    }
   }
 
   private Address address(String port) {

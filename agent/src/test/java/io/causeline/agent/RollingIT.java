@@ -94,6 +94,35 @@ class RollingIT {
     }
   }
 
+  @Test
+  void aPeerThatReturnsAfterAForgottenQuarantineIsNoticedAgain() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      List<String> options = new ArrayList<>(List.of(App.agent(monitor, "a")));
+      for (String product : List.of("pekko", "akka")) {
+        options.add(
+            "-D%s.remote.artery.advanced.remove-quarantined-association-after=2s"
+                .formatted(product));
+      }
+      App sender = member("a", "0", options, App.classPath());
+      App receiver = member("b", "0", List.of(), App.classPath());
+      String port = receiver.ask("await 0");
+      sender.ask("post b:" + port);
+      receiver.ask("collect");
+      sender.ask("quarantine %s %s".formatted(port, receiver.ask("uid")));
+      long forgotten = monitor.now();
+      sender.ask("post b:" + port);
+      receiver.ask("collect");
+      sender.finish();
+
+      List<Notice.Loss> losses = peerLosses(monitor.records(), port);
+      long quarantined = forgotten - 500_000;
+      assertThat(losses)
+          .anyMatch(loss -> loss.to() < quarantined)
+          .noneMatch(loss -> loss.from() < quarantined && loss.to() >= quarantined)
+          .anyMatch(loss -> loss.to() > forgotten);
+    }
+  }
+
   private App member(String name, String port, List<String> options, String classPath)
       throws IOException {
     App app = new App(options, classPath, "MemberApp", name, port);

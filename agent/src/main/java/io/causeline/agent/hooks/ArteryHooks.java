@@ -114,8 +114,10 @@ public final class ArteryHooks {
   @Hook(in = ASSOCIATION, method = "quarantine", arity = 3)
   public static final class Quarantine {
     @OnMethodExit(inline = false, suppress = Throwable.class)
-    public static void exit(@Argument(1) Object uid) {
-      if (Reflect.orNull(uid) instanceof Long known) {
+    public static void exit(@This Object association, @Argument(1) Object uid) {
+      // Artery ignores a request that comes before the handshake is complete.
+      if (Reflect.orNull(uid) instanceof Long known
+          && (Boolean) Reflect.call(association, "associationState", "isQuarantined")) {
         Peer.quarantined(known);
       }
     }
