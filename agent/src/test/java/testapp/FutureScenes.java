@@ -20,6 +20,7 @@ import org.apache.pekko.pattern.Patterns;
 import scala.concurrent.ExecutionContext;
 import scala.concurrent.Future;
 import scala.concurrent.Promise;
+import scala.jdk.javaapi.FutureConverters;
 
 /** Asks, futures and the scheduler. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -29,6 +30,11 @@ record FutureScenes(ActorSystem system) {
 
   private static final int RACES = 2000;
   private static final ExecutionContext DIRECT = ExecutionContext.fromExecutor(Runnable::run);
+
+  /** What an actor does once, with the actor that serves it and a sink for the results. */
+  private interface Deed {
+    void on(Got got, ActorRef server, ActorRef sink);
+  }
 
   void playAll() throws Exception {
     Scene.play("ask", 4, this::ask);
@@ -42,6 +48,7 @@ record FutureScenes(ActorSystem system) {
     Scene.play("stageJoins", 8, this::stageJoins);
     Scene.play("stageAsync", 4, this::stageAsync);
     Scene.play("completeWith", 3, this::completeWith);
+    Scene.play("lateAsScala", 1 + 1 + 2, this::lateAsScala);
     Scene.play("racingFutures", 1 + RACES * 4, this::races);
     Scene.play("racingMerges", 1 + RACES * 3, this::racingMerges);
     Scene.play("foreignPool", 4, this::foreignPool);
@@ -49,12 +56,8 @@ record FutureScenes(ActorSystem system) {
   }
 
   private void ask() {
-    ActorRef echo = Doer.echo(system, "echo");
-    ActorRef sink = Doer.sink(system, "sink");
-    Doer.once(
-        system,
-        "asker",
-        (got, context) ->
+    askEcho(
+        (got, echo, sink) ->
             Patterns.ask(echo, got.then("question"), LONG)
                 .thenAccept(
                     reply -> {
@@ -65,12 +68,8 @@ record FutureScenes(ActorSystem system) {
 
   /** A reply that is piped on unchanged is relayed. */
   private void pipe() {
-    ActorRef echo = Doer.echo(system, "echo");
-    ActorRef sink = Doer.sink(system, "sink");
-    Doer.once(
-        system,
-        "asker",
-        (got, context) -> {
+    askEcho(
+        (got, echo, sink) -> {
           Patterns.pipe(Patterns.ask(echo, got.then("java"), LONG), system.dispatcher()).to(sink);
           Future<Object> scala = Patterns.ask(echo, got.then("scala"), LONG.toMillis());
           Patterns.pipe(scala, system.dispatcher()).to(sink);
@@ -90,13 +89,9 @@ record FutureScenes(ActorSystem system) {
   }
 
   private void scalaChain() {
-    ActorRef echo = Doer.echo(system, "echo");
-    ActorRef sink = Doer.sink(system, "sink");
     ExecutionContext pool = system.dispatcher();
-    Doer.once(
-        system,
-        "asker",
-        (got, context) ->
+    askEcho(
+        (got, echo, sink) ->
             Patterns.ask(echo, got.then("first"), LONG.toMillis())
                 .flatMap(
                     first -> {
@@ -116,12 +111,8 @@ record FutureScenes(ActorSystem system) {
   }
 
   private void scalaSequence() {
-    ActorRef sink = Doer.sink(system, "sink");
-    ActorRef keeper = keeper();
-    Doer.once(
-        system,
-        "joiner",
-        (got, context) -> {
+    join(
+        (got, keeper, sink) -> {
           List<Future<String>> parts = new ArrayList<>();
           for (int i = 0; i < 3; i++) {
             parts.add(promised(keeper, got));
@@ -133,12 +124,8 @@ record FutureScenes(ActorSystem system) {
 
   /** The second future is older than the callback that returns it, and completes last. */
   private void scalaFlatMap() {
-    ActorRef sink = Doer.sink(system, "sink");
-    ActorRef keeper = keeper();
-    Doer.once(
-        system,
-        "joiner",
-        (got, context) -> {
+    join(
+        (got, keeper, sink) -> {
           Promise<String> second = Promise.apply();
           Future<String> first = promised(keeper, got);
           Future<String> both = first.flatMap(unused -> second.future(), system.dispatcher());
@@ -152,12 +139,8 @@ record FutureScenes(ActorSystem system) {
 
   /** The future that each callback returns is an older {@code flatMap}, which has yet to run. */
   private void nestedFlatMaps(int depth) {
-    ActorRef sink = Doer.sink(system, "sink");
-    ActorRef keeper = keeper();
-    Doer.once(
-        system,
-        "joiner",
-        (got, context) -> {
+    join(
+        (got, keeper, sink) -> {
           List<Promise<String>> promises =
               Stream.generate(Promise::<String>apply).limit(depth + 1L).toList();
           Future<String> outer = promises.get(depth).future();
@@ -174,12 +157,8 @@ record FutureScenes(ActorSystem system) {
   }
 
   private void stageJoins() {
-    ActorRef sink = Doer.sink(system, "sink");
-    ActorRef keeper = keeper();
-    Doer.once(
-        system,
-        "joiner",
-        (got, context) -> {
+    join(
+        (got, keeper, sink) -> {
           CompletableFuture<String> a = staged(keeper, got);
           CompletableFuture<String> b = staged(keeper, got);
           a.thenCombine(b, List::of).thenAccept(causes -> Doer.tell(sink, joined(got, causes)));
@@ -211,26 +190,32 @@ record FutureScenes(ActorSystem system) {
   }
 
   private void completeWith() {
-    ActorRef sink = Doer.sink(system, "sink");
-    ActorRef keeper = keeper();
-    Doer.once(
-        system,
-        "joiner",
-        (got, context) -> {
+    join(
+        (got, keeper, sink) -> {
           Promise<String> promise = Promise.apply();
           promise.future().foreach(c -> tell(sink, joined(got, List.of(c))), system.dispatcher());
           promise.completeWith(promised(keeper, got));
         });
   }
 
+  /** Scala reads a stage that is complete already, and adds no callback to it. */
+  private void lateAsScala() {
+    join(
+        (got, keeper, sink) -> {
+          CompletableFuture<String> stage = staged(keeper, got);
+          CompletableFuture<String> derived = stage.thenApply(cause -> cause);
+          derived.join();
+          for (CompletableFuture<String> done : List.of(stage, derived)) {
+            FutureConverters.asScala(done)
+                .foreach(cause -> tell(sink, joined(got, List.of(cause))), DIRECT);
+          }
+        });
+  }
+
   /** Another thread completes each future just as it is being merged into the next. */
   private void races() {
-    ActorRef sink = Doer.sink(system, "sink");
-    ActorRef keeper = keeper();
-    Doer.once(
-        system,
-        "joiner",
-        (got, context) -> {
+    join(
+        (got, keeper, sink) -> {
           for (int i = 0; i < RACES; i++) {
             Future<String> inner = almostDone(keeper, got, Promise.apply());
             Future.unit()
@@ -245,12 +230,8 @@ record FutureScenes(ActorSystem system) {
 
   /** Another thread merges a future into each one just as that is being merged into the next. */
   private void racingMerges() {
-    ActorRef sink = Doer.sink(system, "sink");
-    ActorRef keeper = keeper();
-    Doer.once(
-        system,
-        "joiner",
-        (got, context) -> {
+    join(
+        (got, keeper, sink) -> {
           for (int i = 0; i < RACES; i++) {
             Promise<String> gate = Promise.apply();
             Promise<String> last = Promise.apply();
@@ -331,6 +312,19 @@ record FutureScenes(ActorSystem system) {
               };
           Patterns.retry(attempt, 2, SHORT, scheduler, pool);
         });
+  }
+
+  private void askEcho(Deed deed) {
+    once("asker", Doer.echo(system, "echo"), deed);
+  }
+
+  private void join(Deed deed) {
+    once("joiner", keeper(), deed);
+  }
+
+  private void once(String name, ActorRef server, Deed deed) {
+    ActorRef sink = Doer.sink(system, "sink");
+    Doer.once(system, name, (got, context) -> deed.on(got, server, sink));
   }
 
   private void later(Duration delay, ActorRef target, Note note) {

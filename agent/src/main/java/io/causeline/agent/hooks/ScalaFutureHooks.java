@@ -80,7 +80,7 @@ public final class ScalaFutureHooks {
       if (isComplete(root) || (merged && Outcomes.ofScala(root) != null)) {
         return;
       }
-      Completion earlier = from == null ? null : Outcomes.ofScala(from);
+      Completion earlier = from == null ? null : Outcomes.of(from);
       if (earlier != null && frame.isFrameworks()) {
         Outcomes.complete(promise, earlier);
       } else {
@@ -140,7 +140,11 @@ public final class ScalaFutureHooks {
   }
 
   /** A promise takes the result of a future that is complete already without any callback. */
-  @Hook(in = PROMISE, method = "completeWith", arity = 1, probed = Probed.CLASSIC)
+  @Hook(
+      in = {PROMISE, "scala.jdk.javaapi.FutureConverters$"},
+      method = {"completeWith", "asScala"},
+      arity = 1,
+      probed = Probed.CLASSIC)
   public static final class CompleteWith {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
     public static void enter(@Argument(0) Object other) {

@@ -51,10 +51,14 @@ public record Completion(
     return result;
   }
 
-  /** The sends in the list that have a past, in their order. */
+  /** The sends in the list that have a past, in their order. It shares what it can. */
+  @SuppressWarnings("ReferenceEquality")
   @Nullable Completion withPast() {
     Completion rest = also == null ? null : also.withPast();
-    return hasPast() ? new Completion(record, tick, message, value, thread, rest) : rest;
+    if (!hasPast()) {
+      return rest;
+    }
+    return rest == also ? this : new Completion(record, tick, message, value, thread, rest);
   }
 
   int count() {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +116,13 @@ public final class Outcomes {
   /** Null if the future is incomplete, or was born complete. */
   public static @Nullable Completion ofScala(Object future) {
     return get(root(future)) instanceof Completion completion ? completion : null;
+  }
+
+  /** The same for a future of either kind. */
+  public static @Nullable Completion of(Object future) {
+    return future instanceof CompletableFuture<?> stage
+        ? Stage.completionOf(stage)
+        : ofScala(future);
   }
 
   private static Map<Object, @Nullable Object> table(Object future) {

@@ -57,6 +57,11 @@ public final class Stage {
     };
   }
 
+  /** Every send that a complete future's result came from. */
+  static @Nullable Completion completionOf(CompletableFuture<?> done) {
+    return new Stage(List.of(done), true).received(null);
+  }
+
   /** Every send that the sources' results came from. */
   private @Nullable Completion received(@Nullable Object value) {
     Completion result = null;
