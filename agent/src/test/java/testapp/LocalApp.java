@@ -18,6 +18,7 @@ public final class LocalApp {
           ActorSystem<Note> typed = ActorSystem.create(guardian, "typed", Scene.config(""));
           Scene.play("guardian", 1, () -> typed.tell(Note.root("hello")));
           new TypedScenes(typed).playAll();
+          new PersistenceScenes(new TypedScenes(typed)).playAll();
         });
   }
 }

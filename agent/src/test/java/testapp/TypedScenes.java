@@ -1,6 +1,7 @@
 package testapp;
 
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -20,6 +21,7 @@ import org.apache.pekko.actor.typed.javadsl.Routers;
 import org.apache.pekko.actor.typed.pubsub.Topic;
 import org.apache.pekko.actor.typed.receptionist.Receptionist;
 import org.apache.pekko.actor.typed.receptionist.ServiceKey;
+import org.apache.pekko.japi.function.Function2;
 import org.apache.pekko.pattern.StatusReply;
 import org.apache.pekko.persistence.typed.PersistenceId;
 import org.apache.pekko.persistence.typed.javadsl.CommandHandler;
@@ -40,14 +42,16 @@ record TypedScenes(ActorSystem<?> system) {
   record Adapted(Note note) {}
 
   void playAll() throws Exception {
-
     Scene.play("typedStash", 1 + 4 + 4, this::stash);
+    Scene.play("stopInUnstash", 3, this::stopInUnstash);
+    Scene.play("stashedAgain", 1 + 2 + 1, this::stashedAgain);
     Scene.play("adapter", 3, this::adapter);
     Scene.play("contextAsk", 1 + 2 + 2, this::contextAsk);
     Scene.play("pipeToSelf", 4, this::pipeToSelf);
     Scene.play("typedTimers", 3, this::timers);
     Scene.play("typedRouters", 0, this::routers);
     Scene.play("backoff", 4, this::backoff);
+    Scene.play("fullBackoff", 2, this::fullBackoff);
     Scene.play("eventSourced", 1 + 8 + 7, this::eventSourced);
     Scene.play("topic", 0, this::topic);
     Scene.play("kinds", 2, this::kinds);
@@ -113,6 +117,50 @@ record TypedScenes(ActorSystem<?> system) {
           gate.tell(got.then("held"));
           gate.tell(got.then("open"));
         });
+  }
+
+  /** The second held note is copied and then goes to dead letters, so it is no step. */
+  private void stopInUnstash() {
+    copyingGate(
+        List.of("held", "left", "open"),
+        (context, note) -> {
+          step(context, note);
+          return Behaviors.stopped();
+        });
+  }
+
+  /** The held note's first copy goes back into the stash, so only its second is a step. */
+  private void stashedAgain() {
+    copyingGate(
+        List.of("held", "open", "open"),
+        (context, note) -> {
+          step(context, note);
+          return Behaviors.same();
+        });
+  }
+
+  /** Holds notes back, and copies them as it unstashes, until the last of these. */
+  private void copyingGate(
+      List<String> notes, Function2<ActorContext<Note>, Note, Behavior<Note>> afterwards) {
+    Iterator<String> opens = notes.stream().filter("open"::equals).iterator();
+    Behavior<Note> closed =
+        Behaviors.withStash(
+            10,
+            stash ->
+                Behaviors.receive(
+                    (context, note) -> {
+                      if (!note.is("open")) {
+                        stash.stash(note);
+                        return Behaviors.same();
+                      }
+                      opens.next();
+                      step(context, note);
+                      Behavior<Note> next =
+                          opens.hasNext() ? Behaviors.same() : Behaviors.receive(afterwards);
+                      return stash.unstash(next, stash.size(), held -> held.with("copy"));
+                    }));
+    ActorRef<Note> gate = spawn("gate", closed);
+    once("source", (got, context) -> notes.forEach(what -> gate.tell(got.then(what))));
   }
 
   /** An actor that starts something on its first note, and logs the adapted notes that follow. */
@@ -221,6 +269,23 @@ record TypedScenes(ActorSystem<?> system) {
     once(
         "source",
         (got, context) -> List.of("throw", "next", "last").forEach(w -> actor.tell(got.then(w))));
+  }
+
+  /** The supervisor has room for one note, and drops the next. */
+  private void fullBackoff() {
+    Behavior<Note> fragile =
+        doer(
+            (got, context) -> {
+              if (got.is("throw")) {
+                List.of("kept", "dropped").forEach(w -> context.getSelf().tell(got.then(w)));
+                throw new IllegalStateException("as planned");
+              }
+            });
+    SupervisorStrategy strategy =
+        SupervisorStrategy.restartWithBackoff(SHORT, SHORT, 0)
+            .withStashCapacity(1)
+            .withLoggingEnabled(false);
+    spawn("fragile", Behaviors.supervise(fragile).onFailure(strategy)).tell(Note.root("throw"));
   }
 
   private void eventSourced() {

@@ -125,7 +125,8 @@ class LocalLinksIT {
         .containsExactlyInAnyOrder(
             "nestedThrow-inner 1 IllegalStateException",
             "restart-fragile 2 IllegalStateException",
-            "backoff-fragile 1 IllegalStateException");
+            "backoff-fragile 1 IllegalStateException",
+            "fullBackoff-fragile 1 IllegalStateException");
     assertThat(records.of(RecordKind.STOP))
         .extracting(Entry::actorId)
         .containsOnlyOnce("deadLetters-dead", "spawnAndWatch-watch", "spawnAndWatch-watchWith");
@@ -135,12 +136,14 @@ class LocalLinksIT {
     List<Entry> letters = records.of(RecordKind.DEAD_LETTER);
     assertThat(letters)
         .extracting(letter -> Records.idOf(letter).replaceAll("deadLetters/|#.*", ""))
-        .containsExactlyInAnyOrder("toStopped", "toNobody", "toOffice", "overflows");
+        .containsExactlyInAnyOrder(
+            "toStopped", "toNobody", "toOffice", "overflows", "stopInUnstash/left");
     for (Entry letter : letters) {
+      String scenario = Records.idOf(letter).replaceAll("/.*", "");
       assertThat(records.causesOf(letter))
           .singleElement()
           .asString()
-          .endsWith("@deadLetters-source");
+          .endsWith("@" + scenario + "-source");
     }
   }
 

@@ -12,6 +12,7 @@ public final class AllHooks {
           LifecycleHooks.class,
           MessageHooks.class,
           StashHooks.class,
+          PersistenceHooks.class,
           TimerHooks.class,
           ScalaFutureHooks.class,
           StageHooks.class,

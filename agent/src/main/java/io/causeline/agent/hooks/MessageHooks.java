@@ -60,7 +60,11 @@ public final class MessageHooks {
 
   /** Here a typed actor has adapted the message, and a state machine has checked its timer. */
   @Hook(
-      in = {"actor.typed.internal.adapter.ActorAdapter", "actor.FSM"},
+      in = {
+        "actor.typed.internal.adapter.ActorAdapter",
+        "actor.FSM",
+        "persistence.fsm.PersistentFSMBase"
+      },
       method = {"handleMessage", "processMsg"},
       probed = Probed.TYPED)
   public static final class Deliver {

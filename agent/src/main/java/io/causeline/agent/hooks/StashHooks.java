@@ -9,22 +9,25 @@ import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Slot;
+import io.causeline.agent.trace.Unstashing;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
 import io.causeline.recorder.BuiltIn;
+import net.bytebuddy.asm.Advice.Argument;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
 import net.bytebuddy.asm.Advice.Enter;
 import net.bytebuddy.asm.Advice.FieldValue;
 import net.bytebuddy.asm.Advice.OnMethodEnter;
 import net.bytebuddy.asm.Advice.OnMethodExit;
+import net.bytebuddy.asm.Advice.Origin;
 import net.bytebuddy.asm.Advice.Return;
 import net.bytebuddy.asm.Advice.This;
 import org.jspecify.annotations.Nullable;
 
-/** Stashes, and the persistence callbacks that run while commands wait in them. */
+/** Stashes, and what becomes of the messages that leave them or find them full. */
 public final class StashHooks {
   private static final String BUFFER = "actor.typed.internal.StashBufferImpl";
-  private static final String ASYNC_CALLBACK = "persistence.Eventsourced$AsyncHandlerInvocation";
-  private static final String CALLBACK = "persistence.Eventsourced$StashingHandlerInvocation";
 
   private StashHooks() {}
 
@@ -74,6 +77,29 @@ public final class StashHooks {
     }
   }
 
+  @Hook(in = BUFFER, method = "unstash", arity = 3, probed = Probed.TYPED)
+  public static final class Wrap {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @ToArguments(@ToArgument(2))
+    public static @Nullable Object enter(
+        @This Object buffer, @Origin("#s") String signature, @Argument(2) @Nullable Object wrap)
+        throws ClassNotFoundException {
+      return wrap == null ? null : Unstashing.watch(buffer, signature, wrap);
+    }
+  }
+
+  /** A supervisor or a persistent actor whose stash is full says so on the event stream only. */
+  @Hook(in = "actor.Dropped", method = Hook.CONSTRUCTOR)
+  public static final class Dropped {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@Argument(0) @Nullable Object message) {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null && message != null) {
+        activation.drop(message);
+      }
+    }
+  }
+
   /** What that handler sends afterwards is caused by its own message, not by the last unstashed. */
   @Hook(
       in = BUFFER,
@@ -100,33 +126,6 @@ public final class StashHooks {
       Activation activation = Frames.current().top().activation();
       if (activation != null && mark != null) {
         activation.returnTo(mark, BuiltIn.SIGNAL);
-      }
-    }
-  }
-
-  @Hook(
-      in = {CALLBACK, ASYNC_CALLBACK},
-      method = Hook.CONSTRUCTOR)
-  public static final class Persist {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
-    public static void exit(@This Carrier callback) {
-      Activation activation = Frames.current().top().activation();
-      if (activation != null) {
-        activation.mark(callback);
-      }
-    }
-  }
-
-  /** A classic actor may have taken other steps since it asked for the write. */
-  @Hook(
-      in = {CALLBACK, ASYNC_CALLBACK},
-      method = "handler")
-  public static final class Persisted {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    public static void enter(@This Carrier callback) {
-      Activation activation = Frames.current().top().activation();
-      if (activation != null) {
-        activation.returnTo(callback, BuiltIn.PERSISTED);
       }
     }
   }

@@ -8,6 +8,7 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ public final class Activation {
   private Owed owed = Owed.NOTHING;
   private boolean inStep;
   private boolean failed;
+
+  /** Whether persistence has a command that it has yet to hand to the handler. */
+  private boolean awaitsHandler;
 
   /** The object that the handler was given, which an adapter may have made from the payload. */
   private @Nullable Object delivered;
@@ -112,13 +116,23 @@ public final class Activation {
 
   /** Notes the message that the handler is about to get. */
   public void deliver(Object message) {
-    if (owed == Owed.STEP_IF_DELIVERED) {
-      if (Messages.kindOf(message) == Kind.TIMER) {
-        return;
-      }
+    if (message == delivered) {
+      return;
+    }
+    Kind kind = Messages.kindOf(message);
+    if (kind == Kind.INTERNAL && (owed == Owed.STEP || owed == Owed.STEP_IF_DELIVERED)) {
+      // A durable state's store replies through an adapter.
+      enterForMessage();
+    } else if (owed != Owed.STEP_IF_DELIVERED) {
+      delivered = message;
+    } else if (kind != Kind.TIMER) {
       beginStep(Messages.unwrap(message), message);
     }
-    delivered = message;
+  }
+
+  /** Notes that persistence has taken the message as a command, or has now handed it on. */
+  public void awaitHandler(boolean awaits) {
+    awaitsHandler = awaits;
   }
 
   /** Notes that the handler puts a message in a stash, where {@code place} will hold it. */
@@ -127,7 +141,9 @@ public final class Activation {
     Kind kind = Messages.kindOf(content);
     if (kind == Kind.INTERNAL) {
       place.causelineCarry(Stamp.NONE, Stamps.NO_PAST, content);
-    } else if (!isCurrent(content) && (kind == Kind.APPLICATION || !inStep)) {
+    } else if (!(awaitsHandler && inStep)
+        && !isCurrent(content)
+        && (kind == Kind.APPLICATION || !inStep)) {
       frame.send(content, place);
     } else {
       stashCurrent(place);
@@ -172,6 +188,23 @@ public final class Activation {
     Node.recorder().enter(frame.context, cell(), why, mark.causelineRecord(), mark.causelineTick());
   }
 
+  /** Notes that a typed persistent actor begins a write. It has one at a time. */
+  public void beginWrite() {
+    Cell cell = cell();
+    if (cell.write == null) {
+      cell.write = new Slot();
+    }
+    mark(cell.write);
+  }
+
+  /** Comes back to the step that began that write, unless the message is a step of its own. */
+  public void returnToWrite() {
+    Slot write = cell().write;
+    if (write != null && !inStep) {
+      returnTo(write, BuiltIn.PERSISTED);
+    }
+  }
+
   /** Records a failure, once however many supervisors see it. */
   public void fail(Throwable failure) {
     if (!failed) {
@@ -205,6 +238,9 @@ public final class Activation {
       return;
     } else if (owed == Owed.START) {
       start();
+    } else if (owed == Owed.STEP && awaitsHandler && stashed == null) {
+      // Persistence has discarded the command.
+      enterBetweenSteps();
     } else if (owed == Owed.STEP) {
       recordStep();
     } else {
@@ -229,6 +265,7 @@ public final class Activation {
     oweNothing();
     inStep = false;
     failed = false;
+    awaitsHandler = false;
     delivered = null;
     stashed = null;
   }
@@ -239,7 +276,7 @@ public final class Activation {
     if (kind == Kind.APPLICATION) {
       beginStep(message, message);
     } else if (kind == Kind.INTERNAL) {
-      enterForMessage();
+      beginInternal(actorCell, message);
     } else if (kind == Kind.SELECTION) {
       frame.push(Mode.FRAMEWORK, Relays.ANY);
     } else if (kind == Kind.TERMINATED) {
@@ -250,6 +287,19 @@ public final class Activation {
       owed = Owed.STEP_IF_DELIVERED;
     } else {
       beginStep(payload == null ? Messages.unwrap(message) : payload, message);
+    }
+  }
+
+  /** A classic actor forgets a failed write's callback before it tells the application. */
+  private void beginInternal(Object actorCell, Object message) {
+    enterForMessage();
+    if (!cell().typed && Messages.isFailedWrite(message)) {
+      Object actor = Reflect.call(actorCell, "actor");
+      if (Framework.isA(actor.getClass(), "persistence.Eventsourced")
+          && ((Queue<?>) Reflect.call(actor, "pendingInvocations")).peek()
+              instanceof Carrier callback) {
+        returnTo(callback, BuiltIn.PERSISTED);
+      }
     }
   }
 
@@ -276,6 +326,7 @@ public final class Activation {
     delivered = message;
     inStep = true;
     failed = false;
+    awaitsHandler = false;
     if (cell.mayStash) {
       owed = Owed.STEP;
     } else {

@@ -66,6 +66,9 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   /** Whether a step must wait to be recorded until it is known not to be stashed. */
   boolean mayStash;
 
+  /** The step that began a typed persistent actor's latest write. */
+  @Nullable Slot write;
+
   private boolean typeIsFinal;
 
   /** Notes that whatever {@code spawning} stands for spawns the actor with this reference. */

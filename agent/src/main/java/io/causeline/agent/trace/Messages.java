@@ -47,7 +47,9 @@ public final class Messages {
           "actor.TimerSchedulerImpl$",
           "actor.typed.internal.TimerSchedulerImpl$",
           "actor.FSM$Timer",
-          "actor.FSM$TimeoutMarker");
+          "actor.FSM$TimeoutMarker",
+          "persistence.fsm.PersistentFSM$Timer",
+          "persistence.fsm.PersistentFSM$TimeoutMarker");
 
   /** Wrappers that the framework does not mark as a {@code WrappedMessage}. */
   private static final Set<String> WRAPPERS =
@@ -77,6 +79,14 @@ public final class Messages {
           "actor.typed.internal.PoisonPill",
           "actor.typed.internal.RestartSupervisor$",
           "actor.typed.internal.adapter.GuardianStartupBehavior$");
+
+  /** What persistence has for the application, and is no reply of a journal's. */
+  private static final List<String> NOT_INTERNAL =
+      List.of(
+          "persistence.query.",
+          "persistence.fsm.",
+          "persistence.AtLeastOnceDelivery$UnconfirmedWarning",
+          "persistence.typed.internal.PublishedEventImpl");
 
   /** What a wrapper may call the field that holds its content. */
   private static final List<String> CONTENT_FIELDS =
@@ -155,6 +165,13 @@ public final class Messages {
         && !Framework.isPlatform(message.getClass().getName());
   }
 
+  /** Whether a journal says by this that it has not made a write. */
+  static boolean isFailedWrite(Object message) {
+    String name = Framework.nameOf(message.getClass());
+    return name.equals("persistence.JournalProtocol$WriteMessageRejected")
+        || name.equals("persistence.JournalProtocol$WriteMessageFailure");
+  }
+
   private static boolean isSuccess(Class<?> type) {
     return type.getName().equals("scala.util.Success");
   }
@@ -178,7 +195,9 @@ public final class Messages {
             && !Framework.isA(type, "actor.AllDeadLetters"))) {
       return Kind.WRAPPER;
     }
-    return Framework.startsWithAny(name, INTERNAL) ? Kind.INTERNAL : Kind.FRAMEWORK;
+    return Framework.startsWithAny(name, INTERNAL) && !Framework.startsWithAny(name, NOT_INTERNAL)
+        ? Kind.INTERNAL
+        : Kind.FRAMEWORK;
   }
 
   private static @Nullable Field contentField(Class<?> type) {

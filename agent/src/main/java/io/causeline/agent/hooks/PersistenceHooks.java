@@ -1,0 +1,110 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Activation;
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.weave.Hook;
+import io.causeline.recorder.BuiltIn;
+import net.bytebuddy.asm.Advice.OnMethodEnter;
+import net.bytebuddy.asm.Advice.OnMethodExit;
+import net.bytebuddy.asm.Advice.This;
+
+/**
+ * Persistent actors: which commands are steps, and which of them a write's callback belongs to.
+ * These hooks are not probed, so each is on what Scala cannot inline: a constructor, the getter of
+ * a private field, or a method that is called through its supertype.
+ */
+public final class PersistenceHooks {
+  private static final String ASYNC_CALLBACK = "persistence.Eventsourced$AsyncHandlerInvocation";
+  private static final String CALLBACK = "persistence.Eventsourced$StashingHandlerInvocation";
+  private static final String EVENTS = "persistence.typed.internal.";
+  private static final String STATE = "persistence.typed.state.internal.";
+  private static final String WRITING_EVENTS = EVENTS + "Running$PersistingEvents";
+  private static final String WRITING_STATE = STATE + "Running$PersistingState";
+
+  private PersistenceHooks() {}
+
+  @Hook(
+      in = {CALLBACK, ASYNC_CALLBACK},
+      method = Hook.CONSTRUCTOR)
+  public static final class Persist {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Carrier callback) {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null) {
+        activation.mark(callback);
+      }
+    }
+  }
+
+  /** A classic actor may have taken other steps since it asked for the write. */
+  @Hook(
+      in = {CALLBACK, ASYNC_CALLBACK},
+      method = "handler")
+  public static final class Persisted {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@This Carrier callback) {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null) {
+        activation.returnTo(callback, BuiltIn.PERSISTED);
+      }
+    }
+  }
+
+  @Hook(
+      in = {WRITING_EVENTS, WRITING_STATE},
+      method = Hook.CONSTRUCTOR)
+  public static final class TypedPersist {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit() {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null) {
+        activation.beginWrite();
+      }
+    }
+  }
+
+  /** A typed actor stashes commands during a write, but takes a step for a death notice. */
+  @Hook(
+      in = {WRITING_EVENTS, WRITING_STATE, EVENTS + "Running$StoringSnapshot"},
+      method = "onMessage")
+  public static final class TypedPersisted {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter() {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null) {
+        activation.returnToWrite();
+      }
+    }
+  }
+
+  /** A command may be discarded from here on: the stash is full, or the actor is about to stop. */
+  @Hook(
+      in = {
+        EVENTS + "InternalProtocol$IncomingCommand",
+        STATE + "InternalProtocol$IncomingCommand"
+      },
+      method = Hook.CONSTRUCTOR)
+  public static final class Command {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit() {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null) {
+        activation.awaitHandler(true);
+      }
+    }
+  }
+
+  @Hook(
+      in = {EVENTS + "BehaviorSetup", STATE + "BehaviorSetup"},
+      method = "commandHandler")
+  public static final class CommandHandled {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter() {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null) {
+        activation.awaitHandler(false);
+      }
+    }
+  }
+}

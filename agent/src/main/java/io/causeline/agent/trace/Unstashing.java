@@ -1,0 +1,53 @@
+package io.causeline.agent.trace;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches the function with which an actor wraps what it unstashes. Its result is what may then be
+ * stashed again or go to dead letters, and so must be known as the message in hand.
+ */
+public final class Unstashing {
+  private static final String SCALA_FUNCTION = "scala.Function1";
+
+  private Unstashing() {}
+
+  /** A stand-in for the argument {@code wrap} of the buffer's method with this signature. */
+  public static Object watch(Object buffer, String signature, Object wrap)
+      throws ClassNotFoundException {
+    Class<?> type = wrap.getClass();
+    // The framework passes only the identity, or on a Java function that is watched already.
+    if (Framework.owns(type) || type.getName().startsWith("scala.$less$colon$less")) {
+      return wrap;
+    }
+    ClassLoader loader = buffer.getClass().getClassLoader();
+    Class<?> function =
+        signature.contains(SCALA_FUNCTION)
+            ? Class.forName(SCALA_FUNCTION, false, loader)
+            : Function.class;
+    return Proxy.newProxyInstance(
+        loader,
+        new Class<?>[] {function},
+        (proxy, method, arguments) -> {
+          try {
+            return noted(method.invoke(wrap, arguments));
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        });
+  }
+
+  private static @Nullable Object noted(@Nullable Object wrapped) {
+    try {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null && wrapped != null) {
+        activation.deliver(wrapped);
+      }
+    } catch (Throwable failure) {
+      Node.hookFailed(failure);
+    }
+    return wrapped;
+  }
+}
