@@ -92,6 +92,11 @@ final class App implements AutoCloseable {
     return "-javaagent:" + jar + "=monitors=" + monitors + ",name=" + name;
   }
 
+  /** The JVM options that give the framework a setting, whether it is Pekko or Akka. */
+  static List<String> setting(String belowRoot) {
+    return List.of("-Dpekko." + belowRoot, "-Dakka." + belowRoot);
+  }
+
   static String buildJar(String artifact) {
     return BUILD_JARS.stream().filter(jar -> jar.contains(artifact)).findFirst().orElseThrow();
   }

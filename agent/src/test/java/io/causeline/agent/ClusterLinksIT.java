@@ -6,17 +6,38 @@ import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** Compares the links of the remote and the sharded scenarios with the application's own log. */
 class ClusterLinksIT {
   @TestFactory
-  Stream<DynamicTest> twoSystemsInOneJvm() throws Exception {
+  Stream<DynamicTest> overTcp() throws Exception {
+    return twoSystemsInOneJvm(List.of());
+  }
+
+  @TestFactory
+  @EnabledIfSystemProperty(
+      named = "framework",
+      matches = ".+",
+      disabledReason = "only agent/matrix fetches Aeron")
+  Stream<DynamicTest> overAeron() throws Exception {
+    List<String> options = new ArrayList<>(App.setting("remote.artery.transport=aeron-udp"));
+    options.addAll(App.setting("remote.artery.advanced.aeron.idle-cpu-level=1"));
+    options.addAll(
+        List.of("--add-opens=java.base/sun.nio.ch=ALL-UNNAMED", "-Daeron.term.buffer.length=4m"));
+    return twoSystemsInOneJvm(options);
+  }
+
+  private static Stream<DynamicTest> twoSystemsInOneJvm(List<String> transport) throws Exception {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
-      App.Result result = App.run(List.of(App.agent(monitor, "cluster")), "ClusterApp");
+      List<String> options = new ArrayList<>(transport);
+      options.add(App.agent(monitor, "cluster"));
+      App.Result result = App.run(options, "ClusterApp");
       Records records = monitor.records();
       return Stream.concat(
           records.scenarioTests(result.log()),

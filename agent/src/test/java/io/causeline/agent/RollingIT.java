@@ -98,11 +98,7 @@ class RollingIT {
   void aPeerThatReturnsAfterAForgottenQuarantineIsNoticedAgain() throws Exception {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
       List<String> options = new ArrayList<>(List.of(App.agent(monitor, "a")));
-      for (String product : List.of("pekko", "akka")) {
-        options.add(
-            "-D%s.remote.artery.advanced.remove-quarantined-association-after=2s"
-                .formatted(product));
-      }
+      options.addAll(App.setting("remote.artery.advanced.remove-quarantined-association-after=2s"));
       App sender = member("a", "0", options, App.classPath());
       App receiver = member("b", "0", List.of(), App.classPath());
       String port = receiver.ask("await 0");
