@@ -21,6 +21,7 @@ public final class StartingApp {
       System.exit(0);
       return;
     }
+    System.out.println("futureFields " + CompletableFuture.class.getFields().length);
     ActorRef late = Doer.spawn(system, "late", Doer::answer);
     CoordinatedShutdown.get(system)
         .addTask(

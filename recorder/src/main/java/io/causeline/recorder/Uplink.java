@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,7 @@ final class Uplink {
   private final Dialer dialer;
   private final MonitorList monitors;
 
-  private @Nullable CompletableFuture<InetSocketAddress> lookUp;
+  private @Nullable Future<InetSocketAddress> lookUp;
   private @Nullable Connection connection;
   private boolean readable;
   private boolean welcomed;
@@ -143,7 +143,7 @@ final class Uplink {
       lookUp = dialer.lookUp(monitors.current());
     }
     if (lookUp != null && lookUp.isDone()) {
-      connection = dialer.connect(lookUp.join(), this);
+      connection = dialer.connect(lookUp, this);
       lookUp = null;
       Identity own = source.identity();
       connection.send(
