@@ -6,17 +6,17 @@ import org.jspecify.annotations.Nullable;
  * A cache by class, with no lock. Writers copy it, so a race can lose an entry, which is then made
  * again. Unlike a {@link ClassValue}, it leaves nothing behind in the application's classes.
  */
-final class ClassTable<V> {
+public final class ClassTable<V> {
   /** Each class, then its value. Never more than half full. */
   private volatile @Nullable Object[] entries = new Object[2];
 
   @SuppressWarnings("unchecked")
-  @Nullable V get(Class<?> type) {
+  public @Nullable V get(Class<?> type) {
     Object[] table = entries;
     return (V) table[slot(table, type) + 1];
   }
 
-  V put(Class<?> type, V value) {
+  public V put(Class<?> type, V value) {
     Object[] old = entries;
     int count = 1;
     for (int at = 0; at < old.length; at += 2) {
@@ -34,6 +34,10 @@ final class ClassTable<V> {
     table[slot + 1] = value;
     entries = table;
     return value;
+  }
+
+  public void clear() {
+    entries = new Object[2];
   }
 
   private static int slot(@Nullable Object[] table, Object type) {

@@ -1,6 +1,7 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.ProbeRunner;
+import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
@@ -42,6 +43,7 @@ public final class SystemHooks {
         Node.blind("classic remoting is not covered, only Artery");
       }
       if (CHECKED.add(system.getClass())) {
+        ClassFacts.forgetAll();
         String product = system.getClass().getName().startsWith("akka.") ? "Akka " : "Pekko ";
         String version = product + Reflect.call(system, "settings", "ConfigVersion");
         if (KNOWN.matcher(version).matches()) {

@@ -43,28 +43,7 @@ public final class Authors {
 
   private static final Layer DATA = new Layer(null, List.of());
 
-  private static final ClassValue<Layer> LAYERS =
-      new ClassValue<>() {
-        @Override
-        protected Layer computeValue(Class<?> type) {
-          String name = Framework.nameOf(type);
-          boolean wraps =
-              Framework.isPlatform(type.getName())
-                  || (Framework.startsWithAny(name, WRAPPING)
-                      && !Framework.startsWithAny(name, NOT_WRAPPING));
-          if (!isCode(type)) {
-            return DATA;
-          }
-          if (wraps) {
-            return new Layer(null, innerFields(type));
-          }
-          // Scala inlines a wrapper's lambda into its callers, such as sharding and singletons.
-          boolean inlined =
-              type.isHidden() && !name.isEmpty() && !Framework.startsWithAny(name, NOT_WRAPPING);
-          List<Field> inner = inlined ? innerFields(type) : List.of();
-          return new Layer(host(type), inner.stream().filter(Authors::holdsBehavior).toList());
-        }
-      };
+  private static final ClassFacts<Layer> LAYERS = ClassFacts.from(Authors::layerOf);
 
   private Authors() {}
 
@@ -154,5 +133,24 @@ public final class Authors {
     } catch (ClassNotFoundException e) {
       return type;
     }
+  }
+
+  private static Layer layerOf(Class<?> type) {
+    String name = Framework.nameOf(type);
+    boolean wraps =
+        Framework.isPlatform(type.getName())
+            || (Framework.startsWithAny(name, WRAPPING)
+                && !Framework.startsWithAny(name, NOT_WRAPPING));
+    if (!isCode(type)) {
+      return DATA;
+    }
+    if (wraps) {
+      return new Layer(null, innerFields(type));
+    }
+    // Scala inlines a wrapper's lambda into its callers, such as sharding and singletons.
+    boolean inlined =
+        type.isHidden() && !name.isEmpty() && !Framework.startsWithAny(name, NOT_WRAPPING);
+    List<Field> inner = inlined ? innerFields(type) : List.of();
+    return new Layer(host(type), inner.stream().filter(Authors::holdsBehavior).toList());
   }
 }

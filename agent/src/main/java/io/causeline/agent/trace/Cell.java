@@ -36,13 +36,8 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
 
   private record Traits(Role role, boolean stashes) {}
 
-  private static final ClassValue<Traits> TRAITS =
-      new ClassValue<>() {
-        @Override
-        protected Traits computeValue(Class<?> type) {
-          return new Traits(roleOf(type), Framework.isA(type, "actor.StashSupport"));
-        }
-      };
+  private static final ClassFacts<Traits> TRAITS =
+      ClassFacts.from(type -> new Traits(roleOf(type), Framework.isA(type, "actor.StashSupport")));
 
   private final Object self;
 

@@ -12,15 +12,7 @@ public final class Firing implements Runnable {
       List.of("actor.SchedulerTask", "actor.Scheduler$TaskRunOnClose");
 
   /** The interfaces of a task that its scheduler looks for, and that a wrapper must not hide. */
-  private static final ClassValue<Class<?>[]> MARKERS_OF =
-      new ClassValue<>() {
-        @Override
-        protected Class<?>[] computeValue(Class<?> type) {
-          Set<Class<?>> found = new LinkedHashSet<>();
-          collectMarkers(type, found);
-          return found.toArray(new Class<?>[0]);
-        }
-      };
+  private static final ClassFacts<Class<?>[]> MARKERS_OF = ClassFacts.from(Firing::markersOf);
 
   private final Continuation continuation;
   private final Runnable task;
@@ -84,5 +76,11 @@ public final class Firing implements Runnable {
     if (type.getSuperclass() != null) {
       collectMarkers(type.getSuperclass(), found);
     }
+  }
+
+  private static Class<?>[] markersOf(Class<?> type) {
+    Set<Class<?>> found = new LinkedHashSet<>();
+    collectMarkers(type, found);
+    return found.toArray(new Class<?>[0]);
   }
 }

@@ -9,19 +9,7 @@ public final class Framework {
   /** The probe's actors and messages count as the framework's, so they leave no record. */
   private static final String PROBE = "io.causeline.probe.";
 
-  private static final ClassValue<String> NAMES =
-      new ClassValue<>() {
-        @Override
-        protected String computeValue(Class<?> type) {
-          String name = type.getName();
-          for (String root : ROOTS) {
-            if (name.startsWith(root)) {
-              return name.substring(root.length());
-            }
-          }
-          return name.startsWith(PROBE) ? name : "";
-        }
-      };
+  private static final ClassFacts<String> NAMES = ClassFacts.from(Framework::belowRoot);
 
   private Framework() {}
 
@@ -64,5 +52,15 @@ public final class Framework {
       }
     }
     return false;
+  }
+
+  private static String belowRoot(Class<?> type) {
+    String name = type.getName();
+    for (String root : ROOTS) {
+      if (name.startsWith(root)) {
+        return name.substring(root.length());
+      }
+    }
+    return name.startsWith(PROBE) ? name : "";
   }
 }

@@ -94,19 +94,7 @@ public final class Messages {
 
   private record Type(Kind kind, @Nullable Field content) {}
 
-  private static final ClassValue<Type> TYPES =
-      new ClassValue<>() {
-        @Override
-        protected Type computeValue(Class<?> type) {
-          Kind kind = classify(type);
-          boolean holds =
-              switch (kind) {
-                case WRAPPER, ADAPTER, SELECTION, TIMER, UNDELIVERED -> true;
-                default -> isSuccess(type);
-              };
-          return new Type(kind, holds ? contentField(type) : null);
-        }
-      };
+  private static final ClassFacts<Type> TYPES = ClassFacts.from(Messages::typeOf);
 
   private Messages() {}
 
@@ -208,5 +196,15 @@ public final class Messages {
       }
     }
     return null;
+  }
+
+  private static Type typeOf(Class<?> type) {
+    Kind kind = classify(type);
+    boolean holds =
+        switch (kind) {
+          case WRAPPER, ADAPTER, SELECTION, TIMER, UNDELIVERED -> true;
+          default -> isSuccess(type);
+        };
+    return new Type(kind, holds ? contentField(type) : null);
   }
 }

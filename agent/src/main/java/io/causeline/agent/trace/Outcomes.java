@@ -25,20 +25,7 @@ public final class Outcomes {
 
   private record Access(@Nullable AtomicReferenceFieldUpdater<Object, @Nullable Object> field) {}
 
-  private static final ClassValue<Access> ACCESS =
-      new ClassValue<>() {
-        @Override
-        @SuppressWarnings("unchecked")
-        protected Access computeValue(Class<?> type) {
-          try {
-            Class<Object> declaring = (Class<Object>) type.getField(FIELD).getDeclaringClass();
-            return new Access(
-                AtomicReferenceFieldUpdater.newUpdater(declaring, Object.class, FIELD));
-          } catch (NoSuchFieldException e) {
-            return new Access(null);
-          }
-        }
-      };
+  private static final ClassFacts<Access> ACCESS = ClassFacts.from(Outcomes::accessTo);
 
   /** For the JDK's futures, when their class was loaded too early to be given the field. */
   private static final List<Map<Object, @Nullable Object>> TABLES =
@@ -127,5 +114,15 @@ public final class Outcomes {
 
   private static Map<Object, @Nullable Object> table(Object future) {
     return TABLES.get(System.identityHashCode(future) & (TABLES.size() - 1));
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Access accessTo(Class<?> type) {
+    try {
+      Class<Object> declaring = (Class<Object>) type.getField(FIELD).getDeclaringClass();
+      return new Access(AtomicReferenceFieldUpdater.newUpdater(declaring, Object.class, FIELD));
+    } catch (NoSuchFieldException e) {
+      return new Access(null);
+    }
   }
 }

@@ -9,13 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the framework's objects by name, since the hooks are compiled against no version of it. */
 public final class Reflect {
-  private static final ClassValue<Map<String, Method>> GETTERS =
-      new ClassValue<>() {
-        @Override
-        protected Map<String, Method> computeValue(Class<?> type) {
-          return new ConcurrentHashMap<>();
-        }
-      };
+  private static final ClassFacts<Map<String, Method>> GETTERS =
+      ClassFacts.from(type -> new ConcurrentHashMap<>());
 
   private Reflect() {}
 

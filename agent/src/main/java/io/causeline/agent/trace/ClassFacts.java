@@ -1,0 +1,37 @@
+package io.causeline.agent.trace;
+
+import io.causeline.recorder.ClassTable;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+
+/**
+ * Something that is worked out once for each class. A {@link ClassValue} would do, but its look-up
+ * is a chain of five loads, which miss the cache on a core that has just woken.
+ */
+public final class ClassFacts<V> {
+  private static final List<ClassFacts<?>> ALL = new CopyOnWriteArrayList<>();
+
+  private final ClassTable<V> known = new ClassTable<>();
+  private final Function<Class<?>, V> workOut;
+
+  private ClassFacts(Function<Class<?>, V> workOut) {
+    this.workOut = workOut;
+  }
+
+  static <V> ClassFacts<V> from(Function<Class<?>, V> workOut) {
+    ClassFacts<V> facts = new ClassFacts<>(workOut);
+    ALL.add(facts);
+    return facts;
+  }
+
+  /** Lets go of every class, so that an application that was deployed earlier can be unloaded. */
+  public static void forgetAll() {
+    ALL.forEach(facts -> facts.known.clear());
+  }
+
+  V get(Class<?> type) {
+    V fact = known.get(type);
+    return fact != null ? fact : known.put(type, workOut.apply(type));
+  }
+}
