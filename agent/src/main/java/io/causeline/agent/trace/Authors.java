@@ -45,6 +45,8 @@ public final class Authors {
 
   private static final ClassFacts<Layer> LAYERS = ClassFacts.from(Authors::layerOf);
 
+  private static final ClassFacts<Class<?>> NAMED = ClassFacts.from(Authors::findNamed);
+
   private Authors() {}
 
   /** Null if there is nothing inside but the framework's and the platform's wrappers. */
@@ -118,6 +120,10 @@ public final class Authors {
 
   /** The class itself, or for an anonymous one, the application's class that stands for it. */
   static Class<?> named(Class<?> type) {
+    return NAMED.get(type);
+  }
+
+  private static Class<?> findNamed(Class<?> type) {
     if (!type.isAnonymousClass()) {
       return type;
     }

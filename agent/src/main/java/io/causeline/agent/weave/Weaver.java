@@ -120,7 +120,10 @@ public final class Weaver implements ClassFileTransformer {
       }
       for (Site site : target.sites()) {
         if (!type.getDeclaredMethods().filter(site).isEmpty()) {
-          builder = builder.visit(site.advice().on(site)).visit(site.witness().on(site));
+          builder = builder.visit(site.advice().on(site));
+          if (site.hook().probed() != Hook.Probed.NO) {
+            builder = builder.visit(site.witness().on(site));
+          }
         } else if (!site.hook().optional()) {
           Node.blind(name + " has no method " + String.join(" or ", site.hook().method()));
         }
