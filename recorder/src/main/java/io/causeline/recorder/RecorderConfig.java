@@ -1,6 +1,7 @@
 package io.causeline.recorder;
 
 import io.causeline.wire.protocol.Credentials;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ public record RecorderConfig(
   private static final int NAME_MAX = 200;
   private static final int SPOOL_BYTES_MIN = 256 << 10;
   private static final long ROOMY_HEAP_BYTES = 240L << 20;
+  private static final Path KERNEL_HOST_NAME = Path.of("/proc/sys/kernel/hostname");
   private static final List<String> OPTIONS =
       List.of("monitors", "name", "credentials", "hash-key", "spool", "spool-mb");
 
@@ -117,9 +119,18 @@ public record RecorderConfig(
         name, monitors, credentials, hashKey, spoolFolder, ringRecords, spoolBytes, micros);
   }
 
-  /** Asking the network for this host's name could hold up the application's start. */
   private static String defaultName() {
-    return System.getenv().getOrDefault("HOSTNAME", "jvm") + "-" + ProcessHandle.current().pid();
+    return hostName() + "-" + ProcessHandle.current().pid();
+  }
+
+  /** Asking the network could hold up the application's start, and only containers set HOSTNAME. */
+  private static String hostName() {
+    String exported = System.getenv("HOSTNAME");
+    try {
+      return exported != null ? exported : Files.readAllLines(KERNEL_HOST_NAME).get(0);
+    } catch (IOException notLinux) {
+      return "jvm";
+    }
   }
 
   private static @Nullable Path path(@Nullable String text) {

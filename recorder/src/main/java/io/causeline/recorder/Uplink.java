@@ -292,6 +292,7 @@ final class Uplink {
     boolean misconfigured = cause instanceof ProtocolException || cause instanceof SSLException;
     if (!warned && (misconfigured || allFailed())) {
       warned = true;
+      boolean mayLackTls = cause instanceof EOFException && dialer.credentials() == null;
       String who = source.identity().name();
       Log.warn(
           who
@@ -299,6 +300,7 @@ final class Uplink {
               + monitors.current()
               + ": "
               + cause.getMessage()
+              + (mayLackTls ? " (if it uses TLS, give the agent credentials=FOLDER)" : "")
               + ". The application runs on, and the agent keeps trying");
     }
     if (monitors.isHome()) {

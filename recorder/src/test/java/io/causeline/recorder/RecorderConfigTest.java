@@ -5,10 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RecorderConfigTest {
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theDefaultNameTellsMachinesApart() {
+    assertThat(RecorderConfig.parse("monitors=a:1").name())
+        .doesNotStartWith("jvm-")
+        .endsWith("-" + ProcessHandle.current().pid());
+  }
+
   @Test
   void readsOptionsAsPeopleTypeThem() {
     RecorderConfig config =
