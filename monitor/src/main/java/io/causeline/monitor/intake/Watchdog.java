@@ -37,7 +37,7 @@ public final class Watchdog {
   private static final long OVERDUE_MICROS = 8_500_000;
 
   /** A gap reaches this much further than it must, so that it need not be stated again at once. */
-  private static final long AHEAD_MICROS = 1_500_000;
+  private static final long AHEAD_MICROS = 500_000;
 
   /** More than the clocks' error. */
   private static final long MARGIN_MICROS = 250_000;
