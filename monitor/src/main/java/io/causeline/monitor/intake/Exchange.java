@@ -154,6 +154,7 @@ public final class Exchange {
 
   private void serve(String peer, PeerMessage.Fetch fetch) {
     NodeLog node = around.log().find(fetch.node());
+    long checked = around.ledger().view().overallCheckedThrough();
     long firstSent = fetch.to();
     long at = fetch.from();
     for (int sent = 0; node != null && sent < SERVE_BYTES; ) {
@@ -168,8 +169,14 @@ public final class Exchange {
         around.counters().add(Count.BATCHES_SERVED);
         sent += batch.length;
         firstSent = Math.min(firstSent, entry.number());
+      } else if (entry.watermark() >= Math.max(fetch.notBefore(), checked)) {
+        // It left memory unwritten, and its agent may still have it.
+        around.log().forget(node, entry);
+        break;
       }
     }
+    // The peer gives up what comes before, so that must not include what is still awaited here.
+    firstSent = node == null ? firstSent : Math.min(firstSent, node.next());
     around.links().send(peer, new PeerMessage.Served(fetch.node(), fetch.from(), firstSent));
   }
 
