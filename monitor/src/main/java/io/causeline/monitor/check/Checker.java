@@ -74,8 +74,12 @@ public final class Checker {
     /** How far behind the other monitors it began. */
     final long replay;
 
+    /** The partitions whose checkpoints it begins early enough for. */
+    final long replayedFor;
+
     Run(View view) {
-      feed = new Feed(around.log(), replayStart(view, engine.stepLogMicros()));
+      replayedFor = worthRestoring(view);
+      feed = new Feed(around.log(), replayStart(view, replayedFor, engine.stepLogMicros()));
       replay = view.overallCheckedThrough() - feed.from();
       engine.roster(view.roster(), 0);
       engine.startsAfter(feed.from());
@@ -160,7 +164,8 @@ public final class Checker {
               current.overload.shedding(),
               behind,
               logHasAll,
-              peers.justPaused());
+              peers.justPaused(),
+              current.replayedFor);
       current.partitions.arrange(peers.members(), own, standings, situation, view, now);
     }
     relieve(current, Load.of(around, publish(current, view, ready), view, ready, now));
@@ -240,29 +245,36 @@ public final class Checker {
     }
   }
 
+  /** The partitions of which no peer has a copy, or a much later checkpoint than this monitor. */
+  private long worthRestoring(View view) {
+    long worth = 0;
+    long[] times = checkpoints.times();
+    for (int partition = 0; partition < times.length; partition++) {
+      boolean best = Checkpointer.isRecent(times[partition], view.checkedThrough().get(partition));
+      for (Peer peer : peers.live()) {
+        Standing other = peer.standing();
+        best &=
+            !other.holds(partition)
+                && !Checkpointer.isOutdated(times[partition], other.checkpoints()[partition]);
+      }
+      worth |= best ? 1L << partition : 0;
+    }
+    return worth;
+  }
+
   /**
    * Where a new engine begins. A snapshot leans on the step log of the engine that made it, so the
    * new one reads a whole step log's worth before each snapshot that it may take on.
    */
-  private long replayStart(View view, long stepLogMicrosMax) {
-    long checked = view.overallCheckedThrough();
-    long heldElsewhere = 0;
+  private long replayStart(View view, long restored, long stepLogMicrosMax) {
     long stepLogMicros = 0;
     for (Peer peer : peers.live()) {
-      heldElsewhere |= peer.standing().held();
       stepLogMicros = Math.max(stepLogMicros, peer.standing().stepLogMicros());
     }
-    long start = checked;
+    long start = view.overallCheckedThrough();
     long[] times = checkpoints.times();
     for (int partition = 0; partition < times.length; partition++) {
-      int at = partition;
-      boolean outdated =
-          peers.live().stream().anyMatch(it -> it.standing().checkpoints()[at] > times[at]);
-      if (Partitions.isRecent(times[at], checked)
-          && !outdated
-          && !Standing.has(heldElsewhere, at)) {
-        start = Math.min(start, times[partition]);
-      }
+      start = Standing.has(restored, partition) ? Math.min(start, times[partition]) : start;
     }
     return Math.max(notBefore, start - (stepLogMicros > 0 ? stepLogMicros : stepLogMicrosMax));
   }

@@ -13,6 +13,9 @@ public interface Checkpoints {
   /** Null if it is missing, damaged, or another cluster's. */
   byte @Nullable [] load(long cluster, int partition);
 
+  /** Whether the disk has time for a checkpoint that could be done without. */
+  boolean idle();
+
   /** Saves in the background. If the disk is slow or full, the older checkpoint stays. */
   void save(long cluster, int partition, long time, byte[] snapshot);
 }

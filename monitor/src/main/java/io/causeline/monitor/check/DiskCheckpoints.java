@@ -24,10 +24,17 @@ import org.jspecify.annotations.Nullable;
 public final class DiskCheckpoints implements Checkpoints {
   private static final int FORMAT = 0x434c4301;
 
+  /**
+   * Optional checkpoints take at most a tenth of the time, so a slow disk is left to the ledger.
+   */
+  private static final int REST_PER_WRITE = 9;
+
   private final Path folder;
   private final Executor writer;
   private final Counters counters;
   private final long[] times = new long[Keys.PARTITIONS];
+  private volatile boolean writing;
+  private volatile long restsUntil = System.nanoTime();
 
   /** {@code writer} runs one task at a time, and may drop tasks when it is behind. */
   public DiskCheckpoints(Path folder, Executor writer, Counters counters) throws IOException {
@@ -72,14 +79,25 @@ public final class DiskCheckpoints implements Checkpoints {
   }
 
   @Override
+  public boolean idle() {
+    return !writing && System.nanoTime() - restsUntil >= 0;
+  }
+
+  @Override
   public void save(long cluster, int partition, long time, byte[] snapshot) {
     writer.execute(
         () -> {
+          long began = System.nanoTime();
+          writing = true;
           try {
             write(cluster, partition, time, snapshot);
             setTime(partition, time);
           } catch (IOException e) {
             counters.warn(Count.DISK_ERRORS, "cannot save " + path(partition) + ": " + e);
+          } finally {
+            long now = System.nanoTime();
+            restsUntil = now + REST_PER_WRITE * (now - began);
+            writing = false;
           }
         });
   }

@@ -43,9 +43,15 @@ final class Holdings {
    * @param behind it acts and lags, so that taking on a partition must wait
    * @param logHasAll it has every record since the cluster began, and so needs no snapshot
    * @param justPaused peers may seem dead only because it could not hear them
+   * @param replayedFor the partitions whose checkpoints its replay began early enough for
    */
   record Situation(
-      int capacity, boolean shedding, boolean behind, boolean logHasAll, boolean justPaused) {}
+      int capacity,
+      boolean shedding,
+      boolean behind,
+      boolean logHasAll,
+      boolean justPaused,
+      long replayedFor) {}
 
   /** The choices. Those that adopt are in order of preference. */
   enum Kind {
@@ -109,9 +115,8 @@ final class Holdings {
       return Move.of(Kind.START_FROM_LOG);
     }
     if (best != null) {
-      long ahead = own.position() - best.position();
-      // A snapshot leans on two thirds of a step log before it, which must still be here.
-      boolean near = ahead >= -NEAR_MICROS && (ahead < own.stepLogMicros() / 3 || !best.able());
+      boolean near =
+          canTakeOn(own, best.position()) || (own.position() > best.position() && !best.able());
       boolean free = wanted && !situation.behind();
       boolean standsIn =
           unattendedFor >= STAND_IN_MICROS && self.equals(standIn(partition, placement, live, now));
@@ -119,23 +124,33 @@ final class Holdings {
           ? new Move(Kind.FETCH, source)
           : Move.of(Kind.NONE);
     }
+    long checkpoint = usableCheckpoint(own, partition, checkedThrough);
+    // The first holder whose replay gets there restores it, so that a slow one holds nobody up.
+    if (placed && Standing.has(situation.replayedFor(), partition) && canTakeOn(own, checkpoint)) {
+      return Move.of(Kind.RESTORE_CHECKPOINT);
+    }
     boolean hasRoom = situation.capacity() > Long.bitCount(own.acting());
     boolean waited =
         hasRoom
             ? unheldFor >= WAIT_MICROS || live.keySet().containsAll(holders)
             : unheldFor >= OVERLOADED_WAIT_MICROS;
-    if (!waited || !self.equals(rescuer(partition, placement, live))) {
+    if (!waited || !self.equals(rescuer(partition, placement, live, checkedThrough))) {
       return Move.of(Kind.NONE);
     }
-    long checkpoint = own.checkpoints()[partition];
     // One from an earlier turn at acting must not get ahead of a better one that is unheard.
     boolean latest =
-        Partitions.isRecent(checkpoint, checkedThrough)
+        Checkpointer.isRecent(checkpoint, checkedThrough)
             || (checkpoint > 0 && live.keySet().containsAll(placement.members()));
     if (own.position() < (latest ? checkpoint : checkedThrough) - NEAR_MICROS) {
       return Move.of(Kind.NONE);
     }
     return Move.of(checkpoint > 0 ? Kind.RESTORE_CHECKPOINT : Kind.START_FROM_LOG);
+  }
+
+  /** A snapshot leans on two thirds of a step log before it, which must still be here. */
+  private static boolean canTakeOn(Standing own, long snapshotTime) {
+    long ahead = own.position() - snapshotTime;
+    return ahead >= -NEAR_MICROS && ahead < own.stepLogMicros() / 3;
   }
 
   /**
@@ -162,16 +177,22 @@ final class Holdings {
   }
 
   /** Who brings back a partition that no live monitor holds: the one with the latest checkpoint. */
-  private String rescuer(int partition, Placement placement, Map<String, Standing> live) {
+  private String rescuer(
+      int partition, Placement placement, Map<String, Standing> live, long checkedThrough) {
     String best = self;
     long bestTime = -1;
     for (String name : placement.order(partition)) {
       Standing standing = live.get(name);
-      if (standing != null && standing.checkpoints()[partition] > bestTime) {
+      if (standing != null && usableCheckpoint(standing, partition, checkedThrough) > bestTime) {
         best = name;
-        bestTime = standing.checkpoints()[partition];
+        bestTime = usableCheckpoint(standing, partition, checkedThrough);
       }
     }
     return best;
+  }
+
+  private static long usableCheckpoint(Standing standing, int partition, long checkedThrough) {
+    long time = standing.checkpoints()[partition];
+    return Checkpointer.isUsable(time, checkedThrough) ? time : 0;
   }
 }

@@ -7,7 +7,6 @@ import io.causeline.monitor.peer.PeerMessage.SnapshotPart;
 import io.causeline.monitor.peer.PeerMessage.SnapshotWanted;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.wire.Keys;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -15,16 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out, on one engine, what {@link Holdings}, {@link Takeover} and {@link Overload} say. */
 final class Partitions {
-  private static final long CHECKPOINT_MICROS = 30_000_000;
 
   /** If room is short though the disk works, a fresh copy soon forgets too. */
   private static final long RENEW_MICROS = 60_000_000;
 
-  private static final int UNSAVED_MAX = 8;
+  private static final long CURRENT_MICROS = 500_000;
 
   private final String self;
   private final Engine engine;
   private final Checkpoints checkpoints;
+  private final Checkpointer checkpointer;
   private final Holdings holdings;
   private final Takeover takeover;
   private final Transfers transfers;
@@ -37,24 +36,16 @@ final class Partitions {
   private long acted;
 
   private final long[] renewedAt = new long[Keys.PARTITIONS];
-  private long checkpointTurn;
-  private final ArrayDeque<Checkpoint> unsaved = new ArrayDeque<>();
-
-  private record Checkpoint(int partition, long time, byte[] snapshot) {}
 
   Partitions(Surroundings around, Engine engine, Checkpoints checkpoints) {
     self = around.peers().self();
     this.engine = engine;
     this.checkpoints = checkpoints;
+    checkpointer = new Checkpointer(engine, checkpoints);
     holdings = new Holdings(self);
     takeover = new Takeover(self);
     transfers = new Transfers(around.links());
     placement = new Placement(around.peers().members());
-  }
-
-  /** Whether a checkpoint is from one of the last two turns. */
-  static boolean isRecent(long checkpoint, long checkedThrough) {
-    return checkpoint > 0 && checkpoint > checkedThrough - 2 * CHECKPOINT_MICROS;
   }
 
   long held() {
@@ -171,22 +162,12 @@ final class Partitions {
     }
   }
 
-  /** Saves the partitions that this monitor checks, one at a time, so that no pause is long. */
   void checkpoint(View view, long position, long now) {
-    // A snapshot lacks the matches that were judged. Saved before their reports, it would be a gap.
-    while (!unsaved.isEmpty()
-        && view.checkedThrough().get(unsaved.element().partition()) >= unsaved.element().time()) {
-      Checkpoint due = unsaved.remove();
-      checkpoints.save(view.clusterId(), due.partition(), due.time(), due.snapshot());
+    long optional = now - position < CURRENT_MICROS ? held & ~shed : 0;
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      optional &= engine.forgot(partition) ? ~(1L << partition) : -1L;
     }
-    long turn = now / (CHECKPOINT_MICROS / Keys.PARTITIONS);
-    int partition = (int) (turn % Keys.PARTITIONS);
-    if (turn != checkpointTurn
-        && Standing.has(acting & ~shed, partition)
-        && unsaved.size() < UNSAVED_MAX) {
-      unsaved.add(new Checkpoint(partition, position, engine.export(partition)));
-    }
-    checkpointTurn = turn;
+    checkpointer.tick(acting & ~shed, optional, view, position, now);
   }
 
   void received(String peer, PeerMessage message, View view, long now) {

@@ -74,6 +74,16 @@ class TakeoverTest {
   }
 
   @Test
+  void aCheckpointThatIsAheadOfTheLedgerIsNotRestored() {
+    Standing own = standing(0, 0, 0);
+    own.checkpoints()[0] = START + SECOND;
+    move(own, Map.of(), 60);
+    now += 3 * SECOND;
+
+    assertThat(move(own, Map.of(), 60)).isEqualTo(Kind.START_FROM_LOG);
+  }
+
+  @Test
   void noSnapshotIsFetchedThatLeansOnRecordsWhichHaveExpiredHere() {
     Standing own = standing(0, 0, 0);
 
@@ -96,7 +106,7 @@ class TakeoverTest {
   private Kind move(Standing own, Map<String, Standing> others, int capacity) {
     Map<String, Standing> live = new HashMap<>(others);
     live.put(SECOND_IN_LINE, own);
-    var situation = new Holdings.Situation(capacity, false, false, false, false);
+    var situation = new Holdings.Situation(capacity, false, false, false, false, 0);
     return holdings.decide(0, PLACEMENT, own, live, situation, true, START, now).kind();
   }
 

@@ -41,6 +41,23 @@ final class Faults {
     }
   }
 
+  /** All die and return together. Two have lost their disks, or are very slow for a while. */
+  void restartAll(long lasting, long slowFor) {
+    tell("all monitors are killed", lasting);
+    world.monitors.forEach(SimMonitor::kill);
+    timeline.after(lasting, () -> world.monitors.forEach(SimMonitor::start));
+    List<SimMonitor> left = new ArrayList<>(world.monitors);
+    for (int struck = 0; struck < 2; struck++) {
+      SimMonitor victim = left.remove(dice.below(left.size()));
+      if (dice.chance(0.5)) {
+        tell(victim.name + " is wiped", 0);
+        victim.disk = new SimDisk();
+      } else {
+        slowDown(victim, lasting + slowFor);
+      }
+    }
+  }
+
   /** Makes every monitor too slow for the load. */
   void overload(long lasting) {
     long cost = dice.between(10_000, 120_000);
@@ -134,14 +151,17 @@ final class Faults {
               lasting,
               it -> it.disk.setFull(true),
               it -> it.disk.setFull(false));
-      default ->
-          during(
-              victim,
-              "is very slow",
-              lasting,
-              it -> it.microsPerMessage = 100_000,
-              it -> it.microsPerMessage = 0);
+      default -> slowDown(victim, lasting);
     }
+  }
+
+  private void slowDown(SimMonitor victim, long lasting) {
+    during(
+        victim,
+        "is very slow",
+        lasting,
+        it -> it.microsPerMessage = 100_000,
+        it -> it.microsPerMessage = 0);
   }
 
   private void cutOff(SimMonitor victim, String what, long lasting, boolean out, boolean in) {

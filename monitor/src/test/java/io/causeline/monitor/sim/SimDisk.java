@@ -71,6 +71,11 @@ public final class SimDisk implements SegmentFiles, Checkpoints {
   }
 
   @Override
+  public boolean idle() {
+    return true;
+  }
+
+  @Override
   public void save(long cluster, int partition, long time, byte[] snapshot) {
     if (!full) {
       times[partition] = time;

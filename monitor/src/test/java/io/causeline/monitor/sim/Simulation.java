@@ -20,6 +20,7 @@ final class Simulation {
   private static final long PROMISE = 10 * SECOND;
   private static final long FAULT_MAX = 14 * SECOND;
   private static final long BURST = 30 * SECOND;
+  private static final long CHECKPOINT_ROUND = 15 * SECOND;
 
   /** The kinds of run. */
   enum Scenario {
@@ -36,7 +37,9 @@ final class Simulation {
     /** Nodes return to monitors that have no time for their backlog: it must not last. */
     BACKLOG,
     /** Two monitors have no room for their partitions' state for a while: no gap. */
-    FULL_DISKS
+    FULL_DISKS,
+    /** All monitors restart, two of them wiped or very slow: no gap. */
+    RESTART
   }
 
   /** What came of a run. The same seed gives an equal one. */
@@ -101,7 +104,14 @@ final class Simulation {
     }
     long mendedAt = timeline.now();
     world.lossRate = 0;
-    pass(PROMISE + (scenario == Scenario.BACKLOG || scenario == Scenario.BURST ? 8 : 2) * SECOND);
+    pass(
+        PROMISE
+            + (scenario == Scenario.BACKLOG
+                        || scenario == Scenario.BURST
+                        || scenario == Scenario.RESTART
+                    ? 8
+                    : 2)
+                * SECOND);
     booking = false;
     checkSettled(mendedAt);
     return new Outcome(
@@ -111,6 +121,10 @@ final class Simulation {
         world.oracle.longestWait);
   }
 
+  private boolean losesMajority() {
+    return scenario == Scenario.DISASTER || scenario == Scenario.RESTART;
+  }
+
   private boolean book() {
     world.workload.book();
     return booking;
@@ -118,7 +132,7 @@ final class Simulation {
 
   private void strike() {
     long lasting = world.faultDice.between(SECOND, FAULT_MAX);
-    if (scenario != Scenario.DISASTER) {
+    if (!losesMajority()) {
       timeline.after(world.faultDice.between(0, lasting), faults::everydayChange);
     }
     switch (scenario) {
@@ -137,6 +151,12 @@ final class Simulation {
       case FULL_DISKS -> {
         lasting = FAULT_MAX;
         faults.fillDisks(lasting);
+      }
+      case RESTART -> {
+        pass(CHECKPOINT_ROUND);
+        // A longer backlog overflows the simulated log's small memory, which may cost a gap.
+        lasting = Math.min(lasting, 6 * SECOND);
+        faults.restartAll(lasting, PROMISE);
       }
       case BURST -> burst();
       case BACKLOG -> faults.backlog(lasting);
@@ -178,10 +198,12 @@ final class Simulation {
     if (scenario != Scenario.BACKLOG) {
       assertThat(allHoldTheirShare()).as("three current copies of each partition").isTrue();
     }
-    if (scenario == Scenario.TWO_MONITORS || scenario == Scenario.FULL_DISKS) {
+    if (scenario == Scenario.TWO_MONITORS
+        || scenario == Scenario.FULL_DISKS
+        || scenario == Scenario.RESTART) {
       assertThat(world.ledger.gaps.keySet()).as("gaps").isEmpty();
     }
-    if (scenario != Scenario.DISASTER) {
+    if (!losesMajority()) {
       assertThat(world.oracle.longestWait).as("longest wait").isLessThan(PROMISE);
       assertThat(world.oracle.longestLag).as("checkedThrough's lag").isLessThan(PROMISE);
     }
