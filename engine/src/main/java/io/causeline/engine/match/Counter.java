@@ -10,14 +10,11 @@ import io.causeline.engine.order.Answer;
 import io.causeline.engine.order.Causes;
 import io.causeline.engine.order.Search;
 import io.causeline.engine.state.Cells;
-import io.causeline.rules.ActorPattern;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -92,32 +89,6 @@ final class Counter {
       ruling.looksMatched = doubtsOnlyUnseen;
     }
     return false;
-  }
-
-  /** The events that match the clause's pattern in any order, until a report stops growing. */
-  LongArrayList matching(Trial trial, long settledAt) {
-    LongArrayList records = new LongArrayList();
-    for (int cell = 0; cell < view.cells.size(); cell++) {
-      Fact fact =
-          view.isOf(cell, trial.check.target)
-                  && view.cells.record(cell) != trial.record
-                  && view.cells.clock(cell) - Partition.GROWTH_MICROS <= settledAt
-              ? view.fact(cell)
-              : null;
-      if (fact != null) {
-        long record = fact.vertex().id;
-        routes.forEachMatch(
-            fact,
-            trial.check.target,
-            trial.bindings(),
-            (answer, bindings) -> {
-              if (answer == Answer.YES && (records.isEmpty() || records.topLong() != record)) {
-                records.add(record);
-              }
-            });
-      }
-    }
-    return records;
   }
 
   /** Lists the events in the window, nearest to the trigger first. */
@@ -219,7 +190,9 @@ final class Counter {
     long earlier = clause.relation().backward() ? record : trial.record;
     long later = clause.relation().backward() ? trial.record : record;
     Predicate<Vertex> through =
-        clause.through().isEmpty() ? null : on -> isAmong(on, clause.through(), bindings);
+        clause.through().isEmpty()
+            ? null
+            : on -> Route.isAmong(graph, on, clause.through(), bindings);
     boolean causal = clause.relation().causal();
     Answer answer =
         causal ? causes.causes(earlier, later, through) : search.before(earlier, later, through);
@@ -227,18 +200,6 @@ final class Counter {
       path = causal ? causes.path() : search.path();
     }
     return answer;
-  }
-
-  boolean isAmong(Vertex record, List<ActorPattern> actors, @Nullable Object[] bindings) {
-    for (ActorPattern actor : actors) {
-      if (actor.kind() == null || graph.role(record).kinds().contains(actor.kind())) {
-        if (actor.id() == null
-            || Objects.equals(Route.valueOf(actor.id(), bindings), graph.actorId(record.id))) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private Answer inTime(Trial trial, long record, long clock) {

@@ -26,7 +26,7 @@ final class Foresight implements KeyedCells.Preview {
 
   Foresight(Plan plan, StepLog log) {
     this.plan = plan;
-    lookahead = new Lookahead(log, Evidence.FOOTHOLDS);
+    lookahead = new Lookahead(log, Excerpts.FOOTHOLDS);
   }
 
   /** What judging a check usually reads around an event in one of its slots. */

@@ -62,10 +62,11 @@ final class Prosecutor {
     triggers = new Triggers(view, routes, orders.search(), coverage);
     Counter counter = new Counter(view, routes, orders, stepWindow, coverage);
     judge = new Judge(view, counter, stepWindow, orders, coverage);
-    Evidence evidence = new Evidence(orders, counter, stepWindow);
+    Ways ways = new Ways(orders, stepWindow);
+    Evidence evidence = new Evidence(view, routes, orders, ways);
     flagger = new Flagger(view, triggers, judge, evidence, coverage, output);
     reporter = new Reporter(view, triggers, evidence, flagger, coverage, output);
-    excerpts = new Excerpts(view, triggers, judge, evidence);
+    excerpts = new Excerpts(view, triggers, judge, orders, ways);
     work =
         () ->
             triggers.work()

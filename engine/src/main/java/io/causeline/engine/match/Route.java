@@ -1,6 +1,9 @@
 package io.causeline.engine.match;
 
+import io.causeline.engine.log.Graph;
+import io.causeline.engine.log.Vertex;
 import io.causeline.engine.order.Answer;
+import io.causeline.rules.ActorPattern;
 import io.causeline.rules.Condition;
 import io.causeline.rules.FieldPattern;
 import io.causeline.rules.Pattern;
@@ -11,6 +14,7 @@ import io.causeline.wire.Shape;
 import io.causeline.wire.Values;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -124,5 +128,19 @@ final class Route {
       return "`" + pattern.text() + "` needs a plain id, but met an actor whose id is hashed";
     }
     return "the id or condition of `" + pattern.text() + "` could not be evaluated";
+  }
+
+  /** Whether a record is of one of these actors. */
+  static boolean isAmong(
+      Graph graph, Vertex record, List<ActorPattern> actors, @Nullable Object[] bindings) {
+    for (ActorPattern actor : actors) {
+      if (actor.kind() == null || graph.role(record).kinds().contains(actor.kind())) {
+        if (actor.id() == null
+            || Objects.equals(valueOf(actor.id(), bindings), graph.actorId(record.id))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }

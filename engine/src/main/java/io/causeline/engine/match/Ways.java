@@ -1,0 +1,119 @@
+package io.causeline.engine.match;
+
+import io.causeline.engine.chain.Chain;
+import io.causeline.engine.log.Graph;
+import io.causeline.engine.log.Vertex;
+import io.causeline.engine.order.Answer;
+import io.causeline.rules.ActorPattern;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+
+/** Finds the way from a trigger to the actor that owes it an event. */
+final class Ways {
+  private static final int STEPS_SHOWN_FOR_A_DEADLINE = 10;
+
+  private final Orders orders;
+  private final Graph graph;
+  private final StepWindow stepWindow;
+
+  /**
+   * The path to the actor, and the steps that it took.
+   *
+   * @param cutShort there may be a path, but the trigger has too many nearer effects
+   */
+  record Way(LongArrayList path, LongArrayList steps, boolean cutShort) {
+    Way(LongArrayList path, LongArrayList steps) {
+      this(path, steps, false);
+    }
+  }
+
+  Ways(Orders orders, StepWindow stepWindow) {
+    this.orders = orders;
+    this.graph = orders.graph();
+    this.stepWindow = stepWindow;
+  }
+
+  Way of(Trial trial, Ruling ruling, int lookAhead) {
+    List<ActorPattern> actors = trial.check.namedActors;
+    if (actors.isEmpty()) {
+      return new Way(new LongArrayList(), new LongArrayList());
+    }
+    LongArrayList steps = new LongArrayList();
+    if (trial.check.hasSteps()) {
+      long address = StepWindow.address(trial.check, trial.bindings());
+      long countedTo = ruling.lastStep != Stamp.NONE ? Long.MAX_VALUE : Stamp.clock(ruling.state);
+      steps =
+          ruling.stepsKnown
+              ? stepWindow.counted(address, ruling, trial.clock, countedTo)
+              : stepWindow.possible(address, trial, ruling.closesAt);
+      if (!ruling.stepsKnown || steps.size() == ruling.steps) {
+        boolean found =
+            !steps.isEmpty()
+                && orders.search().before(trial.record, steps.getLong(0), null) == Answer.YES;
+        if (found || ruling.stepsKnown) {
+          return new Way(found ? orders.search().path() : new LongArrayList(), steps);
+        }
+      }
+    }
+    LongArrayList path = new LongArrayList();
+    boolean cutShort = false;
+    for (int at = 0; at < actors.size() && path.isEmpty(); at++) {
+      List<ActorPattern> actor = List.of(actors.get(at));
+      path =
+          orders
+              .effects()
+              .pathTo(
+                  trial.record,
+                  4 * Chain.EVENTS_MAX,
+                  lookAhead,
+                  on ->
+                      !on.onStrand
+                          && on.clock <= ruling.closesAt
+                          && Route.isAmong(graph, on, actor, trial.bindings()));
+      cutShort |= orders.effects().wasCutShort();
+    }
+    if (path.isEmpty()) {
+      return new Way(path, steps, cutShort);
+    }
+    int counted = ruling.stepsKnown ? ruling.steps : trial.check.clause.withinSteps();
+    LongArrayList following =
+        stepsFrom(
+            path.topLong(),
+            trial.record,
+            trial.check.hasSteps() ? counted : STEPS_SHOWN_FOR_A_DEADLINE,
+            ruling.closesAt);
+    if (!following.isEmpty() && following.getLong(0) != path.topLong()) {
+      path.add(following.getLong(0));
+    }
+    steps.removeAll(following);
+    following.addAll(steps);
+    return new Way(path, following);
+  }
+
+  private LongArrayList stepsFrom(long first, long trigger, int limit, long until) {
+    LongArrayList steps = new LongArrayList();
+    Vertex at = new Vertex();
+    for (long id = first;
+        steps.size() < limit && graph.load(id, at) && at.clock <= until;
+        id = at.next) {
+      if (at.kind == RecordKind.STEP && id != trigger) {
+        steps.add(id);
+      }
+    }
+    return steps;
+  }
+
+  boolean isWhole(Way way, Trial trial, Ruling ruling) {
+    if (trial.check.hasSteps()) {
+      return ruling.stepsKnown
+          && way.steps().size() == ruling.steps
+          && (ruling.steps == 0 || !way.path().isEmpty());
+    }
+    // A path that came about after the trigger's excerpt was made may have expired since.
+    return !way.path().isEmpty()
+        || trial.check.namedActors.isEmpty()
+        || !(way.cutShort() || stepWindow.hasExpired(trial.clock));
+  }
+}
