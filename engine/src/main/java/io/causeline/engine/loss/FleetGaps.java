@@ -199,9 +199,17 @@ public final class FleetGaps {
     return gaps;
   }
 
-  /** For a monitor that acts for nothing: those that act have said what ended by this time. */
+  /**
+   * For a monitor that acts for nothing: those that act have said what ended by this time. Records
+   * that only this one still lacks are stated afresh in the next round.
+   */
   public void forgetBefore(long checkedThrough) {
     Instant limit = Times.instant(checkedThrough - 60 * SECOND);
-    unsaid.values().removeIf(gap -> gap.to() != null && gap.to().isBefore(limit));
+    for (Gap gap : List.copyOf(unsaid.values())) {
+      if (gap.to() != null && gap.to().isBefore(limit)) {
+        unsaid.remove(gap.id());
+        latest.remove(gap.id());
+      }
+    }
   }
 }
