@@ -51,6 +51,15 @@ public final class Explanation {
     if (rules.rules().isEmpty()) {
       warnings.add("the file holds no rule");
     }
+    for (String kind : rules.hashing().actorKinds()) {
+      if (!rules.hashing().declaredKinds().contains(kind)
+          && rules.patterns().stream().noneMatch(pattern -> kind.equals(pattern.actor().kind()))) {
+        warnings.add(
+            "no pattern names the hashed kind '"
+                + kind
+                + "'; if it is misspelt, the real kind's ids leave in the clear");
+      }
+    }
     for (Rule rule : rules.rules()) {
       if (rule.when().size() > 1 && !freesKeys(rule)) {
         warnings.add(

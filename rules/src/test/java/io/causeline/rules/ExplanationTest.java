@@ -23,6 +23,17 @@ class ExplanationTest {
     assertThat(Explanation.warnings(rules)).isEmpty();
   }
 
+  @Test
+  void warnsOfAHashedKindThatMayBeMisspelt() throws RuleException {
+    String rule = "rule r { when Orders(o) stops must cause any sends Gone within 1s }";
+    assertThat(
+            Explanation.warnings(
+                Samples.compile("hash actor Ordrs " + rule.replace("Orders(o)", "any"))))
+        .anyMatch(warning -> warning.contains("hashed kind 'Ordrs'"));
+    assertThat(Explanation.warnings(Samples.compile("hash actor Orders " + rule)))
+        .noneMatch(warning -> warning.contains("hashed kind"));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
