@@ -64,6 +64,33 @@ these, and each now has a test of its own.
 
 The last two causes were inferred from the runs' gaps, and then reproduced in one engine.
 
+## Misses found by reading
+
+A copy states no gap for a trigger that is older than the ledger's oldest open match. That is right only if every copy that moves
+this time on either holds each open match or has stated a gap for it. Looking for copies that do neither found five silent misses.
+Millions of cases had shown none, because the test stored findings at once, had one takeover and never removed a rule.
+Each miss now has a test in the engine.
+
+| Miss | Cause | Fix |
+|---|---|---|
+| The last triggers of a rule that is changed or removed | Checking trails the run, and the rule left the engine at once | A gap from `checkedThrough` to the rule's end |
+| That rule's open matches, in a takeover | A copy that stood by dropped them unsaid, and a restarted one never knew the rule | Such a copy's gap goes back over the rule's longest window |
+| Open matches, after two takeovers | A snapshot's maker flagged or shed them and died before its gap was stored. A third copy, which had them open, moved the ledger on, and that passed for proof | The taker states again what the maker gave up on in its last 10 s |
+| A gone node's last triggers | A monitor that acted for nothing for a minute forgot a loss that only it had suffered | It forgets a loss only if the records have come |
+| A new rule's triggers in a loss | A growing gap is stated up to a second ahead, and was not stated again for a rule installed in that second | It is |
+
+| Choice | Options that lost |
+|---|---|
+| The engine is told which rules have ended, and when | A gap from the ledger, over the rule's whole window, is simpler, but would mark a day as unchecked at each edit of a 24-hour rule. Checking the old rule up to its end leaves no gap, but needs two versions under one name |
+| The taker repeats recent gaps | Holding a snapshot back until its gaps are stored is exact, but delays recovery most under overload. The repeat names key ranges, so it can be wider than the first gap. It misses a gap that stays unstored for over 10 s while its monitor goes on judging |
+
+The test now has two crashes with unstored findings in 3 of 31 cases, and removes the rules in 2 of 31. Without the third fix,
+4 of 2,902 cases with crashes fail, and three of those seeds are in the build.
+
+Two suspects were innocent. When the list of 2,048 late receives overflows, or a path takes two such messages, the verdict is right or
+unchecked and the chain says that it is incomplete. But a chain did claim to be complete when the actor that owed an event lay beyond
+the trigger's nearest 4,000 effects. It no longer does.
+
 ## Faults of the test
 
 The first guess for seed 2273769 was a step window with skewed clocks. The report was right.
