@@ -1,10 +1,14 @@
-# UNTESTED: this image has not been built. In an unpacked release:
+# In an unpacked release:
 #   docker build -f deploy/Dockerfile -t causeline:0.1.0 .
-FROM eclipse-temurin:17-jre
-# Files are named, since credentials may have been made in this folder.
-COPY causeline causeline-agent.jar *.options *.directives LICENSE /opt/causeline/
+FROM debian:12
+# curl is for the readiness probe.
+RUN apt-get update \
+  && apt-get install -y --no-install-recommends openjdk-17-jre-headless curl \
+  && rm -rf /var/lib/apt/lists/* \
+  && install -d -o 10001 -g 10001 /var/lib/causeline
+# By name, so that credentials which were made in this folder stay out of the image.
 COPY lib /opt/causeline/lib
-RUN install -d -o 10001 -g 10001 /var/lib/causeline
+COPY causeline causeline-agent.jar LICENSE *.options *.directives /opt/causeline/
 USER 10001:10001
 VOLUME /var/lib/causeline
 EXPOSE 7400-7403

@@ -1,5 +1,6 @@
-# UNTESTED. Attaches the agent to a Deployment whose container is named "app", with no new image:
+# Attaches the agent to a Deployment whose container is named "app", with no new image:
 #   kubectl patch deployment YOURS --patch-file agent-patch.yaml
+# It replaces that container's JAVA_TOOL_OPTIONS, so first add any that you have to the value below.
 spec:
   template:
     spec:
@@ -7,6 +8,11 @@ spec:
         - name: causeline-agent
           image: causeline:0.1.0
           command: [cp, /opt/causeline/causeline-agent.jar, /causeline/]
+          securityContext:
+            runAsNonRoot: true
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
+            seccompProfile: {type: RuntimeDefault}
           volumeMounts:
             - {name: causeline, mountPath: /causeline}
       containers:

@@ -1,4 +1,5 @@
-# UNTESTED: these manifests have not been run on a cluster. First:
+# Five monitors, for applications in the same namespace. Push the image of ../Dockerfile to your
+# registry and name it below. Then, before you apply this file:
 #   causeline credentials credentials
 #   kubectl create secret generic causeline-monitor --from-file=credentials/monitor
 #   kubectl create secret generic causeline-agent --from-file=credentials/agent
@@ -45,7 +46,7 @@ spec:
     metadata:
       labels: {app: causeline}
     spec:
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      securityContext: {fsGroup: 10001}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -56,6 +57,11 @@ spec:
         - name: monitor
           image: causeline:0.1.0
           args: [monitor, --dir=/var/lib/causeline, "--address=$(POD).causeline:7400", --bind=0.0.0.0, --credentials=/credentials]
+          securityContext:
+            runAsNonRoot: true
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
+            seccompProfile: {type: RuntimeDefault}
           envFrom:
             - configMapRef: {name: causeline}
           env:
