@@ -34,6 +34,7 @@ final class ReadRoutes {
 
   private final Backend backend;
   private final Feed feed;
+  private final Turns turns = new Turns(8, Duration.ofSeconds(2));
 
   /** Each follower holds a thread, so they may not have them all. */
   private final Semaphore followers = new Semaphore(FOLLOWERS_MOST);
@@ -47,13 +48,13 @@ final class ReadRoutes {
     routes.get("/api/v1/status", http -> http.json(backend.status()));
     routes.get("/api/v1/ready", http -> awaitCurrent());
     routes.get("/api/v1/changes", this::changes);
-    routes.get("/api/v1/changes/reports", this::reportChanges);
+    routes.get("/api/v1/changes/reports", turns.inTurn(this::reportChanges));
     routes.get("/api/v1/stream", this::stream);
-    routes.get("/api/v1/groups", http -> http.json(archive().groups()));
-    routes.get("/api/v1/reports", this::reports);
-    routes.get("/api/v1/reports/{id}", this::report);
-    routes.get("/api/v1/gaps", this::gaps);
-    routes.get("/api/v1/gaps/{id}", this::gap);
+    routes.get("/api/v1/groups", turns.inTurn(http -> http.json(archive().groups())));
+    routes.get("/api/v1/reports", turns.inTurn(this::reports));
+    routes.get("/api/v1/reports/{id}", turns.inTurn(this::report));
+    routes.get("/api/v1/gaps", turns.inTurn(this::gaps));
+    routes.get("/api/v1/gaps/{id}", turns.inTurn(this::gap));
     routes.get("/api/v1/rules", this::rules);
     // Left to itself, Javalin answers HEAD with 200 and never asks the path's handler.
     routes.head("/api/v1/ready", http -> awaitCurrent());
@@ -116,12 +117,12 @@ final class ReadRoutes {
     http.json(new RuleFile(rules.version(), rules.text()));
   }
 
-  private void changes(Context http) throws InterruptedException {
+  private void changes(Context http) throws Exception {
     long after = after(http);
     int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
     long wait = Query.number("waitMs", Query.text(http, "waitMs"), 0, 0, WAIT_MILLIS_MOST);
     if (wait == 0) {
-      http.json(feed.after(after, limit, Duration.ZERO));
+      turns.inTurn(it -> it.json(feed.after(after, limit, Duration.ZERO))).handle(http);
       return;
     }
     admitFollower();

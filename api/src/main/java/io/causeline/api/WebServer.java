@@ -98,6 +98,7 @@ final class WebServer {
             AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
     connector.setHost(listen.getHostString());
     connector.setPort(listen.getPort());
+    connector.setAcceptQueueSize(CONNECTIONS_MOST);
     jetty.addBean(new NetworkConnectionLimit(CONNECTIONS_MOST, connector));
     return connector;
   }

@@ -20,10 +20,12 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -312,6 +314,30 @@ class ApiTest {
       assertThat(answer(send(web.port(), "GET /bug", "")))
           .contains(" 500 ", "{\"error\":\"internal error")
           .doesNotContain("secret");
+    } finally {
+      web.stop();
+    }
+  }
+
+  @Test
+  void aReadWithNoTurnIsSentElsewhere() throws Exception {
+    CountDownLatch begun = new CountDownLatch(1);
+    CountDownLatch mayEnd = new CountDownLatch(1);
+    Handler read =
+        new Turns(1, Duration.ZERO)
+            .inTurn(
+                http -> {
+                  begun.countDown();
+                  mayEnd.await();
+                });
+    Javalin web = WebServer.start(TestMonitor.ANY_PORT, null, routes -> routes.get("/read", read));
+    try {
+      Socket first = send(web.port(), "GET /read", "");
+      begun.await();
+      assertThat(answer(send(web.port(), "GET /read", ""))).contains(" 503 ", "busy");
+      mayEnd.countDown();
+      assertThat(answer(first)).contains(" 200 ");
+      assertThat(answer(send(web.port(), "GET /read", ""))).contains(" 200 ");
     } finally {
       web.stop();
     }
