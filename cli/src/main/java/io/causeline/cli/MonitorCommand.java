@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.logging.Handler;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +90,14 @@ final class MonitorCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     // gRPC logs through the JDK, and tells of its native code at every start.
     Logger.getLogger("").setLevel(Level.WARNING);
+    // It also prints dozens of stack traces a second while a monitor's name does not resolve.
+    AtomicLong warnings = new AtomicLong();
+    for (Handler console : Logger.getLogger("").getHandlers()) {
+      console.setFilter(
+          warning ->
+              !String.valueOf(warning.getMessage()).contains("Failed to resolve name")
+                  || Long.bitCount(warnings.incrementAndGet()) == 1);
+    }
     Monitor monitor;
     try {
       monitor = Monitor.start(checkedConfig());
