@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.report.Findings;
 import io.causeline.report.RuleCounts;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,12 +36,10 @@ class DiskTest {
         cluster.get(0).switchFleet(true).get();
         stored.get();
       }
-      try (var files = Files.walk(cluster.dir(0).resolve("logs"))) {
-        assertThat(files.map(file -> file.getFileName().toString()))
-            .as("the log's start is gone")
-            .anyMatch(name -> name.startsWith("log_"))
-            .noneMatch(name -> name.startsWith("log_0-"));
-      }
+      assertThat(namesUnder(cluster.dir(0).resolve("logs").toFile()))
+          .as("the log's start is gone")
+          .anyMatch(name -> name.startsWith("log_"))
+          .noneMatch(name -> name.startsWith("log_0-"));
       assertThatThrownBy(() -> cluster.get(2).archive().groups()).hasMessageContaining("is full");
 
       cluster.fullDisks.clear();
@@ -115,5 +115,13 @@ class DiskTest {
       cluster.awaitProblem(0, "is damaged");
       assertThat(cluster.dir(0).resolve("damaged")).isNotEmptyDirectory();
     }
+  }
+
+  /** Unlike {@link Files#walk}, this bears files that Ratis purges meanwhile. */
+  private static Stream<String> namesUnder(File path) {
+    File[] children = path.listFiles();
+    return children == null
+        ? Stream.of(path.getName())
+        : Stream.of(children).flatMap(DiskTest::namesUnder);
   }
 }
