@@ -1,0 +1,43 @@
+package io.causeline.monitor.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A sync leaves no trace in the files, so the JDK's flight recorder watches for it. */
+class DiskSegmentsTest {
+  @TempDir Path folder;
+  @TempDir Path scratch;
+
+  @Test
+  void aSegmentIsSyncedWithItsNameOnceTheNextBegins() throws IOException {
+    DiskSegments disk = new DiskSegments(folder);
+
+    assertThat(syncedByWrite(disk, 1, 0)).isEmpty();
+    assertThat(syncedByWrite(disk, 1, 8)).isEmpty();
+    assertThat(syncedByWrite(disk, 2, 0)).containsExactly(folder.resolve("1.batches"), folder);
+    assertThat(syncedByWrite(disk, 2, 8)).isEmpty();
+  }
+
+  private List<Path> syncedByWrite(DiskSegments disk, long segment, int offset) throws IOException {
+    Path events = scratch.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+      recording.start();
+      disk.write(segment, offset, ByteBuffer.allocate(8));
+      recording.dump(events);
+    }
+    return RecordingFile.readAllEvents(events).stream()
+        .map(event -> Path.of(event.getString("path")))
+        .filter(path -> path.startsWith(folder))
+        .toList();
+  }
+}
