@@ -46,7 +46,8 @@ final class Silence {
   private boolean mayBlame;
   private final Map<Integer, Advance> advances = new HashMap<>();
 
-  private record Advance(long watermark, long at) {}
+  /** How far this monitor's log has a node, and since when. */
+  record Advance(long watermark, long at) {}
 
   Silence(Ledger ledger, BatchLog log, Peers peers) {
     this.ledger = ledger;
@@ -104,11 +105,13 @@ final class Silence {
   }
 
   /** After an outage, which no silence can undo, a node gets the time to send its backlog. */
-  private static boolean isExcused(boolean behind, Advance advance, long checked, long now) {
+  static boolean isExcused(boolean behind, Advance advance, long checked, long now) {
+    boolean arriving = now - advance.at() < BACK_MICROS;
     if (now - checked > OUTAGE_MICROS) {
-      return behind || now - advance.at() < BACK_MICROS;
+      return behind || arriving;
     }
-    return behind && now - checked <= EXCUSED_MICROS;
+    // A leader that returned with an empty disk may still fetch what others have checked.
+    return behind && (now - checked <= EXCUSED_MICROS || arriving || checked > advance.watermark());
   }
 
   private void declare(NodeState node, Status status, long since) {
