@@ -20,6 +20,9 @@ final class Holdings {
    */
   private static final long OVERLOADED_WAIT_MICROS = 15_000_000;
 
+  /** Further behind, it would copy from a holder that replays too, and slow that one down. */
+  private static final long REPLAYING_MICROS = Overload.SKIP_LAG_MICROS + 1_000_000;
+
   private static final long STUCK_MICROS = 3_000_000;
 
   private static final long STAND_IN_MICROS = 500_000;
@@ -117,7 +120,7 @@ final class Holdings {
     if (best != null) {
       boolean near =
           canTakeOn(own, best.position()) || (own.position() > best.position() && !best.able());
-      boolean free = wanted && !situation.behind();
+      boolean free = wanted && !situation.behind() && now - own.position() < REPLAYING_MICROS;
       boolean standsIn =
           unattendedFor >= STAND_IN_MICROS && self.equals(standIn(partition, placement, live, now));
       return (placed || standsIn) && near && free

@@ -91,6 +91,13 @@ class TakeoverTest {
     assertThat(move(own, Map.of(FIRST, standing(10, 1, 1)), 60)).isEqualTo(Kind.FETCH);
   }
 
+  @Test
+  void aHolderThatStillReplaysIsNotAskedForACopy() {
+    assertThat(move(standing(30, 0, 0), Map.of(FIRST, standing(30, 1, 1)), 60))
+        .isEqualTo(Kind.NONE);
+    assertThat(move(standing(2, 0, 0), Map.of(FIRST, standing(2, 1, 1)), 60)).isEqualTo(Kind.FETCH);
+  }
+
   private boolean takesOverWithin(int seconds, int ownLag, int actorsLag) {
     for (long end = now + seconds * SECOND; now < end; now += TICK) {
       Standing own = standing(ownLag, 1, 0);
