@@ -85,7 +85,9 @@ Each miss now has a test in the engine.
 | The taker repeats recent gaps | Holding a snapshot back until its gaps are stored is exact, but delays recovery most under overload. The repeat names key ranges, so it can be wider than the first gap. It misses a gap that stays unstored for over 10 s while its monitor goes on judging |
 
 The test now has two crashes with unstored findings in 3 of 31 cases, and removes the rules in 2 of 31. Without the third fix,
-4 of 2,902 cases with crashes fail, and three of those seeds are in the build.
+2 of 2,902 cases with crashes fail, and both seeds are in the build. Letting the heir's replay begin in mid-run then failed 21 of 14,517.
+In twenty, the engine threw on an unreadable batch from before the replay's start (seed 9201 does the same). One was late by 0.4 s because the test
+itself stepped 2 s past each crash before the heir had a turn. It now stops at the crash.
 
 Two suspects were innocent. When the list of 2,048 late receives overflows, or a path takes two such messages, the verdict is right or
 unchecked and the chain says that it is incomplete. But a chain did claim to be complete when the actor that owed an event lay beyond

@@ -92,7 +92,8 @@ public final class Appender {
         problem = "they could not be read: " + unreadable.getMessage();
       }
     }
-    if (!node.readable) {
+    // A replay can begin after the whole batch.
+    if (!node.readable && header.watermark() + AHEAD_OF_WATERMARK > node.watermark) {
       trouble.hole(node, node.watermark + 1, header.watermark() + AHEAD_OF_WATERMARK, problem);
     }
     node.watermark = Math.max(node.watermark, header.watermark());

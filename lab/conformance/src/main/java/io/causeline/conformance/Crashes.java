@@ -3,9 +3,13 @@ package io.causeline.conformance;
 import io.causeline.engine.Engine;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
+import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -47,6 +51,10 @@ final class Crashes {
     unstoredFrom = diesAt - dice.between(0, UNSTORED_MICROS_MAX);
   }
 
+  long diesAt() {
+    return diesAt;
+  }
+
   void take(Turn turn, List<NodeState> roster) {
     if (turn.now() >= diesAt) {
       engines.remove(0);
@@ -73,18 +81,55 @@ final class Crashes {
   }
 
   private void inherit(List<NodeState> roster, long now) {
-    boolean restarts = !checkpoint.isEmpty() && dice.percent(40);
-    Engine heir = restarts ? newEngine.get() : engines.get(0);
-    engines.set(0, heir);
-    if (restarts) {
-      turns.subList(0, turnsBeforeCheckpoint).forEach(turn -> turn.take(heir, roster, ledger));
-      adopt(heir, checkpoint);
+    if (!checkpoint.isEmpty() && dice.percent(40)) {
+      engines.set(0, restarted(roster, now));
+    } else {
+      ledger.standBy(engines.get(0));
+      IntStream.range(0, Keys.PARTITIONS).forEach(engines.get(0)::act);
     }
-    ledger.standBy(heir);
-    IntStream.range(0, Keys.PARTITIONS).forEach(heir::act);
-    for (int at = turnsBeforeCheckpoint; restarts && at < turns.size(); at++) {
-      ledger.store(turns.get(at).take(heir, roster, ledger), now);
+  }
+
+  /** Its replay may begin too late for the checkpoint, and it may have lost that too. */
+  private Engine restarted(List<NodeState> roster, long now) {
+    long from =
+        dice.percent(50)
+            ? 0
+            : dice.between(
+                Agents.JOINED_AT, Math.max(Agents.JOINED_AT, ledger.allCheckedThrough()));
+    List<Turn> replay = turnsFrom(from);
+    int adoptsAt = (int) dice.between(turnsBeforeCheckpoint, turns.size());
+    Engine heir = newEngine.get();
+    heir.roster(roster, 0);
+    heir.startsAfter(from);
+    replay.subList(0, adoptsAt).forEach(turn -> turn.take(heir, roster, ledger));
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      heir.adopt(
+          partition,
+          dice.percent(80) ? checkpoint.get(partition) : null,
+          ledger.checkedThrough[partition]);
+      heir.act(partition);
     }
+    for (Turn turn : replay.subList(adoptsAt, replay.size())) {
+      ledger.store(turn.take(heir, roster, ledger), now);
+    }
+    return heir;
+  }
+
+  /** Each node's batches begin with the epoch that holds the time. */
+  private List<Turn> turnsFrom(long time) {
+    Map<Integer, Long> firstBatch = new HashMap<>();
+    turns.stream()
+        .flatMap(turn -> turn.batches().stream().map(BatchHeader::read))
+        .filter(header -> header.startsEpoch() && header.latestEarlier() <= time)
+        .forEach(header -> firstBatch.put(header.node(), header.number()));
+    Predicate<byte[]> wanted =
+        batch -> {
+          BatchHeader header = BatchHeader.read(batch);
+          return header.number() >= firstBatch.getOrDefault(header.node(), 0L);
+        };
+    return turns.stream()
+        .map(turn -> new Turn(turn.now(), turn.batches().stream().filter(wanted).toList()))
+        .toList();
   }
 
   private static List<byte[]> snapshots(Engine engine) {

@@ -117,8 +117,8 @@ final class Monitors {
     List<byte[]> waiting = new ArrayList<>();
     long lastTurn = now;
     for (Arrival arrival : agents.arrivals) {
-      while (now + IDLE_STRIDE_MICROS < arrival.at()) {
-        now += IDLE_STRIDE_MICROS;
+      while (nextIdleTurn() < arrival.at()) {
+        now = nextIdleTurn();
         turn(waiting);
       }
       now = Math.max(now, arrival.at());
@@ -136,7 +136,7 @@ final class Monitors {
       }
     }
     long until = Math.max(now, agents.end) + longestWindow + RUN_OUT_MICROS;
-    for (; now < until; now += IDLE_STRIDE_MICROS) {
+    for (; now < until; now = nextIdleTurn()) {
       for (NodeState node : roster) {
         if (node.status() == Status.SILENT && now > agents.end && dice.percent(20)) {
           setStatus(node.id(), Status.GONE, now);
@@ -154,6 +154,12 @@ final class Monitors {
         ledger.sightings,
         cut,
         installedAt);
+  }
+
+  /** A stride past a crash would keep its heir waiting for no reason of the engine's. */
+  private long nextIdleTurn() {
+    long crash = crashes == null ? Long.MAX_VALUE : crashes.diesAt();
+    return Math.min(now + IDLE_STRIDE_MICROS, Math.max(now, crash));
   }
 
   private void setStatus(int id, Status status, long since) {
