@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 final class RunLoader {
   private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
   private static final int EVENTS_MAX = Integer.MAX_VALUE - 64;
-  private static final int HEAP_BYTES_PER_EVENT = 12;
+  private static final int HEAP_BYTES_PER_EVENT = 16;
 
   private final Run run;
   private final Progress progress;

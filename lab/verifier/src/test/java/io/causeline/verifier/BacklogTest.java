@@ -12,8 +12,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -58,18 +58,39 @@ class BacklogTest {
     }
   }
 
-  /** Actor {@code n} keeps {@code 100 n} messages waiting. Many events share a microsecond. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void noNewsIsOverlookedEvenToTheMicrosecond(long seed) throws IOException {
+    Run run = RunLoader.load(backlog(new Random(seed)), new Progress(line -> {})).run();
+    var horizons = new Horizons(run);
+    for (int life = 0; life < ACTORS; life++) {
+      long latest = Long.MIN_VALUE;
+      for (int event = run.laneFirst[life] + 1; event < run.laneEnd(life); event++) {
+        if (run.opens(event) && run.time(run.link[event]) > latest) {
+          latest = run.time(run.link[event]);
+          assertThat(horizons.firstToHear(life, latest)).isEqualTo(event);
+        }
+        assertThat(horizons.isOutOfNews(event, latest)).isFalse();
+      }
+    }
+  }
+
+  /**
+   * Actor {@code n} keeps {@code 100 n} messages waiting, and now and then takes the newest. Many
+   * events share a microsecond.
+   */
   private Truth backlog(Random random) throws IOException {
     TruthLog log = TruthLog.inMemory(0, "node", schema, () -> now);
-    List<Queue<Long>> mailboxes =
-        Stream.<Queue<Long>>generate(ArrayDeque::new).limit(ACTORS).toList();
+    List<Deque<Long>> mailboxes =
+        Stream.<Deque<Long>>generate(ArrayDeque::new).limit(ACTORS).toList();
     IntStream.range(0, ACTORS).forEach(id -> log.start(workers, id));
     for (int turn = 0; turn < 5_000; turn++) {
       now += random.nextInt(2);
       int actor = random.nextInt(ACTORS);
-      Queue<Long> recipient = mailboxes.get(random.nextInt(ACTORS));
-      if (mailboxes.get(actor).size() > 100 * actor) {
-        log.receive(actor, mailboxes.get(actor).remove());
+      Deque<Long> recipient = mailboxes.get(random.nextInt(ACTORS));
+      Deque<Long> mailbox = mailboxes.get(actor);
+      if (mailbox.size() > 100 * actor) {
+        log.receive(actor, random.nextInt(50) == 0 ? mailbox.removeLast() : mailbox.removeFirst());
         recipient.add(log.send(actor, work));
       } else if (random.nextBoolean()) {
         recipient.add(log.rootSend(work));
