@@ -29,7 +29,7 @@ These were weighed on paper, for about a billion events. Only the last was built
 
 Renumbering needs a temporary column of 4 GB. Reading the files once more was cheaper than holding it, so the column of
 file positions serves as that map until the last pass. The first measurement met the target (see docs/performance.md),
-so nothing was tuned. That machine had memory to spare, so a page cache squeezed to 32 GiB is untested.
+so nothing was tuned until [the burst](#the-burst), which also replaced that column.
 
 Searches stop at the two events' times, which is sound only if time never falls along an edge. Across machines it can.
 Widening each search by the clocks' stated error would trust that statement; instead the loader moves such receives,
@@ -118,3 +118,44 @@ Each of the five patches in `lab/conformance/mutants` makes the 3,000 cases of t
 
 With a rule that every shipment breaks, `verify` ran for over 7 minutes on 160,000 violations. Gaps listed thousands of
 keys, and each trigger was compared with each. With the keys hashed, a like run of 34,000 violations takes 12 s.
+
+## The burst
+
+`verify` was stopped after 10 minutes on a tenfold burst of 578 million messages, where 362 million without one took 150 s.
+That log was gone. A real burst at a tenth of the scale did not show the fault plainly: 84 s, a fifth of it in step windows.
+The same workload in virtual time did, once the busiest truck and its dock were kept 2 s behind: 506 s, on little more than one core.
+
+The first suspect was the audit of reports, which stayed on one thread below 500 of them. It hardly showed in any profile. The causes:
+
+- **A step window cost the actor's whole backlog.** To find step 1, it asked of a few dozen steps whether each came after the
+  trigger. Each "no" walked back over every step since the trigger's time. Triggers and backlog both grow with the rate, so
+  the cost grew with its square.
+- **All of that fell to one thread.** An actor's events are neighbours, and a parallel stream deals out long runs of neighbours.
+  Threads now take small ranges as they come free.
+
+`Horizons` keeps, for every 64 events, the latest time at which anything that their actor had received was sent. A step whose actor has heard
+nothing since the trigger's time cannot come after it, so skipping it loses no path. Using that only to choose the first probe left
+the rule at 65 s, since sends share microseconds and some probes still answer no. Ending the backward walk with it too gave 13 s.
+A budget for searches was not considered: it would turn slow answers into no answers.
+
+A third danger was found on paper only. The heap for 600 million messages is 20 GB and their log 10 GB, and every rule read
+fields from the log at random. On 32 GiB that would go to the disk. Fields are now copied to the heap, each as wide as its largest
+value, in place of the column of file positions. The heap is about as large as before, and the files are only read in order.
+Varints would have needed each lane's size in bytes beforehand.
+
+All runs had 8 cores of an AMD EPYC virtual machine, shared with other work at a load average of 30 to 110, so CPU time is the better guide.
+
+| Log | Before: seconds; core-seconds | After | Same JSON |
+|---|---|---|---|
+| `sim --burst 10`, 52 million messages, 2,317 gaps, 270 reports | 84; 240 | 62; 182 | Yes, also with `--tolerance 0` |
+| Virtual time, 52 million, 2 s behind | 506; 585 | 66; 167 | Yes |
+| Virtual time, 52 million, 0.2 s behind, 15,948 gaps from a real burst | 99 s | 83; 191 | Yes |
+| Virtual time at 15 million a second, 109 million, every node up to 2 s behind, clocks 1 ms off | Not run | 63; 340 | |
+| The full burst in virtual time, 616 million, 2 s behind | Not run | 373; 1,676 | |
+| The same with 16,933 gaps from a real burst, and huge pages | Not run | 389; 1,608 | |
+
+The logs in virtual time have no reports. The full burst peaked at 21.4 GiB of a 25.6 GiB heap. The machine had more memory than
+that, so a squeezed page cache is still untested.
+
+Two things did not help. Huge pages saved a tenth of the CPU time and no wall time. And two rules of the full burst each end with
+about 20 s on few threads; ranges an eighth of the size left that as it was, so it is probably a few very large searches.
