@@ -20,6 +20,12 @@ public interface Ledger extends AutoCloseable {
   /** This monitor's copy of the small state, at the cost of a field read. It may lag. */
   View view();
 
+  /**
+   * What this monitor's own disk holds, even before it has caught up. That may be old, or from a
+   * history that the cluster has given up, so it serves only for work that can be thrown away.
+   */
+  View unconfirmed();
+
   /** Calls the listener after each change of the view, until the result is run. */
   Runnable onChange(Consumer<View> listener);
 

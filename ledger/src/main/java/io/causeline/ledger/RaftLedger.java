@@ -96,6 +96,12 @@ public final class RaftLedger implements Ledger {
   }
 
   @Override
+  public View unconfirmed() {
+    Store.Summary summary = replica.summary();
+    return summary == null ? view() : summary.view();
+  }
+
+  @Override
   public Runnable onChange(Consumer<View> listener) {
     return views.listen(listener);
   }
@@ -127,7 +133,8 @@ public final class RaftLedger implements Ledger {
   public CompletableFuture<NodeState> registerNode(String run, String name, long keyPrint) {
     return write(new Command.RegisterNode(run, name, keyPrint), WRITE_MILLIS)
         .thenApply(
-            id -> stored().roster().stream().filter(n -> n.id() == id).findAny().orElseThrow());
+            id ->
+                unconfirmed().roster().stream().filter(n -> n.id() == id).findAny().orElseThrow());
   }
 
   @Override
@@ -137,12 +144,12 @@ public final class RaftLedger implements Ledger {
 
   @Override
   public CompletableFuture<RuleSet> applyRules(String text, List<RuleSet.Definition> rules) {
-    return write(new Command.ApplyRules(text, rules)).thenApply(done -> stored().rules());
+    return write(new Command.ApplyRules(text, rules)).thenApply(done -> unconfirmed().rules());
   }
 
   @Override
   public CompletableFuture<RuleSet> switchRule(String rule, boolean on) {
-    return write(new Command.SwitchRule(rule, on)).thenApply(done -> stored().rules());
+    return write(new Command.SwitchRule(rule, on)).thenApply(done -> unconfirmed().rules());
   }
 
   @Override
@@ -255,11 +262,6 @@ public final class RaftLedger implements Ledger {
   private UnavailableException unavailable() {
     return new UnavailableException(
         Objects.requireNonNullElse(view().health().problem(), "the leader did not answer in time"));
-  }
-
-  private View stored() {
-    Store.Summary summary = replica.summary();
-    return summary == null ? view() : summary.view();
   }
 
   private void onStored(Store.Summary summary) {

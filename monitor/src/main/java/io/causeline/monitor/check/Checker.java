@@ -51,6 +51,8 @@ public final class Checker {
   private final Outbox outbox;
   private final Queue<Letter> mail = new ArrayBlockingQueue<>(256);
   private @Nullable Run run;
+  private @Nullable HeadStart headStart;
+  private boolean fresh = true;
   private long earlierMessages;
   private long failedAt;
   private long notBefore;
@@ -61,8 +63,8 @@ public final class Checker {
 
   /** One engine's life. */
   private final class Run {
-    final Engine engine = engines.get();
-    final Partitions partitions = new Partitions(around, engine, checkpoints);
+    final Engine engine;
+    final Partitions partitions;
     final Overload overload = new Overload();
     final Feed feed;
     int rulesVersion = -1;
@@ -77,12 +79,21 @@ public final class Checker {
     /** The partitions whose checkpoints it begins early enough for. */
     final long replayedFor;
 
-    Run(View view) {
+    Run(View view, @Nullable HeadStart early) {
       replayedFor = worthRestoring(view);
-      feed = new Feed(around.log(), replayStart(view, replayedFor, engine.stepLogMicros()));
+      if (early != null
+          && early.fits(view, replayStart(view, replayedFor, early.stepLogMicrosMax))) {
+        engine = early.engine;
+        feed = early.feed;
+        early.findings.forEach(found -> outbox.add(found, around.monotonic().getAsLong()));
+      } else {
+        engine = engines.get();
+        feed = new Feed(around.log(), replayStart(view, replayedFor, engine.stepLogMicros()));
+        engine.roster(view.roster(), 0);
+        engine.startsAfter(feed.from());
+      }
+      partitions = new Partitions(around, engine, checkpoints);
       replay = view.overallCheckedThrough() - feed.from();
-      engine.roster(view.roster(), 0);
-      engine.startsAfter(feed.from());
     }
   }
 
@@ -116,20 +127,32 @@ public final class Checker {
     View view = around.ledger().view();
     boolean ready = view.health().ready() && around.clock().known() && peers.inTouchFor(0);
     if (run == null && ready) {
-      run = new Run(view);
+      HeadStart early = headStart;
+      headStart = null;
+      fresh = false;
+      run = new Run(view, early);
     }
     boolean more = false;
-    if (run != null) {
-      try {
-        more = drive(run, view, ready);
-      } catch (RuntimeException e) {
-        around.counters().bug(e);
-        abandonAfterFailure();
-      }
+    try {
+      more = run == null ? getAhead() : drive(run, view, ready);
+    } catch (RuntimeException e) {
+      around.counters().bug(e);
+      abandonAfterFailure();
     }
     boolean stale = ready && around.clock().now() - view.rosterTime() > ROSTER_STALE_MICROS;
     outbox.send(around.monotonic().getAsLong(), stale);
     return more;
+  }
+
+  private boolean getAhead() {
+    View remembered = around.ledger().unconfirmed();
+    if (fresh && remembered.clusterId() != 0) {
+      fresh = false;
+      long checkpoint = HeadStart.earliestCheckpoint(checkpoints.times(), peers);
+      headStart =
+          checkpoint == 0 ? null : new HeadStart(around, engines.get(), remembered, checkpoint);
+    }
+    return headStart != null && headStart.read();
   }
 
   private boolean drive(Run current, View view, boolean ready) {
@@ -316,6 +339,7 @@ public final class Checker {
     around.counters().warn(Count.ENGINE_RESTARTS, "starting the engine again: " + cause);
     earlierMessages = standing.messages();
     run = null;
+    headStart = null;
     standing = Standing.starting(checkpoints.times(), earlierMessages);
   }
 }

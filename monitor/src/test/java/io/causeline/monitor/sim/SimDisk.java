@@ -1,5 +1,6 @@
 package io.causeline.monitor.sim;
 
+import io.causeline.ledger.View;
 import io.causeline.monitor.check.Checkpoints;
 import io.causeline.monitor.log.SegmentFiles;
 import io.causeline.wire.Keys;
@@ -17,6 +18,9 @@ public final class SimDisk implements SegmentFiles, Checkpoints {
   private final long[] times = new long[Keys.PARTITIONS];
   private final Map<Integer, byte[]> snapshots = new TreeMap<>();
   private boolean full;
+
+  /** The ledger as of its last sync here. */
+  @Nullable View ledger;
 
   public void setFull(boolean isFull) {
     full = isFull;

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * majority can write or see. Elections take time, and each monitor's view lags.
  */
 final class SimLedger {
+  private static final long SYNC_MICROS = 5 * SECOND;
+
   final Map<String, Report> reports = new LinkedHashMap<>();
   final Map<String, Gap> gaps = new LinkedHashMap<>();
 
@@ -170,6 +172,11 @@ final class SimLedger {
     }
 
     @Override
+    public View unconfirmed() {
+      return monitor.disk.ledger == null ? view : monitor.disk.ledger;
+    }
+
+    @Override
     public CompletableFuture<Void> submit(Findings findings) {
       return write(() -> store(findings));
     }
@@ -222,6 +229,9 @@ final class SimLedger {
       }
       if (view.rosterTime() != time || !leading.name.equals(view.health().leader())) {
         view = viewOf(1, time, rules, roster, List.copyOf(checkedThrough), leading.name);
+      }
+      if (monitor.disk.ledger == null || time - monitor.disk.ledger.rosterTime() > SYNC_MICROS) {
+        monitor.disk.ledger = view;
       }
       completions.forEach(process::execute);
     }
