@@ -150,7 +150,10 @@ public final class Checker {
       fresh = false;
       long checkpoint = HeadStart.earliestCheckpoint(checkpoints.times(), peers);
       headStart =
-          checkpoint == 0 ? null : new HeadStart(around, engines.get(), remembered, checkpoint);
+          checkpoint == 0
+              ? null
+              : new HeadStart(
+                  around.log(), around.counters(), engines.get(), remembered, checkpoint);
     }
     return headStart != null && headStart.read();
   }

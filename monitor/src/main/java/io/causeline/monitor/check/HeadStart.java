@@ -3,6 +3,7 @@ package io.causeline.monitor.check;
 import io.causeline.engine.Engine;
 import io.causeline.ledger.View;
 import io.causeline.monitor.log.BatchLog;
+import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
@@ -31,14 +32,14 @@ final class HeadStart {
   private boolean done;
 
   /** {@code checkpoint} is the earliest one that it may come to restore. */
-  HeadStart(Surroundings around, Engine engine, View remembered, long checkpoint) {
+  HeadStart(BatchLog log, Counters counters, Engine engine, View remembered, long checkpoint) {
     this.engine = engine;
     this.remembered = remembered;
     stepLogMicrosMax = engine.stepLogMicros();
-    feed = new Feed(around.log(), checkpoint - stepLogMicrosMax);
-    end = Math.min(Math.min(checkpoint, remembered.rosterTime()), wholeThrough(around.log()));
+    feed = new Feed(log, checkpoint - stepLogMicrosMax);
+    end = Math.min(Math.min(checkpoint, remembered.rosterTime()), wholeThrough(log));
     // The monitor's own rulebook only moves forwards, so it must not see rules that may be lost.
-    Rulebook rulebook = new Rulebook(Runnable::run, around.counters());
+    Rulebook rulebook = new Rulebook(Runnable::run, counters);
     rulebook.follow(remembered);
     engine.roster(remembered.roster(), 0);
     engine.startsAfter(feed.from());
