@@ -31,6 +31,12 @@ final class Leadership {
   private static final long ROUND_NANOS =
       Outbox.HOLD_NANOS + GATHER_NANOS + TimeUnit.MILLISECONDS.toNanos(10);
 
+  /**
+   * After an entry, an urgent one waits this many times as long as that took to commit, and at most
+   * a round. So readers share entries, and the busier the monitors are, the more.
+   */
+  private static final int REST_PER_COMMIT = 5;
+
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int WAITING_MAX = 64;
   private static final long CANDIDATE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -44,7 +50,10 @@ final class Leadership {
   private final Map<String, Candidate> candidates = new HashMap<>();
   private Future<?> change = CompletableFuture.completedFuture(null);
   private boolean gathering;
+  private boolean resting;
   private long gatheredAtNanos = System.nanoTime();
+  private long loggedAtNanos = System.nanoTime();
+  private volatile long restNanos;
 
   Leadership(Supplier<@Nullable Life> life, LongSupplier clock, Executor thread) {
     this.life = life;
@@ -66,13 +75,16 @@ final class Leadership {
       throw new IOException("not the leader, or too busy");
     }
     waiting.add(batch);
-    if (urgent) {
+    long restLeft = loggedAtNanos + restNanos - System.nanoTime();
+    if (urgent && (restLeft <= 0 || batch.length >= Outbox.BATCH_BYTES)) {
       flush();
-    } else if (!gathering) {
+    } else if (urgent && !resting) {
+      resting = true;
+      after(restLeft, this::endRest);
+    } else if (!urgent && !gathering) {
       gathering = true;
-      long wait = Math.max(GATHER_NANOS, gatheredAtNanos + ROUND_NANOS - System.nanoTime());
-      CompletableFuture.delayedExecutor(wait, TimeUnit.NANOSECONDS, thread)
-          .execute(this::endGathering);
+      long roundLeft = gatheredAtNanos + ROUND_NANOS - System.nanoTime();
+      after(Math.max(GATHER_NANOS, roundLeft), this::endGathering);
     }
     return Peers.NOTHING;
   }
@@ -102,6 +114,15 @@ final class Leadership {
     return Peers.NOTHING;
   }
 
+  private void after(long nanos, Runnable task) {
+    CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, thread).execute(task);
+  }
+
+  private synchronized void endRest() {
+    resting = false;
+    flush();
+  }
+
   private synchronized void endGathering() {
     gathering = false;
     gatheredAtNanos = System.nanoTime();
@@ -125,11 +146,19 @@ final class Leadership {
     Life current = life.get();
     try {
       if (current != null && current.leading()) {
+        long began = System.nanoTime();
+        loggedAtNanos = began;
         var unused =
-            current.append(Codec.write(Map.of("time", clock.getAsLong(), "batches", batches)));
+            current
+                .append(Codec.write(Map.of("time", clock.getAsLong(), "batches", batches)))
+                .thenRun(() -> committed(System.nanoTime() - began));
       }
     } catch (IOException e) {
       LOG.debug("an entry was not logged; its senders will try again", e);
     }
+  }
+
+  private void committed(long tookNanos) {
+    restNanos = Math.min(ROUND_NANOS, REST_PER_COMMIT * tookNanos);
   }
 }
