@@ -188,7 +188,7 @@ final class Feed {
   private List<byte[]> slice(List<NodeLog> nodes, long horizon, long notBefore, int rulesVersion) {
     List<byte[]> batches = new ArrayList<>();
     while (!waitsForRepair) {
-      long end = Math.min(horizon, position + SLICE_MICROS);
+      long end = Math.min(horizon, sliceStart(nodes, notBefore) + SLICE_MICROS);
       long earliestLeft = Long.MAX_VALUE;
       int bytes = 0;
       for (int turn = 0; turn < nodes.size(); turn++) {
@@ -225,6 +225,18 @@ final class Feed {
       }
     }
     return batches;
+  }
+
+  /** Batches that were held up go a slice at a time too, so that no turn of the engine is long. */
+  private long sliceStart(List<NodeLog> nodes, long notBefore) {
+    long start = position;
+    for (NodeLog node : nodes) {
+      NodeLog.Entry entry = peek(node, cursor(node));
+      if (entry != null && entry.watermark() >= notBefore) {
+        start = Math.min(start, entry.watermark());
+      }
+    }
+    return start;
   }
 
   /** A node's next settled batch. After a skip its latest is fed too, to show what is lost. */
