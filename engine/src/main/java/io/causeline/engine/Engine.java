@@ -87,6 +87,15 @@ public final class Engine {
     fleet.skipUnreadThrough(time);
   }
 
+  /**
+   * Says that time is being skipped, so that most triggers before this one end unchecked. Their
+   * gaps then have no suspects, and name keys only if those are few: both would cost more than
+   * checking.
+   */
+  public void hurryUntil(long time) {
+    matcher.hurryUntil(time);
+  }
+
   /** Judges what has become due, and says what the partitions that act have found. */
   public Findings advance() {
     matcher.finishAdoptions();
@@ -166,6 +175,14 @@ public final class Engine {
   /** The bytes that open matches, look-back events and their excerpts take up. */
   public long stateBytes() {
     return matcher.stateBytes();
+  }
+
+  /**
+   * Takes a little of the memory that a burst would need. Its first use costs processor time, so
+   * call this when there is time to spare.
+   */
+  public void reserveMemory() {
+    log.reserve();
   }
 
   public long stepLogBytes() {

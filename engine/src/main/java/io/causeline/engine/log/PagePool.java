@@ -37,6 +37,14 @@ final class PagePool {
     return page;
   }
 
+  /** Adds a slab, unless that would make the pool larger than this. */
+  synchronized void growTowards(long bytes) {
+    long morePages = (long) free.size() + slabPages;
+    if (bytesInUse + morePages * Page.RECORDS * Records.BYTES_EACH <= bytes) {
+      addSlab();
+    }
+  }
+
   private void addSlab() {
     int firstPlace = records.addSlab(slabPages * Page.RECORDS);
     Page[] pages = new Page[slabPages];

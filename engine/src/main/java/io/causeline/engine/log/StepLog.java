@@ -21,6 +21,8 @@ public final class StepLog {
 
   private static final long SHORTEN_BY = 100_000;
 
+  private static final int RESERVED_FACTOR = 3;
+
   public final Names<Role> roles = new Names<>(Role.THREAD);
   public final Names<Shape> shapes = new Names<>(Shape.builtIn("none"));
   final Records records = new Records();
@@ -69,6 +71,11 @@ public final class StepLog {
 
   public long bytes() {
     return pool.bytesInUse();
+  }
+
+  /** Adds one slab, if there is not yet room to grow threefold. */
+  public void reserve() {
+    pool.growTowards(Math.min(bytesMax, RESERVED_FACTOR * bytes()));
   }
 
   public boolean isExpired(long id) {

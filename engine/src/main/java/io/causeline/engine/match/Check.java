@@ -43,6 +43,12 @@ final class Check {
   /** Triggers whose keys are listed although {@link #losesAllKeysAlike}. */
   final Budget alikeKeyBudget = new Budget(5, 4);
 
+  /** Triggers whose keys are listed although they are from before {@link #hurriedUntil}. */
+  final Budget hurriedKeyBudget = new Budget(100, 4);
+
+  /** See {@link io.causeline.engine.Engine#hurryUntil}. */
+  long hurriedUntil;
+
   /** How many monitors' usual share of the partitions this engine acts for; at least 1. */
   int shares = 1;
 

@@ -82,8 +82,10 @@ final class Flagger {
 
   /** The report that a trigger in doubt would get. Null if it was shown, or too many have been. */
   @Nullable Report suspect(Trial bare, Ruling ruling) {
-    Trial trial =
-        bare.check.suspectBudget.isSpent(coverage.frontier()) ? null : triggers.withValues(bare);
+    boolean tooMany =
+        bare.clock < bare.check.hurriedUntil
+            || bare.check.suspectBudget.isSpent(coverage.frontier());
+    Trial trial = tooMany ? null : triggers.withValues(bare);
     if (trial == null) {
       return null;
     }
@@ -123,6 +125,8 @@ final class Flagger {
     Check check = trial.check;
     boolean flood =
         output.keyBudget.isSpent(coverage.frontier())
+            || (trial.clock < check.hurriedUntil
+                && !check.hurriedKeyBudget.isRare(coverage.frontier()))
             || (cause == Cause.LOSS
                 && check.losesAllKeysAlike()
                 && !check.alikeKeyBudget.isRare(coverage.frontier()));

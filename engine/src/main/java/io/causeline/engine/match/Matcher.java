@@ -14,6 +14,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
 import io.causeline.wire.Keys;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
@@ -125,6 +126,10 @@ public final class Matcher {
         .forEach(partition -> partition.cover(hole));
   }
 
+  public void hurryUntil(long time) {
+    plan.checks().forEach(check -> check.hurriedUntil = Math.max(check.hurriedUntil, time));
+  }
+
   public Findings advance() {
     int acting = (int) Stream.of(partitions).filter(partition -> partition.acting).count();
     for (Check check : plan.checks()) {
@@ -194,17 +199,20 @@ public final class Matcher {
   public void adopt(int number, byte @Nullable [] snapshot, long checkedThrough) {
     release(number);
     Partition partition = partitions[number];
+    Int2LongMap watermarks;
     try {
-      adoptions.add(
-          partition,
-          snapshot == null ? new Int2LongOpenHashMap() : snapshots.read(snapshot, partition));
+      watermarks =
+          snapshot == null ? new Int2LongOpenHashMap() : snapshots.read(snapshot, partition);
     } catch (RuntimeException unreadable) {
       release(number);
       throw unreadable;
     }
+    adoptions.add(partition, watermarks);
     partition.held = true;
     partition.oweSweepsForKnownLosses(coverage.latestLossStart());
-    holes.forEach(partition::cover);
+    // Of earlier triggers the snapshot has each one, or its maker has answered for it.
+    long takenThrough = watermarks.values().longStream().min().orElse(0);
+    holes.stream().filter(hole -> hole.to() > takenThrough).forEach(partition::cover);
     standBy(number, checkedThrough);
   }
 

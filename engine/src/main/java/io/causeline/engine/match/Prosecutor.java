@@ -203,7 +203,7 @@ final class Prosecutor {
       open = true;
       due = Math.min(due, ruling.closesAt);
       if (isCountLost(trial)) {
-        retryLater(trial.cell, trial.clock);
+        awaitLostCount(trial);
       } else if (trial.check.hasSteps()) {
         awaitStep(trial);
       }
@@ -216,6 +216,16 @@ final class Prosecutor {
         && !(ruling.stepsKnown && trial.check.clause.negated())
         && ruling.doubt == Doubt.LOST
         && (!view.partition.acting || view.cells.is(trial.cell, Cells.FLAGGED));
+  }
+
+  /** An event that is lost for good may have kept the clause, so no later count can break it. */
+  private void awaitLostCount(Trial trial) {
+    if (trial.check.clause.negated()
+        || !coverage.lostEvents().overlaps(trial.clock, coverage.complete())) {
+      retryLater(trial.cell, trial.clock);
+    } else if (!view.partition.acting) {
+      view.cells.set(trial.cell, Cells.UNSURE, true);
+    }
   }
 
   /** Judges a trigger again in case records have come, ever more rarely. */

@@ -77,7 +77,7 @@ final class Visit {
       if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null) {
         int check = touch(slot.check);
         long next = trigger(slot, slot.check, cell, reason, historyNews || hasNews[check]);
-        if (next == Prosecutor.DONE) {
+        if (next == Prosecutor.DONE || isPastHope(slot.check, cell)) {
           cells.remove(cell);
         } else {
           due = Math.min(due, next);
@@ -157,13 +157,30 @@ final class Visit {
         cells.is(cell, Cells.TRIED)
             && !cells.is(cell, Cells.UNSURE)
             && !news
-            && !ageing
+            && (!ageing || (reason == Reason.SWEEP && isSkippedOver(check, cell)))
             && (reason != Reason.STEP || !check.hasSteps());
     long closesAt = unchanged ? prosecutor.closesAt(check, cell) : 0;
     boolean staysOpen =
         closesAt > coverage.frontier()
             && (reason != Reason.SWEEP || prosecutor.flagger.flagIfExposed(check, cell));
     return staysOpen ? closesAt : prosecutor.prosecute(check, cell);
+  }
+
+  /** Such a match is under its gap for good, and would only cost time at every later skip. */
+  private boolean isPastHope(Check check, int cell) {
+    return view.cells.is(cell, Cells.FLAGGED)
+        && !view.cells.is(cell, Cells.SETTLED | Cells.BROKEN)
+        && isSkippedOver(check, cell);
+  }
+
+  /** Whether the event that an open match waits for may lie in a skip. It cannot be broken then. */
+  private boolean isSkippedOver(Check check, int cell) {
+    long clock = view.cells.clock(cell);
+    return clock < check.hurriedUntil
+        && view.partition.acting
+        && !check.clause.negated()
+        && check.clause.relation().forward()
+        && coverage.lostEvents().overlaps(clock, coverage.complete());
   }
 
   private void tidyAndStore(long oldestTriggerOfAll, long triggersDue) {
