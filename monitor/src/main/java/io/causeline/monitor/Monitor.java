@@ -100,6 +100,7 @@ public final class Monitor implements AutoCloseable {
             Monitor::monotonic);
     PeerOutbound links = new PeerOutbound(transport, peers, workers.pool("names", 2), counters);
     Rulebook rulebook = new Rulebook(workers.pool("rules", 1), counters);
+    DiskSegments disk = new DiskSegments(config.dir().resolve("log"));
     Surroundings around =
         new Surroundings(
             Monitor::monotonic,
@@ -107,7 +108,7 @@ public final class Monitor implements AutoCloseable {
             ledger,
             new Outages(ledger, clock),
             rulebook,
-            openLog(),
+            openLog(disk),
             peers,
             links,
             counters);
@@ -140,7 +141,14 @@ public final class Monitor implements AutoCloseable {
           exchange.tick();
         });
     workers.loop("checker", Checker.TICK_MICROS, checker::tick);
-    workers.loop("log-writer", LogUpkeep.TICK_MICROS, new LogUpkeep(around)::tick);
+    LogUpkeep upkeep = new LogUpkeep(around);
+    workers.loop(
+        "log-writer",
+        LogUpkeep.TICK_MICROS,
+        () -> {
+          disk.cache(!checker.strained());
+          return upkeep.tick();
+        });
 
     var http = new InetSocketAddress(host, config.self().httpPort());
     var backend = new MonitorBackend(around, new StatusPage(around, checker, exchange, figures));
@@ -178,9 +186,9 @@ public final class Monitor implements AutoCloseable {
     return ledger;
   }
 
-  private BatchLog openLog() throws IOException {
+  private BatchLog openLog(DiskSegments disk) throws IOException {
     return new BatchLog(
-        new DiskSegments(config.dir().resolve("log")),
+        disk,
         new BatchLog.Limits(
             SEGMENT_BYTES,
             Math.max(2L * SEGMENT_BYTES, Math.min(memory.batchLogBytes(), config.logBytes())),

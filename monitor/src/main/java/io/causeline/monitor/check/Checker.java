@@ -58,6 +58,7 @@ public final class Checker {
   private long notBefore;
   private volatile Standing standing;
   private volatile long needsFrom;
+  private volatile boolean strained;
 
   private record Letter(String peer, PeerMessage message) {}
 
@@ -114,6 +115,11 @@ public final class Checker {
   /** Earlier batches are of no use to the engine; 0 until it starts. Any thread may ask. */
   public long needsFrom() {
     return needsFrom;
+  }
+
+  /** Whether it has had to give something up, and is not yet calm again. Any thread may ask. */
+  public boolean strained() {
+    return strained;
   }
 
   /** Leaves a message about snapshots for the next tick. Any thread may call it. */
@@ -211,6 +217,9 @@ public final class Checker {
     }
     if (!more && !outbox.full()) {
       current.idleSince = around.monotonic().getAsLong();
+      if (now - current.feed.position() < ROUND_MICROS_MAX) {
+        engine.reserveMemory();
+      }
     }
     return more;
   }
@@ -251,7 +260,9 @@ public final class Checker {
       if (batches.isEmpty()) {
         return false;
       }
+      long began = around.monotonic().getAsLong();
       current.engine.ingest(batches);
+      current.overload.read(around.monotonic().getAsLong() - began);
     } while (around.monotonic().getAsLong() < deadline && current.feed.position() < farEnough);
     return true;
   }
@@ -259,6 +270,7 @@ public final class Checker {
   private void relieve(Run current, Load load) {
     long position = load.position();
     long skipTo = current.overload.review(load);
+    strained = current.overload.strained();
     if (skipTo > position) {
       around
           .counters()
@@ -269,6 +281,7 @@ public final class Checker {
       current.feed.skipTo(skipTo);
       current.skippedTo = skipTo;
     }
+    current.engine.hurryUntil(current.overload.hurriedUntil());
   }
 
   /** The partitions of which no peer has a copy, or a much later checkpoint than this monitor. */

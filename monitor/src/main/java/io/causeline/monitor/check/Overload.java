@@ -36,14 +36,19 @@ final class Overload {
 
   private static final long LONG_STRETCH_MICROS = 10_000_000;
 
-  /** Shedding spares matching but not reading, so it cannot make up for a pace below this. */
-  private static final double SHEDDING_HELPS_PACE = 1.0 / 3;
+  /**
+   * Shedding checks fewer messages than skipping does, since all must still be read, but it checks
+   * its keys whole. It is worth that down to this share.
+   */
+  private static final double SHEDDING_YIELD_MIN = 0.5;
 
   /** Once time has been skipped, another skip costs little, so shedding must be likely to work. */
   private static final double SHEDDING_SURELY_HELPS_PACE = 0.8;
 
   /** A lag that will be made up this soon is not worth a skip, which flags every open match. */
   private static final long CATCH_UP_MICROS = 5_000_000;
+
+  private static final long HURRY_AHEAD_MICROS = 1_000_000;
 
   private static final long RECOVERY_MICROS = 45_000_000;
 
@@ -57,8 +62,11 @@ final class Overload {
   private final Pace longPace = new Pace();
   private int capacity = Keys.PARTITIONS;
   private boolean shedding;
+  private boolean strained;
+  private boolean skipping;
+  private long hurriedUntil;
   private boolean warm;
-  private double leastPaceToShed = SHEDDING_HELPS_PACE;
+  private double leastPaceToShed;
 
   /** How many partitions this monitor can afford to work on. */
   int capacity() {
@@ -70,9 +78,23 @@ final class Overload {
     return shedding;
   }
 
+  /** Whether it has given something up since it was last calm. */
+  boolean strained() {
+    return strained;
+  }
+
+  /** Triggers before this time lie in or between skips, so their gaps need no detail. */
+  long hurriedUntil() {
+    return hurriedUntil;
+  }
+
   void idled(long micros) {
     pace.idled(micros);
     longPace.idled(micros);
+  }
+
+  void read(long micros) {
+    pace.read(micros);
   }
 
   /** Returns the time to skip to, or 0. */
@@ -88,9 +110,14 @@ final class Overload {
     boolean busy = pace.busyShare() >= BUSY_SHARE;
     if (measured && !busy && !pace.heldUp() && lag < CALM_LAG_MICROS) {
       warm = true;
+      strained = false;
+      skipping = false;
       takeBack(load);
     }
     boolean judged = busy && pace.known();
+    if (skipping && judged && pace.value() < SHEDDING_SURELY_HELPS_PACE) {
+      hurriedUntil = Math.max(hurriedUntil, load.position() + HURRY_AHEAD_MICROS);
+    }
     // The most that it can hope for, if all its time went on the partitions that it lets go.
     double bestPace = judged && measured ? pace.value() * lighten(load) : pace.value();
     if (!load.needed()) {
@@ -130,11 +157,21 @@ final class Overload {
     boolean due =
         load.lag() > (load.peerHasRoom() ? HELP_AWAITED_LAG_MICROS : SHED_LAG_MICROS)
             && (shedding || waitMicros(load, bestPace) > SHED_WAIT_MICROS);
-    boolean mayHelp = shedding || bestPace >= leastPaceToShed;
+    boolean mayHelp =
+        shedding
+            || (pace.least() >= leastPaceToShed
+                && sheddingYield(bestPace / pace.value()) >= SHEDDING_YIELD_MIN);
     if (due && fewer < working && mayHelp) {
       shedding = true;
       cut(load, fewer);
     }
+  }
+
+  /** The share of the keys that it could keep up with, over the share of the stream that it can. */
+  private double sheddingYield(double lightenedBy) {
+    double reading = pace.readingCost();
+    double matching = Math.max(0.01, 1 / pace.value() - reading) / lightenedBy;
+    return (1 - reading) / matching * (reading + matching);
   }
 
   /** How long the batch that comes now will lie unread. */
@@ -153,6 +190,7 @@ final class Overload {
 
   private void cut(Load load, int partitions) {
     capacity = partitions;
+    strained = true;
     pace.restart(load.now(), load.position(), load.progress());
     longPace.restart(load.now(), load.position(), load.progress());
   }
@@ -168,7 +206,7 @@ final class Overload {
       longPace.restart(load.now(), load.position(), load.progress());
     }
     shedding &= capacity < load.acting();
-    leastPaceToShed = SHEDDING_HELPS_PACE;
+    leastPaceToShed = 0;
   }
 
   /** It errs low, since the cost of reading does not grow with the partitions. */
@@ -181,6 +219,9 @@ final class Overload {
     // If time is lost anyway, checking all keys in the rest settles more than checking a few.
     boolean futile = shedding && capacity <= Math.max(1, load.acting() / 4);
     shedding &= !futile;
+    strained = true;
+    skipping = true;
+    hurriedUntil = time + HURRY_AHEAD_MICROS;
     leastPaceToShed = Math.max(leastPaceToShed, futile ? 1 : SHEDDING_SURELY_HELPS_PACE);
     pace.restart(load.now(), time, time);
     return time;

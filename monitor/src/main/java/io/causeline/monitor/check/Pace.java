@@ -9,15 +9,22 @@ final class Pace {
   private long startPosition;
   private long startProgress;
   private long idleMicros;
+  private long readingMicros;
   private int stretches;
   private double latest;
   private double earlier;
   private double busyShare;
+  private double readingShare;
   private boolean heldUp;
 
   /** Counts time in which there was nothing to feed. */
   void idled(long micros) {
     idleMicros += micros;
+  }
+
+  /** Counts time in which batches were read, which shedding does not spare. */
+  void read(long micros) {
+    readingMicros += micros;
   }
 
   /** Returns true if this ends a stretch, which takes at least {@code micros}. */
@@ -33,6 +40,7 @@ final class Pace {
     // While a node that was waited for catches up, only the engine's progress moves.
     latest = (double) Math.max(position - startPosition, progress - startProgress) / length;
     busyShare = Math.max(0, 1 - (double) idleMicros / length);
+    readingShare = Math.min(1, (double) readingMicros / length);
     heldUp = progress - startProgress < length / 2;
     stretches++;
     begin(now, position, progress);
@@ -54,9 +62,19 @@ final class Pace {
     return Math.max(latest, earlier);
   }
 
+  /** The worse of the last two stretches. */
+  double least() {
+    return Math.min(latest, earlier);
+  }
+
   /** The share of the last stretch that was spent working. */
   double busyShare() {
     return busyShare;
+  }
+
+  /** Real time spent reading for each unit of stream time, in the last stretch. */
+  double readingCost() {
+    return readingShare / Math.max(0.01, latest);
   }
 
   /** Whether the last stretch mostly waited for a node, so that its idle time is yet to be paid. */
@@ -69,5 +87,6 @@ final class Pace {
     startPosition = position;
     startProgress = progress;
     idleMicros = 0;
+    readingMicros = 0;
   }
 }

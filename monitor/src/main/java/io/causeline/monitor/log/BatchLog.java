@@ -87,9 +87,10 @@ public final class BatchLog {
     return segments.bytes();
   }
 
-  /** Writes new batches to disk. */
+  /** Writes new batches to disk, and makes room in memory for more. */
   public void flush() throws IOException {
     segments.flush();
+    segments.reserve();
   }
 
   /** Drops batches from before a time or beyond the size limit, and nodes that are over. */

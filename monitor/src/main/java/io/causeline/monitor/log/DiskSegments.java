@@ -23,11 +23,21 @@ public final class DiskSegments implements SegmentFiles {
   private static final int REST_PER_SYNC = 4;
 
   private final Path folder;
+  private final DirectWriter direct = new DirectWriter();
+  private boolean cached = true;
   private long writing;
   private long restsUntil = System.nanoTime();
 
   public DiskSegments(Path folder) throws IOException {
     this.folder = Files.createDirectories(folder);
+  }
+
+  /**
+   * Says whether what is written from now on is worth keeping in the system's file cache. Filling
+   * that costs processor time, above all in a virtual machine. Call it on the thread that writes.
+   */
+  public void cache(boolean worthIt) {
+    cached = worthIt;
   }
 
   @Override
@@ -45,9 +55,13 @@ public final class DiskSegments implements SegmentFiles {
   @Override
   public void write(long segment, int offset, ByteBuffer bytes) throws IOException {
     try (FileChannel file = FileChannel.open(path(segment), CREATE, WRITE)) {
-      for (long at = offset; bytes.hasRemaining(); ) {
-        at += file.write(bytes, at);
+      long origin = (long) offset - bytes.position();
+      if (!cached) {
+        int head = Math.min(bytes.remaining(), DirectWriter.bytesToBlock(offset));
+        writeUpTo(bytes.position() + head, bytes, file, origin);
+        direct.write(path(segment), origin + bytes.position(), bytes);
       }
+      writeUpTo(bytes.limit(), bytes, file, origin);
     }
     long earlier = writing;
     writing = segment;
@@ -70,6 +84,15 @@ public final class DiskSegments implements SegmentFiles {
   @Override
   public void delete(long segment) throws IOException {
     Files.deleteIfExists(path(segment));
+  }
+
+  /** {@code origin} is the place in the file of the buffer's position 0. */
+  private static void writeUpTo(int end, ByteBuffer bytes, FileChannel file, long origin)
+      throws IOException {
+    while (bytes.position() < end) {
+      int at = bytes.position();
+      bytes.position(at + file.write(bytes.slice(at, end - at), origin + at));
+    }
   }
 
   private void sync(long segment) throws IOException {

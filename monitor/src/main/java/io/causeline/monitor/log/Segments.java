@@ -25,10 +25,13 @@ final class Segments {
   /** A segment ends after this much stream time, so that a quiet log expires too. */
   private static final long SPAN_MICROS = 20_000_000;
 
+  private static final int RESERVED_FACTOR = 4;
+
   private final SegmentFiles files;
   private final BatchLog.Limits limits;
   private final TreeMap<Long, Segment> all = new TreeMap<>();
   private final ArrayDeque<Segment> inMemory = new ArrayDeque<>();
+  private final ArrayDeque<ByteBuffer> spare = new ArrayDeque<>();
   private long nextId = 1;
   private long totalBytes;
 
@@ -159,6 +162,24 @@ final class Segments {
     }
   }
 
+  /**
+   * Takes one segment's memory ahead of a burst, which has no time for that. One thread calls it.
+   */
+  void reserve() {
+    if (lacksSpare()) {
+      ByteBuffer memory = ByteBuffer.allocateDirect(limits.segmentBytes());
+      synchronized (this) {
+        spare.add(memory);
+      }
+    }
+  }
+
+  private synchronized boolean lacksSpare() {
+    long used = inMemory.stream().mapToLong(segment -> segment.size).sum();
+    return (inMemory.size() + spare.size() + 1L) * limits.segmentBytes()
+        <= Math.min(limits.memoryBytes(), RESERVED_FACTOR * used);
+  }
+
   /** Drops the oldest segments while they are too many or too old. Returns the first kept place. */
   long expire(long keepFrom) throws IOException {
     List<Long> expired = new ArrayList<>();
@@ -200,6 +221,7 @@ final class Segments {
         oldest.memory = null;
       }
     }
+    memory = memory != null ? memory : spare.poll();
     Segment segment = new Segment(nextId++);
     segment.memory = memory != null ? memory : ByteBuffer.allocateDirect(limits.segmentBytes());
     segment.memory.putInt(0, FORMAT);

@@ -126,6 +126,28 @@ class OverloadTest {
   }
 
   @Test
+  void itDoesNotTryToShedIfReadingLeavesTooLittleTimeForMatching() {
+    run(30, 0.85, 0.07);
+
+    assertThat(skips).isNotEmpty();
+    assertThat(shedMicros).isZero();
+  }
+
+  @Test
+  void gapsAreHurriedOnlyWhileItSkips() {
+    run(4, 2, 0);
+    assertThat(overload.hurriedUntil()).isZero();
+
+    run(26, 2, 0);
+    assertThat(overload.hurriedUntil()).isGreaterThan(position);
+
+    long ended = now;
+    run(20, 0.1, 0);
+    assertThat(overload.hurriedUntil()).isLessThan(ended + 2 * SECOND);
+    assertThat(overload.strained()).isFalse();
+  }
+
+  @Test
   void afterASkipItShedsOnlyIfLittleIsLacking() {
     run(10, 5, 0);
 
@@ -159,6 +181,7 @@ class OverloadTest {
       long fed = Math.min(now - position, (long) (TICK / cost));
       position += fed;
       overload.idled(TICK - (long) (fed * cost));
+      overload.read((long) (fed * reading));
       worstLag = Math.max(worstLag, now - position);
       fewest = Math.min(fewest, working);
       int held = Math.max(ACTING, working);

@@ -8,9 +8,11 @@ import io.causeline.monitor.sim.SimDisk;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -92,6 +94,23 @@ class BatchLogTest {
     assertThatIOException().isThrownBy(log::flush);
     assertThat(read(log, 0)).isNull();
     assertThat(read(log, 99)).isEqualTo(batches.get(99));
+  }
+
+  @Test
+  void whatIsWrittenPastTheFileCacheReadsBackTheSame() throws IOException {
+    byte[] content = new byte[3_000_000];
+    new Random(1).nextBytes(content);
+    DiskSegments disk = new DiskSegments(folder);
+    int from = 0;
+    for (int to : new int[] {10, 5_000, 5_001, 8_192, 20_480, 30_000, 2_900_001, content.length}) {
+      disk.cache(to == 30_000);
+      ByteBuffer part = ByteBuffer.wrap(content).slice(from, to - from);
+      disk.write(1, from, part);
+      assertThat(part.hasRemaining()).isFalse();
+      from = to;
+    }
+
+    assertThat(Files.readAllBytes(folder.resolve("1.batches"))).isEqualTo(content);
   }
 
   private boolean append(BatchLog log, int number) {

@@ -1,0 +1,41 @@
+package io.causeline.monitor.log;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** Writes whole blocks past the system's file cache, where the file system allows that. */
+final class DirectWriter {
+  private static final int BLOCK_BYTES = 4096;
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private final ByteBuffer aligned =
+      ByteBuffer.allocateDirect(CHUNK_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
+
+  /** How many bytes lie between an offset and the start of a block. */
+  static int bytesToBlock(long offset) {
+    return Math.floorMod(-offset, BLOCK_BYTES);
+  }
+
+  /** Writes what it can, from the start of a block, and leaves the rest in {@code bytes}. */
+  void write(Path path, long offset, ByteBuffer bytes) {
+    if (bytes.remaining() < BLOCK_BYTES) {
+      return;
+    }
+    try (FileChannel file = FileChannel.open(path, WRITE, ExtendedOpenOption.DIRECT)) {
+      for (long at = offset; bytes.remaining() >= BLOCK_BYTES; ) {
+        int length = Math.min(CHUNK_BYTES, bytes.remaining() - bytes.remaining() % BLOCK_BYTES);
+        int written =
+            file.write(aligned.clear().put(bytes.slice(bytes.position(), length)).flip(), at);
+        bytes.position(bytes.position() + written);
+        at += written;
+      }
+    } catch (IOException | UnsupportedOperationException ignored) {
+      // The ordinary write of the rest either works, or says what is wrong with the disk.
+    }
+  }
+}
