@@ -52,7 +52,6 @@ final class Database implements AutoCloseable {
   private final Options options;
   private final RocksDB db;
 
-  /** Opens the database and checks every block of it. */
   Database(Path dir, boolean create) throws RocksDBException {
     options =
         new Options()
@@ -73,12 +72,11 @@ final class Database implements AutoCloseable {
       options.close();
       throw e;
     }
-    try {
-      db.verifyChecksum();
-    } catch (RocksDBException e) {
-      close();
-      throw e;
-    }
+  }
+
+  /** Reads every block, and fails if one is damaged. */
+  void verify() throws RocksDBException {
+    db.verifyChecksum();
   }
 
   <T> T read(Function<Reading, T> query) {

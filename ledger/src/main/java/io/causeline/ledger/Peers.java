@@ -48,6 +48,8 @@ final class Peers implements AutoCloseable {
     WRITE(2_000),
     /** The same, for a batch that may wait to share an entry with others. */
     GATHER(2_000),
+    /** See {@link TailTransfer}. */
+    TAIL(10_000),
     /** See {@link StoreTransfer}. */
     OFFER(30_000),
     READ(10_000),
@@ -149,6 +151,7 @@ final class Peers implements AutoCloseable {
     InetSocketAddress target = NetUtils.createSocketAddr(address);
     NettyChannelBuilder builder =
         NettyChannelBuilder.forAddress(target.getHostString(), target.getPort())
+            .maxInboundMessageSize(2 * TailTransfer.BYTES_MAX)
             .proxyDetector(any -> null);
     return (tls == null
             ? builder.usePlaintext()

@@ -30,6 +30,11 @@ final class Replica implements AutoCloseable {
   /** How far the store and the best of the old logs reach, and who votes there. */
   record Reach(Position position, List<Voter> voters, @Nullable Path log) {}
 
+  /** The entries that follow the store's last. */
+  interface Tail {
+    void feed(Consumer<LogEntryProto> consumer) throws IOException;
+  }
+
   private final DataFolder folder;
   private final Consumer<Store.Summary> onChange;
 
@@ -76,7 +81,7 @@ final class Replica implements AutoCloseable {
       return;
     }
     try {
-      exchange(new Store(dir, false));
+      exchange(Store.verified(dir));
     } catch (RocksDBException e) {
       // A full or busy disk says nothing against the data.
       Status.Code code = e.getStatus() == null ? Status.Code.IOError : e.getStatus().getCode();
@@ -110,19 +115,24 @@ final class Replica implements AutoCloseable {
     return best;
   }
 
-  /** Turns all that this monitor has, committed or not, into a new generation's starting state. */
-  void found(Proposal proposal, Reach reach, List<Member> founders, long now) throws IOException {
+  /** Feeds the entries beyond the store, committed or not, up to the end of the reach. */
+  void readBeyond(Reach reach, Consumer<LogEntryProto> consumer) throws IOException {
+    if (reach.log() != null
+        && !LogTail.read(reach.log(), applied(), consumer).equals(reach.position())) {
+      throw new IOException("the log in " + reach.log() + " changed while it was being read");
+    }
+  }
+
+  /** Turns the store, and the entries that follow it, into a new generation's starting state. */
+  void found(Proposal proposal, Tail tail, List<Member> founders, long now) throws IOException {
     Path copy = summary == null ? folder.scratch() : copy();
     try {
       try (Store next = new Store(copy, true)) {
-        if (reach.log() != null
-            && !LogTail.read(reach.log(), applied(), next::apply).equals(reach.position())) {
-          throw new IOException("the log in " + reach.log() + " changed while it was being read");
-        }
+        tail.feed(next::apply);
         next.beginGeneration(proposal, founders, now);
         next.sync();
       }
-      adopt(copy);
+      promote(copy);
     } catch (RocksDBException e) {
       throw new IOException(e.getMessage(), e);
     } finally {
@@ -133,7 +143,7 @@ final class Replica implements AutoCloseable {
   /** Takes a store from the scratch folder in place of the present one, if it reaches further. */
   void adopt(Path copy) throws IOException {
     try {
-      try (Store checked = new Store(copy, false)) {
+      try (Store checked = Store.verified(copy)) {
         Store.Summary offered = checked.summary();
         if (clusterId() != 0 && clusterId() != offered.view().clusterId()) {
           throw new IOException("the copied ledger is another cluster's");
@@ -142,8 +152,7 @@ final class Replica implements AutoCloseable {
           return;
         }
       }
-      exchange(new Store(folder.promote(copy), false));
-      folder.deleteOlderStores();
+      promote(copy);
     } catch (RocksDBException e) {
       throw new IOException("the copied ledger cannot be opened: " + e.getMessage(), e);
     }
@@ -187,6 +196,11 @@ final class Replica implements AutoCloseable {
   @Override
   public void close() {
     exchange(null);
+  }
+
+  private void promote(Path copy) throws IOException, RocksDBException {
+    exchange(new Store(folder.promote(copy), false));
+    folder.deleteOlderStores();
   }
 
   private <T, E extends Exception> T use(CheckedFunction<Store, T, E> action) throws E {

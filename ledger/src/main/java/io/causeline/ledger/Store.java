@@ -45,8 +45,13 @@ final class Store implements AutoCloseable {
   private final Roster roster;
   private RuleBook rules;
 
+  /** For files that are new, or were verified a moment ago. */
   Store(Path dir, boolean create) throws RocksDBException {
-    database = new Database(dir, create);
+    this(new Database(dir, create));
+  }
+
+  private Store(Database database) {
+    this.database = database;
     head =
         database.read(
             at -> Objects.requireNonNullElse(at.get(Layout.HEAD, Head.class), new Head()));
@@ -54,6 +59,18 @@ final class Store implements AutoCloseable {
         database.read(
             at -> Objects.requireNonNullElse(at.get(Layout.RULES, RuleBook.class), RuleBook.EMPTY));
     roster = database.read(Roster::new);
+  }
+
+  /** Opens a store and checks every block of it. */
+  static Store verified(Path dir) throws RocksDBException {
+    Database database = new Database(dir, false);
+    try {
+      database.verify();
+    } catch (RocksDBException e) {
+      database.close();
+      throw e;
+    }
+    return new Store(database);
   }
 
   /** Makes this the starting state of a new Raft group. */

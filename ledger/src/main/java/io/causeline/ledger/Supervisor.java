@@ -63,6 +63,7 @@ final class Supervisor implements AutoCloseable {
   private volatile boolean committed;
 
   private boolean voted;
+  private boolean askedForTail;
   private long calmAtNanos;
   private long waitedAtNanos;
   private long unledAtNanos;
@@ -138,6 +139,7 @@ final class Supervisor implements AutoCloseable {
     accepted = null;
     committed = false;
     voted = false;
+    askedForTail = false;
     calmAtNanos = System.nanoTime();
     replica.reopen();
     reach = replica.reach();
@@ -145,6 +147,7 @@ final class Supervisor implements AutoCloseable {
     Map<Call, Peers.Handler> handlers = new EnumMap<>(leadership.handlers());
     handlers.putAll(transfer.handlers());
     handlers.put(Call.STANDING, question -> survey.answer(question, standing()));
+    handlers.put(Call.TAIL, request -> tailFor(Codec.read(request, TailTransfer.Request.class)));
     life = new Life(config, folder, tls, Peers.service(handlers), limits.entriesKept());
   }
 
@@ -210,18 +213,19 @@ final class Supervisor implements AutoCloseable {
             .filter(one -> one.position().generation() == proposal.generation())
             .findAny();
     boolean own = proposal.proposer().equals(current.self());
-    if (founded.isPresent()) {
+    boolean allAccepted = bound.size() == proposal.voters().size() - proposal.emptySeats();
+    Replica.Tail tail = allAccepted ? tailOf(proposal, own) : null;
+    if (tail != null) {
+      replica.found(proposal, tail, config.founders(), config.clock().getAsLong());
+      committed = true;
+      enter(current, proposal.voters());
+    } else if (founded.isPresent()) {
       committed = true;
       transfer.copyFrom(founded.get().self().address());
       // Entries that the copy covers are never replayed, so it must not hide a change of voters.
       if (!Set.copyOf(replica.membership().voters()).equals(Set.copyOf(proposal.voters()))) {
         throw new IOException("the cluster's voters have changed");
       }
-      enter(current, proposal.voters());
-    } else if (own && bound.size() == proposal.voters().size() - proposal.emptySeats()) {
-      replica.found(
-          proposal, Objects.requireNonNull(reach), config.founders(), config.clock().getAsLong());
-      committed = true;
       enter(current, proposal.voters());
     } else if (proposal.isBrokenBy(answers) || (own && calmMillis() > PATIENCE_MILLIS)) {
       throw new IOException("a monitor left while the cluster was starting");
@@ -230,6 +234,38 @@ final class Supervisor implements AutoCloseable {
     } else if (calmMillis() > PATIENCE_MILLIS) {
       throw new IOException(proposal.proposer().name() + " left while the cluster was starting");
     }
+  }
+
+  /** What this store lacks of the proposal's starting state; null if it must be copied instead. */
+  private Replica.@Nullable Tail tailOf(Proposal proposal, boolean own) {
+    if (own) {
+      return consumer -> replica.readBeyond(Objects.requireNonNull(reach), consumer);
+    }
+    // After a forced recovery, what this store holds need not be part of the proposer's history.
+    if (askedForTail || proposal.forced() || replica.clusterId() != proposal.clusterId()) {
+      return null;
+    }
+    askedForTail = true;
+    try {
+      return TailTransfer.fetch(peers, new TailTransfer.Request(proposal, replica.applied()))
+          ::forEach;
+    } catch (IOException e) {
+      LOG.info("this monitor must copy the ledger: {}", e.getMessage());
+      return null;
+    }
+  }
+
+  private byte[] tailFor(TailTransfer.Request request) throws IOException {
+    // Read first: a new life forgets what was accepted before it takes its own reach.
+    Replica.Reach proposed = reach;
+    Life current = life;
+    if (proposed == null
+        || current == null
+        || !isOwn(request.proposal())
+        || !request.proposal().proposer().equals(current.self())) {
+      throw new IOException("this monitor has not proposed that");
+    }
+    return TailTransfer.answer(request, proposed.position(), folder);
   }
 
   private void enter(Life current, List<Voter> voters) throws IOException {

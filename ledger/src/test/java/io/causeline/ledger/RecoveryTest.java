@@ -40,6 +40,36 @@ class RecoveryTest {
     }
   }
 
+  @Test
+  void aMonitorThatIsALittleBehindKeepsItsDatabaseWhenAllRestart() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 5)) {
+      cluster.entriesKept = 4096;
+      cluster.startAll().get(0).submit(Samples.reports(0, 10)).get();
+      cluster.stop(4);
+      try (Database database = databaseOf(cluster.dir(4));
+          Database.Writing writing = database.write()) {
+        writing.mark("~own");
+        writing.commit();
+      }
+      cluster.get(0).submit(Samples.reports(10, 20)).get();
+      cluster.stop(0, 1, 2, 3);
+
+      cluster.startAll().assertAllServe(20);
+
+      cluster.stop(4);
+      try (Database database = databaseOf(cluster.dir(4))) {
+        boolean kept = database.read(at -> at.has("~own"));
+        assertThat(kept).isTrue();
+      }
+    }
+  }
+
+  private static Database databaseOf(Path monitor) throws Exception {
+    try (DataFolder folder = new DataFolder(monitor)) {
+      return new Database(folder.store(), false);
+    }
+  }
+
   /** Ratis alone elects a leader among C, D and E here, and loses the last 101 entries. */
   @Test
   void anOldDiskAndTwoThatMissedTheWritesDoNotMakeAMajority() throws Exception {
