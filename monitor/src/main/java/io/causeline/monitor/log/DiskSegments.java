@@ -9,6 +9,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -24,8 +26,8 @@ public final class DiskSegments implements SegmentFiles {
 
   private final Path folder;
   private final DirectWriter direct = new DirectWriter();
+  private final TreeSet<Long> unsynced = new TreeSet<>();
   private boolean cached = true;
-  private long writing;
   private long restsUntil = System.nanoTime();
 
   public DiskSegments(Path folder) throws IOException {
@@ -63,10 +65,9 @@ public final class DiskSegments implements SegmentFiles {
       }
       writeUpTo(bytes.limit(), bytes, file, origin);
     }
-    long earlier = writing;
-    writing = segment;
-    if (earlier != segment && System.nanoTime() - restsUntil >= 0 && Files.exists(path(earlier))) {
-      sync(earlier);
+    unsynced.add(segment);
+    if (unsynced.first() < segment && System.nanoTime() - restsUntil >= 0) {
+      sync(Objects.requireNonNull(unsynced.pollFirst()));
     }
   }
 
@@ -83,6 +84,7 @@ public final class DiskSegments implements SegmentFiles {
 
   @Override
   public void delete(long segment) throws IOException {
+    unsynced.remove(segment);
     Files.deleteIfExists(path(segment));
   }
 

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A sync leaves no trace in the files, so the JDK's flight recorder watches for it. */
@@ -27,12 +29,40 @@ class DiskSegmentsTest {
     assertThat(syncedByWrite(disk, 2, 8)).isEmpty();
   }
 
+  @Test
+  @Timeout(60)
+  void segmentsThatEndInQuickSuccessionAreAllSyncedInTheEnd() throws IOException {
+    DiskSegments disk = new DiskSegments(folder);
+
+    List<Path> synced =
+        new ArrayList<>(
+            syncedBy(
+                () -> {
+                  for (long segment = 1; segment <= 4; segment++) {
+                    disk.write(segment, 0, ByteBuffer.allocate(8));
+                  }
+                }));
+    while (!synced.contains(folder.resolve("3.batches"))) {
+      synced.addAll(syncedByWrite(disk, 4, 0));
+    }
+
+    assertThat(synced).contains(folder.resolve("1.batches"), folder.resolve("2.batches"));
+  }
+
+  private interface Writes {
+    void run() throws IOException;
+  }
+
   private List<Path> syncedByWrite(DiskSegments disk, long segment, int offset) throws IOException {
+    return syncedBy(() -> disk.write(segment, offset, ByteBuffer.allocate(8)));
+  }
+
+  private List<Path> syncedBy(Writes writes) throws IOException {
     Path events = scratch.resolve("events.jfr");
     try (Recording recording = new Recording()) {
       recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
       recording.start();
-      disk.write(segment, offset, ByteBuffer.allocate(8));
+      writes.run();
       recording.dump(events);
     }
     return RecordingFile.readAllEvents(events).stream()
