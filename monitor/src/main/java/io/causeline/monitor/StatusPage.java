@@ -130,7 +130,7 @@ final class StatusPage {
   }
 
   private static String state(Standing standing, long now) {
-    if (standing.position() == 0) {
+    if (standing.isStarting()) {
       return "starting";
     }
     if (standing.shed() != 0 || now - standing.skippedTo() < OVERLOADED_SHOWN_MICROS) {
@@ -148,7 +148,7 @@ final class StatusPage {
     all.remove(Figures.CPU_MICROS);
     all.put("cpuSecondsTotal", counters.getOrDefault(Figures.CPU_MICROS, 0L) / 1e6);
     all.put("messagesCheckedTotal", standing.messages());
-    if (standing.position() > 0) {
+    if (!standing.isStarting()) {
       all.put("lagMs", Math.max(0, now - standing.position()) / 1_000);
     }
     all.put("stepLogSeconds", standing.stepLogMicros() / 1_000_000);

@@ -104,7 +104,7 @@ public final class Checker {
     this.checkpoints = checkpoints;
     this.engines = engines;
     outbox = new Outbox(around.ledger());
-    standing = Standing.starting(checkpoints.times(), 0);
+    standing = Standing.starting(0, checkpoints.times(), 0);
   }
 
   /** Any thread may ask. */
@@ -161,7 +161,12 @@ public final class Checker {
               : new HeadStart(
                   around.log(), around.counters(), engines.get(), remembered, checkpoint);
     }
-    return headStart != null && headStart.read();
+    if (headStart == null) {
+      return false;
+    }
+    boolean more = headStart.read();
+    standing = Standing.starting(headStart.feed.position(), checkpoints.times(), 0);
+    return more;
   }
 
   private boolean drive(Run current, View view, boolean ready) {
@@ -356,6 +361,6 @@ public final class Checker {
     earlierMessages = standing.messages();
     run = null;
     headStart = null;
-    standing = Standing.starting(checkpoints.times(), earlierMessages);
+    standing = Standing.starting(0, checkpoints.times(), earlierMessages);
   }
 }

@@ -128,7 +128,9 @@ final class Holdings {
           : Move.of(Kind.NONE);
     }
     long checkpoint = usableCheckpoint(own, partition, checkedThrough);
-    // The first holder whose replay gets there restores it, so that a slow one holds nobody up.
+    if (isLeftToAnother(partition, holders, own, live, situation, checkedThrough)) {
+      return Move.of(Kind.NONE);
+    }
     if (placed && Standing.has(situation.replayedFor(), partition) && canTakeOn(own, checkpoint)) {
       return Move.of(Kind.RESTORE_CHECKPOINT);
     }
@@ -148,6 +150,41 @@ final class Holdings {
       return Move.of(Kind.NONE);
     }
     return Move.of(checkpoint > 0 ? Kind.RESTORE_CHECKPOINT : Kind.START_FROM_LOG);
+  }
+
+  /**
+   * Whether the replay of a better placed holder will soon reach its checkpoint. Work that is
+   * evenly shared ends soonest, but a holder that is wiped or far behind is not waited for.
+   */
+  private boolean isLeftToAnother(
+      int partition,
+      List<String> holders,
+      Standing own,
+      Map<String, Standing> live,
+      Situation situation,
+      long checkedThrough) {
+    long patience = own.stepLogMicros() / 2;
+    if (Standing.has(situation.replayedFor(), partition)) {
+      // It runs out just as this monitor's own checkpoint becomes too old to take on.
+      patience -= Math.max(0, own.position() - own.checkpoints()[partition]) * 3 / 2;
+    }
+    for (String name : holders) {
+      Standing other = live.get(name);
+      if (name.equals(self) && Standing.has(situation.replayedFor(), partition)) {
+        return false;
+      }
+      if (other != null && !name.equals(self)) {
+        long checkpoint = other.checkpoints()[partition];
+        long toGo = checkpoint - other.position();
+        if (Checkpointer.isRecent(checkpoint, checkedThrough)
+            && !Checkpointer.isOutdated(checkpoint, own.checkpoints()[partition])
+            && toGo > 0
+            && toGo < patience) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** A snapshot leans on two thirds of a step log before it, which must still be here. */

@@ -32,13 +32,18 @@ public record Standing(
   private static final long CURRENT_MICROS = 1_500_000;
 
   /** Before the engine starts. */
-  public static Standing starting(long[] checkpoints, long messages) {
-    return new Standing(0, 0, false, 0, 0, 0, 0, 0, checkpoints, 0, messages);
+  public static Standing starting(long position, long[] checkpoints, long messages) {
+    return new Standing(position, 0, false, 0, 0, 0, 0, 0, checkpoints, 0, messages);
   }
 
   /** Whether it keeps up, and so could take on another's work. */
   public boolean isCurrent(long now) {
     return able && now - position < CURRENT_MICROS;
+  }
+
+  /** It has no engine at work yet, though its position may be that of a head start. */
+  public boolean isStarting() {
+    return progress == 0 && stepLogMicros == 0;
   }
 
   public boolean holds(int partition) {

@@ -98,6 +98,22 @@ class TakeoverTest {
     assertThat(move(standing(2, 0, 0), Map.of(FIRST, standing(2, 1, 1)), 60)).isEqualTo(Kind.FETCH);
   }
 
+  @Test
+  void aReplayLeavesACheckpointToABetterPlacedHolderUnlessThatIsFarBehind() {
+    assertThat(moveOnReachingTheCheckpoint(20)).isEqualTo(Kind.NONE);
+    assertThat(moveOnReachingTheCheckpoint(50)).isEqualTo(Kind.RESTORE_CHECKPOINT);
+  }
+
+  private Kind moveOnReachingTheCheckpoint(int othersLagSeconds) {
+    Standing own = standing(0, 0, 0);
+    Standing other = standing(othersLagSeconds, 0, 0);
+    own.checkpoints()[0] = START;
+    other.checkpoints()[0] = START - SECOND;
+    var situation = new Holdings.Situation(60, false, false, false, false, 1);
+    Map<String, Standing> live = Map.of(SECOND_IN_LINE, own, FIRST, other);
+    return holdings.decide(0, PLACEMENT, own, live, situation, true, START, now).kind();
+  }
+
   private boolean takesOverWithin(int seconds, int ownLag, int actorsLag) {
     for (long end = now + seconds * SECOND; now < end; now += TICK) {
       Standing own = standing(ownLag, 1, 0);
