@@ -211,7 +211,9 @@ public final class Matcher {
     partition.held = true;
     partition.oweSweepsForKnownLosses(coverage.latestLossStart());
     // Of earlier triggers the snapshot has each one, or its maker has answered for it.
-    long takenThrough = watermarks.values().longStream().min().orElse(0);
+    // Past the time that the maker had complete, there may be nodes that it had not heard of.
+    long takenThrough =
+        Math.min(watermarks.values().longStream().min().orElse(0), partition.retiredThrough);
     holes.stream().filter(hole -> hole.to() > takenThrough).forEach(partition::cover);
     standBy(number, checkedThrough);
   }
