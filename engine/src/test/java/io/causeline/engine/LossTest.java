@@ -114,4 +114,21 @@ class LossTest {
     assertThat(scene.counts("paid").held()).isZero();
     assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
   }
+
+  @Test
+  void aTriggerFromANodesSilenceNeedsNoSecondGap() throws RuleException {
+    Scene returning = new Scene(PAID);
+    Entity dock = returning.west.start("Dock", 1);
+    returning.pass(ofSeconds(1));
+    returning.west.fallsSilent();
+    dock.wakes().sends(new Release(7));
+    Instant released = returning.now();
+    returning.pass(ofSeconds(15));
+    returning.west.becomes(Status.LIVE);
+    returning.pass(ofSeconds(3));
+
+    assertThat(returning.counts("paid").unchecked()).isEqualTo(1);
+    assertThat(returning.isUnderGap("paid", 7, released)).isTrue();
+    assertThat(returning.gaps()).allMatch(gap -> gap.reason().equals("west fell silent"));
+  }
 }

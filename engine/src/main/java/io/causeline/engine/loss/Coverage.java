@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 /** What the engine has seen of the run, and so what its silence about an event is worth. */
 public final class Coverage {
   public final ClockErrors clocks = new ClockErrors();
+  public final NodeGaps nodeGaps = new NodeGaps();
 
   /** Where an event that a rule names may be missing. */
   final Intervals lostEvents = new Intervals();

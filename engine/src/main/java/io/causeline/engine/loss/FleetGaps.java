@@ -195,6 +195,7 @@ public final class FleetGaps {
 
   public List<Gap> take() {
     List<Gap> gaps = List.copyOf(unsaid.values());
+    gaps.forEach(coverage.nodeGaps::add);
     unsaid.clear();
     return gaps;
   }

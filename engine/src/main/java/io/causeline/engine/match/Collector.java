@@ -84,6 +84,7 @@ final class Collector {
     reports.addAll(output.reports);
     cleared.addAll(output.cleared);
     output.unchecked.forEach(gapBook::add);
+    output.restated.forEach(gapBook::restate);
     LongArrayList triples = output.watches;
     for (int at = 0; at < triples.size(); at += 3) {
       watches.add(triples.getLong(at), (int) triples.getLong(at + 1), triples.getLong(at + 2));
@@ -104,6 +105,7 @@ final class Collector {
     output.reports.clear();
     output.cleared.clear();
     output.unchecked.clear();
+    output.restated.clear();
     triples.clear();
   }
 

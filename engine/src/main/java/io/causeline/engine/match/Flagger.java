@@ -5,6 +5,7 @@ import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.match.Output.Count;
 import io.causeline.engine.match.Ruling.Cause;
 import io.causeline.engine.state.Cells;
+import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -69,14 +70,14 @@ final class Flagger {
 
   void flag(Trial trial, Cause cause, @Nullable Report suspect) {
     if (needsGap(trial.check, trial.cell, suspect != null)) {
-      state(trial.check, trial.cell, cause, keyOf(trial, cause), suspect);
+      state(trial.check, trial.cell, cause, trial, suspect);
     }
   }
 
   /** Flags a trigger without the work of reading its key. */
   void flagKeyRange(Check check, int cell, Cause cause) {
     if (needsGap(check, cell, false)) {
-      state(check, cell, cause, Map.of(), null);
+      state(check, cell, cause, null, null);
     }
   }
 
@@ -139,15 +140,21 @@ final class Flagger {
   }
 
   private void state(
-      Check check, int cell, Cause cause, Map<String, Object> key, @Nullable Report suspect) {
-    output.unchecked.add(
-        new Output.Unchecked(
-            check.rule.name(),
-            cause,
-            view.cells.clock(cell),
-            view.partition.number,
-            key.isEmpty() ? null : key,
-            suspect));
+      Check check, int cell, Cause cause, @Nullable Trial trial, @Nullable Report suspect) {
+    Gap standing = view.gapOfLateNode(check, cell);
+    if (standing == null) {
+      Map<String, Object> key = trial == null ? Map.of() : keyOf(trial, cause);
+      output.unchecked.add(
+          new Output.Unchecked(
+              check.rule.name(),
+              cause,
+              view.cells.clock(cell),
+              view.partition.number,
+              key.isEmpty() ? null : key,
+              suspect));
+    } else if (suspect != null) {
+      output.restated.add(standing.withSuspects(List.of(suspect)));
+    }
     if (!view.cells.is(cell, Cells.FLAGGED)) {
       long clock = view.cells.clock(cell);
       if (judge.closesAt(check, clock) > coverage.frontier()) {

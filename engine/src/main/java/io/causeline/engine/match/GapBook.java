@@ -21,7 +21,7 @@ final class GapBook {
   private final Coverage coverage;
   private final FleetGaps fleetGaps;
   private final Map<Subject, TriggerGaps> triggers = new LinkedHashMap<>();
-  private final Map<String, Gap> blankets = new LinkedHashMap<>();
+  private final Map<String, Gap> unsaid = new LinkedHashMap<>();
 
   private record Subject(String rule, Ruling.Cause cause) {}
 
@@ -38,6 +38,10 @@ final class GapBook {
             new Subject(trigger.rule(), cause),
             subject -> new TriggerGaps(subject.rule(), cause, coverage, () -> reason(cause)))
         .add(trigger);
+  }
+
+  void restate(Gap gap) {
+    unsaid.merge(gap.id(), gap, Gap::mergedWith);
   }
 
   private String reason(Ruling.Cause cause) {
@@ -81,13 +85,13 @@ final class GapBook {
                   null,
                   partition == null ? null : List.of(partition.number),
                   List.of());
-          blankets.merge(id, gap, Gap::mergedWith);
+          unsaid.merge(id, gap, Gap::mergedWith);
         });
   }
 
   List<Gap> take() {
-    List<Gap> gaps = new ArrayList<>(blankets.values());
-    blankets.clear();
+    List<Gap> gaps = new ArrayList<>(unsaid.values());
+    unsaid.clear();
     triggers.values().removeIf(subject -> !subject.take(gaps));
     return gaps;
   }

@@ -3,10 +3,13 @@ package io.causeline.engine.match;
 import io.causeline.engine.log.Excerpt;
 import io.causeline.engine.log.Fact;
 import io.causeline.engine.log.Graph;
+import io.causeline.engine.log.NodeLog;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Cells;
+import io.causeline.report.Gap;
+import io.causeline.wire.Stamp;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +90,15 @@ final class KeyView {
   boolean isDealtWith(Check check, int cell) {
     return cells.clock(cell) < plan.openSince.get(check.rule.name(), partition.number)
         && (!cells.is(cell, Cells.LATE) || cells.clock(cell) <= partition.coveredByOthers);
+  }
+
+  /** For a trigger that came late: the gap of its node, which has stood for it meanwhile. */
+  @Nullable Gap gapOfLateNode(Check check, int cell) {
+    NodeLog node =
+        cells.is(cell, Cells.LATE) ? graph.log().find(Stamp.node(cells.record(cell))) : null;
+    return node == null
+        ? null
+        : coverage.nodeGaps.covering(node.name, check.rule.name(), cells.clock(cell));
   }
 
   /** Whether the cell is of this slot, and old enough to be judged. */

@@ -1,5 +1,6 @@
 package io.causeline.engine.match;
 
+import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -30,6 +31,10 @@ final class Output {
 
   final List<Report> reports = new ArrayList<>();
   final List<Unchecked> unchecked = new ArrayList<>();
+
+  /** Gaps that were stated before, each with a new suspect. */
+  final List<Gap> restated = new ArrayList<>();
+
   final List<String> cleared = new ArrayList<>();
 
   /** Triples of an actor's address, and the partition and key to wake at its next step. */
