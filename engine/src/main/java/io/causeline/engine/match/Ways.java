@@ -49,9 +49,12 @@ final class Ways {
               ? stepWindow.counted(address, ruling, trial.clock, countedTo)
               : stepWindow.possible(address, trial, ruling.closesAt);
       if (!ruling.stepsKnown || steps.size() == ruling.steps) {
+        // Where the count is in doubt, the first steps may not be after the trigger at all.
         boolean found =
-            !steps.isEmpty()
-                && orders.search().before(trial.record, steps.getLong(0), null) == Answer.YES;
+            steps
+                .longStream()
+                .limit(ruling.stepsKnown ? 1 : steps.size())
+                .anyMatch(step -> orders.search().before(trial.record, step, null) == Answer.YES);
         if (found || ruling.stepsKnown) {
           return new Way(found ? orders.search().path() : new LongArrayList(), steps);
         }
