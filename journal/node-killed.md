@@ -65,7 +65,7 @@ rewrites the whole gap at each addition, and clients fetch it again. Matches tha
 | Many in one round, as in the sweep after a loss | Lists of up to 5,000 keys, each stated once |
 | A trickle | As before, by second |
 | With no key, or over the budget for keys | One gap for a stretch of time, which names their key ranges. Before, one such trigger took the keys off its whole second |
-| Of a forbidden order with no history, where a loss touches every key alike | Keys for the first 20, and then key ranges while they come at over 5 a second |
+| Of a forbidden order with no history, where a loss touches every key alike | Keys for the first 100, and then key ranges while they come at over 25 a second |
 
 The first version named no keys at all in the last case. The monitors' simulation refused it, rightly: with a look-back of
 a minute, a rare trigger got a gap without its key long after the fault.

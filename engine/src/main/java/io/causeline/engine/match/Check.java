@@ -41,7 +41,7 @@ final class Check {
   final Budget suspectBudget = new Budget(1, 60);
 
   /** Triggers whose keys are listed although {@link #losesAllKeysAlike}. */
-  final Budget alikeKeyBudget = new Budget(5, 4);
+  final Budget alikeKeyBudget = new Budget(25, 4);
 
   /** Triggers whose keys are listed although they are from before {@link #hurriedUntil}. */
   final Budget hurriedKeyBudget = new Budget(100, 4);
