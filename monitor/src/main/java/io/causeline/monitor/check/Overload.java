@@ -23,6 +23,9 @@ final class Overload {
   private static final long LIGHTEN_WAIT_MICROS = 4_000_000;
   private static final long SHED_WAIT_MICROS = 5_000_000;
 
+  /** At this pace the lag grows too fast to wait and see. */
+  private static final double SWAMPED_PACE = 0.5;
+
   /** With less, the monitor is waiting for batches, and giving something up would not help. */
   private static final double BUSY_SHARE = 0.8;
 
@@ -132,7 +135,9 @@ final class Overload {
           ? 0
           : skip(load, load.now() - load.now() % BatchHeader.EPOCH_MICROS);
     }
-    if (judged && measured && bestPace < 1) {
+    if (judged && shedding && pace.readsTooSlowly()) {
+      giveUpShedding();
+    } else if (judged && measured && bestPace < 1) {
       shed(load, bestPace);
     }
     return 0;
@@ -142,8 +147,12 @@ final class Overload {
   private double lighten(Load load) {
     int working = working(load);
     int kept = kept(load);
-    boolean losesGround = pace.value() < 1 && load.lag() > LIGHTEN_LAG_MICROS;
-    if (!losesGround || working <= kept || waitMicros(load, pace.value()) <= LIGHTEN_WAIT_MICROS) {
+    boolean losesGround =
+        pace.value() < 1
+            && load.lag() > LIGHTEN_LAG_MICROS
+            && waitMicros(load, pace.value()) > LIGHTEN_WAIT_MICROS;
+    boolean swamped = pace.value() < SWAMPED_PACE && load.lag() > CALM_LAG_MICROS;
+    if (!(losesGround || swamped) || working <= kept) {
       return 1;
     }
     cut(load, kept);
@@ -216,14 +225,20 @@ final class Overload {
   }
 
   private long skip(Load load, long time) {
-    // If time is lost anyway, checking all keys in the rest settles more than checking a few.
-    boolean futile = shedding && capacity <= Math.max(1, load.acting() / 4);
-    shedding &= !futile;
+    if (shedding && capacity <= Math.max(1, load.acting() / 4)) {
+      giveUpShedding();
+    }
+    leastPaceToShed = Math.max(leastPaceToShed, SHEDDING_SURELY_HELPS_PACE);
     strained = true;
     skipping = true;
     hurriedUntil = time + HURRY_AHEAD_MICROS;
-    leastPaceToShed = Math.max(leastPaceToShed, futile ? 1 : SHEDDING_SURELY_HELPS_PACE);
     pace.restart(load.now(), time, time);
     return time;
+  }
+
+  /** If time is lost anyway, checking all keys in the rest settles more than checking a few. */
+  private void giveUpShedding() {
+    shedding = false;
+    leastPaceToShed = 1;
   }
 }

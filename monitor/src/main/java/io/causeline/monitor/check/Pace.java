@@ -14,7 +14,8 @@ final class Pace {
   private double latest;
   private double earlier;
   private double busyShare;
-  private double readingShare;
+  private double latestReading;
+  private double earlierReading;
   private boolean heldUp;
 
   /** Counts time in which there was nothing to feed. */
@@ -40,7 +41,8 @@ final class Pace {
     // While a node that was waited for catches up, only the engine's progress moves.
     latest = (double) Math.max(position - startPosition, progress - startProgress) / length;
     busyShare = Math.max(0, 1 - (double) idleMicros / length);
-    readingShare = Math.min(1, (double) readingMicros / length);
+    earlierReading = latestReading;
+    latestReading = Math.min(1, (double) readingMicros / length) / Math.max(0.01, latest);
     heldUp = progress - startProgress < length / 2;
     stretches++;
     begin(now, position, progress);
@@ -72,9 +74,14 @@ final class Pace {
     return busyShare;
   }
 
-  /** Real time spent reading for each unit of stream time, in the last stretch. */
+  /** Real time spent reading for each unit of stream time, in the worse of the last two. */
   double readingCost() {
-    return readingShare / Math.max(0.01, latest);
+    return Math.max(latestReading, earlierReading);
+  }
+
+  /** Whether reading alone took more time than there was, in both of the last two stretches. */
+  boolean readsTooSlowly() {
+    return Math.min(latestReading, earlierReading) >= 1;
   }
 
   /** Whether the last stretch mostly waited for a node, so that its idle time is yet to be paid. */
