@@ -157,7 +157,10 @@ public final class ApiClient {
     long position = after;
     boolean told = false;
     while (!Thread.currentThread().isInterrupted()) {
-      String path = "/api/v1/changes?waitMs=" + FOLLOW_WAIT_MILLIS + "&after=" + position;
+      // Each page waits for the ledger once, so a follower that is behind needs large ones.
+      String path =
+          "/api/v1/changes?waitMs=%s&limit=%s&after=%s"
+              .formatted(FOLLOW_WAIT_MILLIS, ReadRoutes.PAGE_MOST, position);
       Page page;
       try {
         page = parse(connection.call(path, null, FOLLOW_TIMEOUT, PATIENCE), Page.class);

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class ReadRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(ReadRoutes.class);
   private static final int PAGE_USUAL = 100;
-  private static final int PAGE_MOST = 500;
+  static final int PAGE_MOST = 500;
   private static final int WAIT_MILLIS_MOST = 20_000;
   private static final int FOLLOWERS_MOST = 100;
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
@@ -147,7 +147,7 @@ final class ReadRoutes {
       while (true) {
         out.write(events(page).getBytes(StandardCharsets.UTF_8));
         out.flush();
-        page = feed.after(page.next(), PAGE_USUAL, HEARTBEAT);
+        page = feed.after(page.next(), PAGE_MOST, HEARTBEAT);
       }
     } catch (IOException | UnavailableException ended) {
       LOG.debug("a stream ended; its reader resumes by position", ended);
