@@ -23,10 +23,15 @@ final class Budget {
   /** Counts one use, allowed or not, so that none is allowed while they come too fast. */
   boolean isRare(long now) {
     boolean rare = !isSpent(now);
-    if (!isSpent(now + SECOND)) {
-      spend(1, now);
-    }
+    overspend(1, now);
     return rare;
+  }
+
+  /** Spends even what is not there, up to a second's worth. */
+  void overspend(long amount, long now) {
+    if (!isSpent(now + SECOND)) {
+      spend(amount, now);
+    }
   }
 
   void spend(long amount, long now) {

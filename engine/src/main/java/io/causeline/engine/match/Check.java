@@ -73,7 +73,7 @@ final class Check {
     this.target = target;
     this.unless = unless;
     this.historyUntil = historyUntil;
-    this.chainBudget = new Budget(chainEventsPerSecond, 5);
+    this.chainBudget = new Budget(chainEventsPerSecond, 3);
     this.namedActors =
         clause.target().alternatives().stream()
             .map(Pattern::actor)

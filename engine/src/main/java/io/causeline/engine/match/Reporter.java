@@ -15,6 +15,9 @@ final class Reporter {
   /** However short its chain, a report costs every monitor and reader this much. */
   private static final int EVENTS_CHARGED_MIN = 100;
 
+  /** The heavier a flood, the fewer of its reports are made, so that readers soon reach its gap. */
+  private static final int REFUSAL_CHARGE = 5;
+
   /** Short, since a node that falls silent just before its end adds over 5 s to the wait. */
   private static final long CHAIN_AWAITED_MICROS = 2_000_000;
 
@@ -67,6 +70,7 @@ final class Reporter {
       return WAITS_FOR_NOTHING;
     }
     if (!partition.hasReported(id) && trial.check.chainBudget.isSpent(coverage.frontier())) {
+      trial.check.chainBudget.overspend(REFUSAL_CHARGE / trial.check.shares, coverage.frontier());
       flagger.flag(trial, Cause.FLOOD, null);
       return WAITS_FOR_NOTHING;
     }
