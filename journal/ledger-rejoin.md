@@ -63,4 +63,4 @@ the number of seats never shrinks: lost monitors keep empty seats, and a minorit
 ## The price
 
 With three monitors restarted and one dead, the cluster waits for an operator, where plain Raft would go on. After a loss
-of the majority, four monitors copy the whole database.
+of the majority, four monitors at first copied the whole database; now they [fetch the log's tail](restart-of-all.md#the-ledger).

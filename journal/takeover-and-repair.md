@@ -89,7 +89,7 @@ Three faults had one shape: a copy that lacked something took the place of one t
 | A power loss on separate machines | Probably a monitor's own checkpoint from minutes before, restored while the owner was briefly unheard | An old checkpoint is restored only when all are heard, or the replay has ended |
 | `full-disk`, which passed with 5.6% unchecked | A standby had forgotten matches for lack of room, and took its partitions back | It drops such a copy and fetches it again |
 
-## Left as it is
+## Who checkpoints
 
-Only the acting monitor checkpoints a partition, to export each once and not three times. If all monitors stop and
-that disk is lost too, keys older than the log become a gap.
+At first only the acting monitor checkpointed a partition, to export each once and not three times. That
+[held up a restart of all five](restart-of-all.md), and a disk lost in it made keys older than the log a gap.

@@ -1,0 +1,72 @@
+# A restart of all five
+
+## The problem
+
+New keys should be checked in full within 10 s of a fault's end. After all five monitors lost power, on machines of 2 cores at
+150,000 messages a second, the leader's gap ended 8, 16 and 26 s after the restart, and 28 to 31 s in a second half hour. That
+gap ends 8 s before the monitors catch up, so they have 18 s, or 36 core-seconds each, from the start of their JVMs.
+
+## Where the time went
+
+I had guessed at waits: elections, the rejoin rule, agents' back-off. But the cores were over 80% busy from the first second
+to the last. One monitor's first 22 s, on a crowded machine, took 25 core-seconds:
+
+| | Core-seconds |
+|---|---|
+| Compilers | 9.8 |
+| The engine | 3.7 |
+| The ledger, mostly for the barriers of the audit's reads | 3.7 |
+| The main thread: loading classes, starting Ratis and Jetty | 2.8 |
+| Network and handshakes | 2.6 |
+| The HTTP API | 1.0 |
+
+The replay was 100 to 145 s of batches: a step log of 60 s, a checkpoint's age, the outage, and the start. And it ended only
+when the slowest monitor did, since nobody else had its checkpoints. In one run three were current at 21 s and waited 12 s more.
+
+## What was done
+
+| Change | Why |
+|---|---|
+| Every holder checkpoints, every 10 s while state is small | 20 s less to replay, and a slow or wiped monitor holds nobody up. With two disks wiped, 504 of 504 violations were then reported, with no gap for lost state |
+| The step log is filled while the ledger starts | It is over half of the replay, and needs nothing from other monitors |
+| No copy is fetched from a holder that still replays | Exports and adoptions slowed the very monitors that all waited for |
+| The ciphers are optimised early | In a cold JVM the first 25 MB took 370 ms, and 105 ms after. Heartbeats queued behind the backlogs, and monitors dropped their agents |
+| Elliptic curves are not optimised | Two methods held an optimising compiler for almost 4 s. [The allow-list](monitor-jvm.md) has since covered this |
+| The leader's gap reaches 0.5 s further than it must, not 1.5 s | It ends up to a second sooner |
+
+## The ledger
+
+With a database of 65 MB, founding a generation took 5 to 11 s on cold, busy machines. The proposer applied its log and read
+every block three times. Only then did the others copy all of it, and read every block twice.
+
+A database holds only committed entries, so one from the same generation is a prefix of the proposer's log. Once all have
+accepted, each monitor now fetches the missing entries and founds the generation itself, at the same time. Raft's log matching
+makes the results equal. After a forced recovery that need not hold, so there they still copy.
+
+Ratis's timeouts were left alone. Its source shows that the short first-election timeout holds until a leader is known or a
+round is rejected, and that a round which times out is repeated at once. The election's 1.5 s is mostly cold connections.
+
+## What went wrong
+
+- **The first holder to reach a checkpoint took it.** On separate machines one took 31 partitions and another 23, and those two
+  finished last: cold matching costs more than reading. Now a holder leaves a partition to a better placed one that is near.
+- **The first run on separate machines was no better:** 31 s, and skips in two of three. The early replay had stopped at holes in
+  the log. A segment that ended while syncs were resting was never synced, and the previous outage's backlog had left many such.
+  They now wait their turn. The early replay probably slowed the ledger's start too.
+- **A leader with an empty disk could have called live nodes silent,** now that others can catch up before it has fetched its
+  log. This was found by reading.
+- **A new scenario in the simulation lost batches that the agents still had.** A backlog had pushed them out of memory unwritten,
+  and a monitor that was asked for them said that it lacked them, which the asker took as final. It now says so only of
+  batches that it has settled. In 10 of 500 seeds with long outages gaps remained, nearly all because the feed ran past a node
+  whose batches were being fetched again. That needs a backlog larger than the log's memory, and is not mended.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| A class-data archive | 7.1 core-seconds until the ledger was ready, against 9.3. But it fits one JDK and one set of file dates, takes 12 core-seconds to make, and a release may be read-only |
+| A shorter step log before the checkpoint | Its young events have no excerpts, so they would become gaps |
+| Skipping when the replay will be late | It loses the outage's reports, and rules with no `history` then flag new keys for a minute |
+| Wiped monitors wait until the others are done | A batch that only they hold could not be fetched meanwhile |
+| Refusing agents before TLS while starting | About 1 core-second, and the agent could no longer say why it was refused |
+| Dropping a replay's gaps that lie inside the leader's | The leader's says "late" and theirs says "never", and a monitor would have to read stored gaps |
