@@ -12,6 +12,9 @@ import java.io.IOException;
 public final class LogUpkeep {
   public static final long TICK_MICROS = 200_000;
 
+  /** A backlog after an outage is no sign of a burst, and its replay needs the processor. */
+  private static final long REPLAYING_MICROS = 10_000_000;
+
   private final Surroundings around;
 
   public LogUpkeep(Surroundings around) {
@@ -26,6 +29,9 @@ public final class LogUpkeep {
       // Trimming comes first, since it is what frees a full disk.
       around.log().expire(keepFrom, node -> endedBefore(view, node, keepFrom));
       around.log().flush();
+      if (around.clock().now() - view.overallCheckedThrough() < REPLAYING_MICROS) {
+        around.log().reserve();
+      }
     } catch (IOException e) {
       around.counters().warn(Count.DISK_ERRORS, "cannot write the log of recent batches: " + e);
     }

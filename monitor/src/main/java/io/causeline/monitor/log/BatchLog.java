@@ -87,9 +87,13 @@ public final class BatchLog {
     return segments.bytes();
   }
 
-  /** Writes new batches to disk, and makes room in memory for more. */
+  /** Writes new batches to disk. */
   public void flush() throws IOException {
     segments.flush();
+  }
+
+  /** Takes a little more memory ahead of a burst, if it lacks some. */
+  public void reserve() {
     segments.reserve();
   }
 
