@@ -96,6 +96,7 @@ public final class Appender {
     if (!node.readable && header.watermark() + AHEAD_OF_WATERMARK > node.watermark) {
       trouble.hole(node, node.watermark + 1, header.watermark() + AHEAD_OF_WATERMARK, problem);
     }
+    node.skippedAhead &= header.watermark() < node.watermark;
     node.watermark = Math.max(node.watermark, header.watermark());
     if (node.endSeq > 0) {
       node.planUsedThrough.put(header.planVersion(), Math.max(node.watermark, node.latestClock));

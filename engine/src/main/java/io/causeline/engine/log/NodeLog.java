@@ -19,6 +19,9 @@ public final class NodeLog {
   /** Every record of the node with this clock or an earlier one has been read, or counted lost. */
   public long watermark;
 
+  /** The watermark is where a replay began, and no batch has reached that yet. */
+  public boolean skippedAhead;
+
   public long joinedAt;
 
   /** Whether its last batch has been read. */

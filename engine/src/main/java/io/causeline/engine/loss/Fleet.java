@@ -72,6 +72,7 @@ public final class Fleet {
           state.status() == Status.LIVE ? checkedThrough : Math.min(checkedThrough, state.since());
       if (!node.everRead() && through > node.watermark) {
         node.watermark = through;
+        node.skippedAhead = true;
         log.startsAfter(through);
       }
     }

@@ -77,9 +77,8 @@ final class Adoptions {
     long from = Math.max(snapshotWatermark + 1, node.joinedAt);
     long to = Math.min(log.horizon(), node.endedAt);
     boolean missing =
-        node.everRead()
-            ? partition.takenBefore.get(node.id) < tooOldBefore
-            : from <= node.watermark;
+        (node.everRead() && partition.takenBefore.get(node.id) < tooOldBefore)
+            || (node.skippedAhead && from <= node.watermark);
     if (missing && from <= to) {
       partition.lose(from, to);
       Blanket last =
