@@ -78,3 +78,10 @@ a clash of ports. Five ledgers on one core repeated it, and their logs showed a 
 went into it. A batch that the leader has taken now waits 1, 2, 4 and then 8 s; a new leader or a failed call still gets it at
 once. On one core the old code was not ready within 60 s in two runs of two. The new was ready in 35 s, and then
 acknowledged in a median of about 200 ms.
+
+## Readers that each cost an entry
+
+Every read's barrier was logged at once. Under the audit's 45 reads a second the ledger took a quarter of five monitors' four cores.
+An urgent entry now waits five times as long as the last took to commit, and at most a round. That made it about a sixth. A fixed
+wait would have slowed a lone reader of many pages on an idle cluster. A follower that is behind pays more for each page, so
+`ApiClient` and the stream now take full ones.

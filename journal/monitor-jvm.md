@@ -59,7 +59,7 @@ times, and 13% on class loading and generation. Five monitors at 15,000 messages
 | Ten times the thresholds for optimising | 29 s | 92 s |
 
 The last two save most at the start, but slowed the network thread from 0.06 to 0.10 and 0.14 cores, and the thresholds the
-engine too. A monitor runs for weeks, so `monitor.directives` lists only what no message passes through. Two single monitors
+engine too. A monitor runs for weeks, so `monitor.directives` first listed only what no message passes through. Two single monitors
 side by side, with and without it, used 29.4 and 34.7 core-seconds, of which the optimiser 11.4 and 15.8. We feared for
 bursts of gaps, which are mostly JSON: `GapBurstBench` took 22 core-seconds with it and 27 without, in a cold JVM. A warm one
 was not measured. The gain is a few seconds for each start, and none after.
@@ -86,3 +86,24 @@ Figures are nanoseconds of process CPU for a message.
 
 The middle setting halves the start and costs nothing that these runs can see. They cover the engine only: a warm
 monitor's network thread was not compared.
+
+## A list of what may be optimised
+
+In `burst` the optimiser still took a seventh of the four cores, and its log showed that only about a fifth of that went on the engine.
+So the list was turned round. A method that is denied the optimiser is not inlined either: a first, short list left out
+`ScopedMemoryAccess`, and every read of the state became a call, 9% of the engine's time.
+
+The first loss takes branches that compiled code has left out, and the engine then ran at a fifth of its pace for 3 s. Without
+uncommon traps that was shorter, but the optimiser was busy for 25 s at the start and not 10, and in three runs of four most monitors skipped
+before any burst. A limit of one trap a method is the compromise. It was chosen on one run, and its effect is within the noise.
+
+`bench/run reference --rate 400000 --nodes 40 --seconds 150`, from second 60. Single runs differed by 20% with the core that they
+got, so each variant shared one core with the old options, three times:
+
+| | Process time against the old options |
+|---|---|
+| An earlier version of the list | +1.1%, +3.0%, +2.1% |
+| That, and no uncommon traps | +6.0%, +6.6%, +6.1% |
+
+The final list adds `ArrayList` and other parts of the JDK that the engine calls. It and the limit of one trap were not measured so.
+The network thread takes about a quarter more than before.

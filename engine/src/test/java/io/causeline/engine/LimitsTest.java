@@ -149,6 +149,27 @@ class LimitsTest {
     assertThat(scene.reports()).singleElement().matches(report -> !report.complete());
   }
 
+  @Test
+  void aHeavyFloodGetsItsFirstReportsAndThenOnlyItsGap() throws RuleException {
+    Scene scene = new Scene(PAID);
+    Entity dock = scene.east.start("Dock", 1);
+    int reportsAtFirst = 0;
+    Instant last = scene.now();
+    for (int shipment = 1; shipment <= 30_000; shipment++) {
+      dock.wakes().sends(new Release(shipment));
+      last = scene.now();
+      if (shipment % 1_000 == 0) {
+        scene.pass(ofMillis(100));
+      }
+      reportsAtFirst = shipment == 10_000 ? scene.reports().size() : reportsAtFirst;
+    }
+    scene.pass(ofSeconds(1));
+
+    assertThat(reportsAtFirst).isGreaterThan(700);
+    assertThat(scene.reports()).hasSizeLessThan(reportsAtFirst + 50);
+    assertThat(scene.isUnderGap("paid", 30_000, last)).isTrue();
+  }
+
   private static Sent passedOn(Scene scene, Sent first, int hops) {
     Sent passed = first;
     for (int hop = 0; hop < hops; hop++) {
