@@ -126,7 +126,7 @@ After an outage, skipping looks quicker and is nearly always worse: one monitor 
 started does not skip in the first 20 s, and a copy that has skipped displaces none that has not.
 
 The price is that the leader's gap covers new keys until the replay nearly ends. In `all-killed` it ended 18 s after the
-restart, and 13 s with less inlining; the goal is 10, and the ledger alone takes 7. Two ways round were rejected on paper.
+restart, and 13 s with less inlining; the goal is 10, and the ledger alone took 7 ([later work](restart-of-all.md)). Two ways round were rejected on paper.
 Skipping at once meets the goal, and throws away the outage's reports and every open match. Leaving the outage itself out
 of the gap holds `checkedThrough` back for the whole replay, and gains little for rules with long windows.
 

@@ -46,6 +46,27 @@ makes the results equal. After a forced recovery that need not hold, so there th
 Ratis's timeouts were left alone. Its source shows that the short first-election timeout holds until a leader is known or a
 round is rejected, and that a round which times out is repeated at once. The election's 1.5 s is mostly cold connections.
 
+With a million reports, `ArchiveBench`'s restart of all five went from 14 s to 2.5 s, though on another machine.
+
+## The result
+
+**The goal is not met on 2 cores.** Seconds from the restart to the end of the leader's gap, one run each. The hosts' speed
+varied by a factor of two between runs, and 26f81e4 had the fastest.
+
+| Commit | Plain | Two disks wiped | One old, one wiped | |
+|---|---|---|---|---|
+| 26f81e4 | 8 | 16 | 26 (none wiped) | A shorter outage in the first |
+| f7ab3ad | 29 | 31 | 29 | The last with a skip, and new keys flagged until 78 s |
+| bc59057 | 31 | 47 | 35 | A grown ledger, 50 s between outages; skips in the last two |
+| 9dd7ef6 | 11 | 22 | 21 | A fresh ledger, about 80 s between outages; 1,600 of 1,600 reported, and no skip |
+
+In the last run the cores were about 90% busy, up to 40% of that in the kernel. In the 26 s after one restart the compilers took
+11 core-seconds, the engine 12, the network 3, and the log's writer 2. Much of the last was probably memory taken ahead of a
+burst, which a replay now leaves out; that was not measured apart. On one crowded machine, with 8 cores for five monitors and the
+load, `all-killed` ended its gap at 15 and 18 s, and still fails.
+
+What is left is a cold JVM reading 15 million messages. Only a checkpoint that does not lean on the step log would halve that.
+
 ## What went wrong
 
 - **The first holder to reach a checkpoint took it.** On separate machines one took 31 partitions and another 23, and those two
