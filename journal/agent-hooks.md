@@ -61,6 +61,28 @@ Inlining bit in one place that was not expected. A typed actor's kind comes from
 had inlined an interceptor's lambda into the singleton's implementation, so singletons looked like the framework's own
 actors and were not recorded. The search now goes on through any framework lambda that holds a behavior.
 
+## Stashes and persistence
+
+Reading Pekko's persistence beside the hooks gave twelve suspicions, counting the stash and `asScala`. Each got a scenario, and each failed.
+
+| What was recorded | Fix |
+|---|---|
+| A step for a wrapped message that was left over after a stop, or was stashed again | Watch the `wrap` function, whose result is the message in hand |
+| A step for a message that a full stash dropped, or that a stopping entity discarded | `Dropped` withdraws the step. A persistent actor's command is a step only once its handler is fetched |
+| Two steps for a command that was transformed and then waited for recovery | What persistence stashes is always the message in hand |
+| A step for each reply of a durable state store, which comes through an adapter | An adapted message that is internal is no step |
+| `thenRun` caused by a death notice that came during the write; `onPersistRejected` by a later command | Mark the step that began the write, and return to it |
+| No step for a persistent state machine's timer, or for a query's `EventEnvelope` | Not everything in the package `persistence` is internal |
+| No link through `asScala`, if the stage was complete already | Treat it as `completeWith` |
+
+The first attempt at the stash hooked `unstashRestToDeadLetters`, which Pekko inlines. The second hooked that method's lambda, whose name
+differs in Scala 3, and which would have missed the message that is stashed again. Replacing an argument depends on neither.
+
+For discarded commands we could have hooked each place that discards. There are at least five, some in lambdas. Asking instead whether the
+handler was reached needs two hooks, but would lose every step if the second never fired. So it is on a getter that cannot be inlined.
+
+Aeron showed no mismatch. It shares the encoder, the decoder and the buffer pool with TCP, and the cluster scenarios passed on it unchanged.
+
 ## Cost
 
 A ring of 500 actors on one thread, empty handlers, thread CPU time per message: the tenth percentile of 100 rounds, in

@@ -23,11 +23,42 @@ that was 47% busy at the median, with an agent whose sender by then gave way to 
 
 The other extreme agrees. With the application and all five monitors on six cores, two alternating pairs gave 1.7 and 5.2.
 
+## Looking for the cause
+
+A CPU profile of one JVM put the agent at 8.8% of the dispatchers' time, and its sender at 1% of the process. It showed two faults.
+
+- The sender loaded `CompletableFuture` before the hooks were installed. So the field for a future's note was never added, and every
+  future took the fallback meant for a second agent: a lock and a weak reference. No test noticed, since the fallback is correct.
+- `ClassValue` look-ups were about a quarter of the agent's time. A flat table replaced them.
+
+With both fixed the share was 8.0%, in one profile on a crowded machine. The ratio did not move. "Before" is afa1aed and "after" is
+d728b31, by turns on an otherwise idle machine. All rows are side by side, with seeds 1 to 3 or 1 to 2 repeated three times. The last five
+rows skipped `verify`.
+
+| Series | Pairs | Overtaken | Early | Overtaken in the burst's first 10 s | In its last 20 s |
+|---|---|---|---|---|---|
+| Before | 9 | 1.14 (1.11 to 1.17) | 1.16 (1.10 to 1.22) |  |  |
+| After | 9 | 1.14 (1.10 to 1.17) | 1.22 (1.13 to 1.36) |  |  |
+| Control | 9 | 0.99 (0.97 to 1.01) | 0.99 (0.94 to 1.03) | 0.98 (0.94 to 1.02) | 0.99 (0.96 to 1.02) |
+| Switched off | 6 | 1.10 (1.07 to 1.12) | 0.89 (0.71 to 1.05) | 1.18 (1.14 to 1.22) | 1.05 (1.02 to 1.07) |
+| After, again | 6 | 1.12 (1.08 to 1.16) | 1.18 (1.11 to 1.26) | 1.22 (1.18 to 1.27) | 1.05 (1.00 to 1.11) |
+| Control, one arm 4 s late | 9 | 1.00 (0.98 to 1.02) | 1.04 (0.95 to 1.16) | 1.04 (1.00 to 1.09) | 0.97 (0.95 to 0.99) |
+| After, bursts aligned | 9 | 1.11 (1.07 to 1.16) | 1.18 (1.08 to 1.27) | 1.08 (1.01 to 1.16) | 1.13 (1.10 to 1.18) |
+
+The control is at 1, so the effect is real. Most of it stays with recording switched off, when no ring is written and the monitors are idle.
+
+The excess sat in the first ten seconds, which pointed at the compiler: C2 compiles about a quarter more bytecode with the agent. But the
+agent's arm also starts 3 to 4 s later, and we suspected that offset. It does nothing to a control. With the other arm held back to match,
+the total stayed and the excess spread over the whole burst. So the early excess was probably the monitors' own warm-up, which the plain arm
+had partly escaped, and neither the compiler nor the offset is shown to be the cause.
+
+Two more guesses failed. Young collections copy the same 14 to 16 MB with the agent and without. Forbidding the compiler to inline the
+hooks did not shrink its work.
+
 ## What is left
 
-The agent makes each hop a little longer, and a race whose window is a few hops should follow. We have not shown that this is the whole
-tenth. The burst also starts 15 s after the first message, when the JVMs are [still compiling](agent-cost.md#why-separate-runs-show-more).
-The next runs should have a longer `--warm-up`, and a control with no agent in either arm.
+The best remaining explanation is the plain one: each hop is a little longer, and a race whose window is a few hops follows. The rest of the
+profile is flat, with no method above a tenth of the agent's time. We see no change that would bring the ratio to 1.
 
 ## Every run
 
@@ -71,3 +102,60 @@ The next runs should have a longer `--warm-up`, and a control with no agent in e
 | Side by side, cores to spare | 10 | 1454, 1589 | 112, 117 |
 | Alternating, six cores | 1 | 2221, 4060 | 240, 1068 |
 | Alternating, six cores | 2 | 2476, 3813 | 281, 1735 |
+| Before | 1 | 3346, 3817 | 432, 525 |
+| Before | 2 | 1697, 1975 | 149, 153 |
+| Before | 3 | 1443, 1767 | 99, 125 |
+| Before | 1 | 1598, 1785 | 105, 125 |
+| Before | 2 | 1520, 1771 | 105, 137 |
+| Before | 3 | 1520, 1715 | 104, 121 |
+| Before | 1 | 1447, 1729 | 115, 120 |
+| Before | 2 | 1594, 1747 | 105, 119 |
+| Before | 3 | 1492, 1571 | 111, 124 |
+| After | 1 | 1554, 1734 | 104, 110 |
+| After | 2 | 1534, 1798 | 123, 135 |
+| After | 3 | 1451, 1732 | 95, 112 |
+| After | 1 | 1883, 1904 | 155, 199 |
+| After | 2 | 1552, 1676 | 112, 123 |
+| After | 3 | 1440, 1668 | 105, 119 |
+| After | 1 | 1462, 1732 | 64, 114 |
+| After | 2 | 1540, 1802 | 106, 141 |
+| After | 3 | 1580, 1834 | 117, 139 |
+| Control | 1 | 1459, 1464 | 109, 110 |
+| Control | 2 | 1409, 1414 | 105, 103 |
+| Control | 3 | 1523, 1486 | 107, 116 |
+| Control | 1 | 1509, 1540 | 103, 104 |
+| Control | 2 | 1487, 1429 | 101, 109 |
+| Control | 3 | 1526, 1449 | 100, 102 |
+| Control | 1 | 1517, 1485 | 106, 91 |
+| Control | 2 | 1501, 1449 | 108, 103 |
+| Control | 3 | 1414, 1472 | 112, 103 |
+| Switched off | 1 | 1391, 1599 | 98, 51 |
+| Switched off | 2 | 1445, 1541 | 102, 110 |
+| Switched off | 1 | 1433, 1560 | 96, 108 |
+| Switched off | 2 | 1413, 1539 | 90, 88 |
+| Switched off | 1 | 1405, 1593 | 98, 93 |
+| Switched off | 2 | 1830, 1939 | 119, 104 |
+| After, again | 1 | 1569, 1712 | 106, 116 |
+| After, again | 2 | 1534, 1814 | 113, 135 |
+| After, again | 1 | 1475, 1748 | 83, 112 |
+| After, again | 2 | 1586, 1667 | 114, 140 |
+| After, again | 1 | 1935, 2155 | 159, 183 |
+| After, again | 2 | 1978, 2159 | 186, 199 |
+| Control, one arm 4 s late | 1 | 1797, 1837 | 147, 147 |
+| Control, one arm 4 s late | 2 | 1494, 1547 | 105, 88 |
+| Control, one arm 4 s late | 3 | 1349, 1365 | 99, 88 |
+| Control, one arm 4 s late | 1 | 1464, 1445 | 96, 92 |
+| Control, one arm 4 s late | 2 | 1600, 1612 | 119, 129 |
+| Control, one arm 4 s late | 3 | 1457, 1418 | 67, 101 |
+| Control, one arm 4 s late | 1 | 1465, 1361 | 92, 92 |
+| Control, one arm 4 s late | 2 | 1420, 1441 | 96, 105 |
+| Control, one arm 4 s late | 3 | 1461, 1497 | 100, 112 |
+| After, bursts aligned | 1 | 1822, 1896 | 128, 146 |
+| After, bursts aligned | 2 | 1596, 1641 | 100, 115 |
+| After, bursts aligned | 3 | 1589, 1830 | 123, 156 |
+| After, bursts aligned | 1 | 1642, 2024 | 133, 153 |
+| After, bursts aligned | 2 | 1599, 1706 | 130, 116 |
+| After, bursts aligned | 3 | 1712, 1930 | 112, 152 |
+| After, bursts aligned | 1 | 1694, 1804 | 134, 151 |
+| After, bursts aligned | 2 | 1667, 1775 | 117, 145 |
+| After, bursts aligned | 3 | 1508, 1852 | 101, 140 |
