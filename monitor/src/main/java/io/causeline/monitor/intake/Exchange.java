@@ -199,7 +199,8 @@ public final class Exchange {
     if (!clock.known()) {
       // No live peer knows the time, or its heartbeat would have set it here.
       long newest = around.log().nodes().stream().mapToLong(NodeLog::watermark).max().orElse(0);
-      clock.startAt(Math.max(host.wallClock().getAsLong(), Math.max(view.rosterTime(), newest)));
+      long wallClock = peers.medianWallClock(host.wallClock().getAsLong());
+      clock.startAt(Math.max(wallClock, Math.max(view.rosterTime(), newest)));
     } else if (clock.now() + clock.error() + TICK_MICROS < view.rosterTime()) {
       clock.startAt(view.rosterTime());
     }
@@ -216,7 +217,7 @@ public final class Exchange {
     Map<String, Long> counters = host.counters().get();
     for (String member : peers.members()) {
       if (!member.equals(peers.self())) {
-        PeerMessage.Timing timing = peers.timingFor(member, clock);
+        PeerMessage.Timing timing = peers.timingFor(member, clock, host.wallClock().getAsLong());
         around
             .links()
             .send(member, new Heartbeat(timing, nextBatches, checker.standing(), agents, counters));

@@ -100,7 +100,7 @@ public final class PeerCodec {
   private static void write(Heartbeat heartbeat, ByteWriter out) {
     Timing timing = heartbeat.timing();
     out.int64(timing.sentAt()).int64(timing.echo()).int64(timing.heldFor());
-    out.int64(timing.time()).int64(timing.error());
+    out.int64(timing.time()).int64(timing.error()).int64(timing.wallClock());
     out.varint(heartbeat.nextBatches().size());
     heartbeat.nextBatches().forEach((node, next) -> out.varint(node).varint(next));
     Standing standing = heartbeat.standing();
@@ -122,7 +122,8 @@ public final class PeerCodec {
   }
 
   private static Heartbeat readHeartbeat(ByteReader in) {
-    Timing timing = new Timing(in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
+    Timing timing =
+        new Timing(in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
     Map<Integer, Long> nextBatches = new HashMap<>();
     for (int left = in.count(); left > 0; left--) {
       nextBatches.put(in.count(), in.varint());

@@ -29,8 +29,9 @@ public sealed interface PeerMessage {
    *     which it has had it; {@link #NO_ECHO} if there is none
    * @param heldFor that time
    * @param time cluster time, or 0 if the sender does not know it
+   * @param wallClock the sender's, for a cluster in which no monitor knows the time
    */
-  record Timing(long sentAt, long echo, long heldFor, long time, long error) {
+  record Timing(long sentAt, long echo, long heldFor, long time, long error, long wallClock) {
     public static final long NO_ECHO = Long.MIN_VALUE;
   }
 

@@ -107,16 +107,29 @@ public final class Peers {
   }
 
   /** The timing for a heartbeat that goes to a peer now. */
-  public Timing timingFor(String name, ClusterClock clock) {
+  public Timing timingFor(String name, ClusterClock clock, long wallClock) {
     long now = monotonic.getAsLong();
     long time = clock.known() ? clock.now() : 0;
     Peer peer = heard.get(name);
     if (peer == null) {
-      return new Timing(now, Timing.NO_ECHO, 0, time, clock.error());
+      return new Timing(now, Timing.NO_ECHO, 0, time, clock.error(), wallClock);
     }
     long heldFor = now - peer.heardAt();
     long echo = peer.latest().timing().sentAt() + heldFor;
-    return new Timing(now, echo, heldFor, time, clock.error());
+    return new Timing(now, echo, heldFor, time, clock.error(), wallClock);
+  }
+
+  /** The median of the members' wall clocks, so that a wrong one cannot drag the cluster's time. */
+  public long medianWallClock(long own) {
+    long now = monotonic.getAsLong();
+    List<Long> readings = new ArrayList<>(List.of(own));
+    for (Peer peer : heard.values()) {
+      if (members.contains(peer.name())) {
+        readings.add(peer.latest().timing().wallClock() + now - peer.heardAt());
+      }
+    }
+    readings.sort(null);
+    return readings.get((readings.size() - 1) / 2);
   }
 
   /** The other members that are live, in the members' order. */

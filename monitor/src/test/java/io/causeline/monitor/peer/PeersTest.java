@@ -1,0 +1,46 @@
+package io.causeline.monitor.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.monitor.peer.PeerMessage.Heartbeat;
+import io.causeline.monitor.peer.PeerMessage.Timing;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PeersTest {
+  private static final long NOON = 1_800_000_000_000_000L;
+  private static final long HOUR = 3_600_000_000L;
+
+  private long monotonic;
+  private final Peers peers = new Peers("a", List.of("a", "b", "c", "d", "e"), () -> monotonic);
+
+  @Test
+  void twoWrongWallClocksOfFiveAreOutvoted() {
+    for (long step : new long[] {HOUR, -HOUR}) {
+      hear("b", NOON + step);
+      List.of("c", "d", "e").forEach(name -> hear(name, NOON));
+      assertThat(peers.medianWallClock(NOON + step)).isEqualTo(NOON);
+    }
+  }
+
+  @Test
+  void aReadingAgesWithTheMonotonicClock() {
+    hear("b", NOON);
+    hear("c", NOON);
+    monotonic += 700;
+    assertThat(peers.medianWallClock(NOON + HOUR)).isEqualTo(NOON + 700);
+  }
+
+  @Test
+  void aMonitorThatIsNoMemberHasNoSay() {
+    hear("removed", NOON - HOUR);
+    assertThat(peers.medianWallClock(NOON)).isEqualTo(NOON);
+  }
+
+  private void hear(String name, long wallClock) {
+    Timing timing = new Timing(0, Timing.NO_ECHO, 0, 0, 0, wallClock);
+    Standing standing = Standing.starting(0, new long[0], 0);
+    peers.heard(name, new Heartbeat(timing, Map.of(), standing, List.of(), Map.of()));
+  }
+}
