@@ -30,6 +30,10 @@ public final class ArteryHooks {
 
   private ArteryHooks() {}
 
+  private static Object systemOf(Object association) {
+    return Reflect.call(association, "transport", "system");
+  }
+
   /** The send happens here, even if the peer is quarantined and no envelope is ever made. */
   @Hook(in = ASSOCIATION, method = "send")
   public static final class RemoteSend extends Leaves {
@@ -107,7 +111,8 @@ public final class ArteryHooks {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
     public static void enter(@This Holder association, @Argument(0) Object peer) {
       long uid = (Long) Reflect.call(peer, "uid");
-      Peer.associated(association, uid, Reflect.call(peer, "address").toString());
+      Peer.associated(
+          systemOf(association), association, uid, Reflect.call(peer, "address").toString());
     }
   }
 
@@ -118,7 +123,7 @@ public final class ArteryHooks {
       // Artery ignores a request that comes before the handshake is complete.
       if (Reflect.orNull(uid) instanceof Long known
           && (Boolean) Reflect.call(association, "associationState", "isQuarantined")) {
-        Peer.quarantined(known);
+        Peer.quarantined(systemOf(association), known);
       }
     }
   }
@@ -132,7 +137,10 @@ public final class ArteryHooks {
       boolean forGood =
           List.of("Down", "Exiting").contains(status.toString())
               && !(Boolean) Reflect.call(watcher, "cluster", "isTerminated");
-      Peer.removed((Long) Reflect.call(member, "uniqueAddress", "longUid"), forGood);
+      Peer.removed(
+          Reflect.call(watcher, "cluster", "system"),
+          (Long) Reflect.call(member, "uniqueAddress", "longUid"),
+          forGood);
     }
   }
 }

@@ -1,12 +1,16 @@
 package io.causeline.agent.trace;
 
+import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a remote actor system, and whether its frames show that it is monitored. A peer is
- * present from its handshake until it is removed, quarantined or replaced by a new run.
+ * present from its first handshake until every actor system of this JVM that is associated with it
+ * has removed it, quarantined it or seen it replaced by a new run.
  */
 public final class Peer {
   /** Artery's frames hold at least 32 KiB, so one below this size had room for a stamp. */
@@ -21,7 +25,9 @@ public final class Peer {
   /** Null before the handshake. */
   private @Nullable String name;
 
-  private boolean ended;
+  /** The local actor systems whose association with this peer is open. */
+  private final Set<Object> systems = Collections.newSetFromMap(new WeakHashMap<>());
+
   private boolean reported;
 
   private Peer(long uid) {
@@ -46,55 +52,60 @@ public final class Peer {
   }
 
   /** Notes a handshake, which is all that a peer that only receives may ever send. */
-  public static void associated(Holder association, long uid, String address) {
+  public static synchronized void associated(
+      Object system, Holder association, long uid, String address) {
     Peer earlier = (Peer) association.causelineHeld();
     if (earlier != null && earlier.uid == uid) {
       return;
     } else if (earlier != null) {
-      quarantined(earlier.uid);
+      quarantined(system, earlier.uid);
     }
     Peer peer = BY_UID.computeIfAbsent(uid, Peer::new);
     association.causelineHold(peer);
-    peer.introduce(address + "#" + uid);
+    peer.introduce(system, address + "#" + uid);
   }
 
-  /** Notes that nothing more will be taken from this run of the peer. */
-  public static void quarantined(long uid) {
+  /** Notes that a local system will take nothing more from this run of the peer. */
+  public static void quarantined(Object system, long uid) {
     Peer peer = BY_UID.get(uid);
     if (peer != null) {
-      peer.end();
+      peer.end(system);
     }
   }
 
   /**
-   * Notes that the peer is no longer in this node's view of the cluster.
+   * Notes that the peer is no longer in a local system's view of the cluster.
    *
    * @param forGood whether the cluster has removed it, as against this node losing sight of it
    */
-  public static void removed(long uid, boolean forGood) {
-    Peer peer = BY_UID.remove(uid);
+  public static synchronized void removed(Object system, long uid, boolean forGood) {
+    Peer peer = BY_UID.get(uid);
     if (peer != null) {
-      peer.end();
+      if (peer.end(system)) {
+        BY_UID.remove(uid);
+      }
       if (forGood && peer.node > StampEntry.NO_NODE && peer.node != Node.recorder().nodeId()) {
         Node.recorder().peerGone(peer.node);
       }
     }
   }
 
-  private synchronized void introduce(String address) {
+  private synchronized void introduce(Object system, String address) {
     name = address;
     // Artery forgets an idle quarantine, after which the same run can come back.
-    ended = false;
+    systems.add(system);
     report();
   }
 
-  private synchronized void end() {
-    ended = true;
+  /** Returns whether no association is left open. */
+  private synchronized boolean end(Object system) {
+    systems.remove(system);
     report();
+    return systems.isEmpty();
   }
 
   private synchronized void report() {
-    boolean unmonitored = node == StampEntry.NO_NODE && !ended;
+    boolean unmonitored = node == StampEntry.NO_NODE && !systems.isEmpty();
     if (name != null && unmonitored != reported) {
       reported = unmonitored;
       Node.recorder().unmonitoredPeer(name, unmonitored);
