@@ -3,6 +3,7 @@ package io.causeline.cli;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.report.Gap;
+import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
@@ -10,6 +11,7 @@ import io.causeline.rules.RuleSet;
 import io.causeline.truth.Truth;
 import io.causeline.verifier.CannotVerify;
 import io.causeline.verifier.Claims;
+import io.causeline.verifier.Compactor;
 import io.causeline.verifier.Outcome;
 import io.causeline.verifier.Sighting;
 import io.causeline.verifier.Verifier;
@@ -78,16 +80,18 @@ final class VerifyCommand implements Callable<Integer> {
 
   private Claims claims(ApiClient client, long logEnd) throws IOException, InterruptedException {
     System.err.println("Fetching reports and gaps");
-    List<Sighting> sightings = Sighting.readAll(truth);
+    var compactor = new Compactor();
+    List<Sighting> sightings = Sighting.readAll(truth, compactor);
     Instant end = Times.instant(logEnd + Sighting.medianClusterAhead(sightings));
     if (!Watcher.awaitChecked(client, end, Duration.ofSeconds(waitSeconds))) {
       System.err.println("Checking has not reached the log's end after " + waitSeconds + " s.");
     }
     // Gaps first: a gap can narrow in favour of a report, but a report never gives way to a gap.
-    List<Gap> gaps = client.gaps();
+    List<Gap> gaps = client.gaps().stream().map(compactor::compact).toList();
     Map<String, Instant> installedAt = new HashMap<>();
     client.status().rules().forEach(rule -> installedAt.put(rule.name(), rule.since()));
-    return new Claims(client.reports(), gaps, sightings, false, installedAt);
+    List<Report> reports = client.reports().stream().map(compactor::compact).toList();
+    return new Claims(reports, gaps, sightings, false, installedAt);
   }
 
   private static String describe(Outcome outcome) {

@@ -13,12 +13,28 @@ import java.util.function.IntPredicate;
  * <p>Happened-before grows the first event's future and the second's past in turn. Each is a set of
  * lanes with one event each, since a lane is in order. They are related if the two meet in a lane,
  * and unrelated if either runs out between the events' times.
+ *
+ * <p>A search through a backlog can reach millions of lanes, and such searches come in clusters. So
+ * those that outgrow their thread's part of the heap go on one at a time.
  */
 final class Order {
   static final IntPredicate ANY_LANE = lane -> true;
 
+  /** Of the heap, for all threads' searches together, beside the one that is large. */
+  private static final double HEAP_SHARE = 0.08;
+
+  /** For a lane or a stretch, in a table that has just grown. */
+  private static final int BYTES_PER_ENTRY = 24;
+
+  private static final long ENTRIES_PER_THREAD =
+      (long) (HEAP_SHARE * Runtime.getRuntime().maxMemory())
+          / BYTES_PER_ENTRY
+          / Runtime.getRuntime().availableProcessors();
+  private static final Object ONE_LARGE_SEARCH = new Object();
+
   private final Run run;
   private final Horizons horizons;
+  private final long entriesOfItsOwn;
   private final Future future = new Future();
   private final Past past = new Past();
   private IntPredicate passable = ANY_LANE;
@@ -27,6 +43,11 @@ final class Order {
   private boolean met;
 
   Order(Run run, Horizons horizons) {
+    this(run, horizons, ENTRIES_PER_THREAD);
+  }
+
+  Order(Run run, Horizons horizons, long entriesOfItsOwn) {
+    this.entriesOfItsOwn = entriesOfItsOwn;
     this.run = run;
     this.horizons = horizons;
   }
@@ -47,15 +68,26 @@ final class Order {
     }
     passable = lanes;
     met = false;
-    future.reset();
-    past.reset();
     future.accept(first);
     past.accept(second);
-    boolean both = true;
-    while (both && !met) {
-      both = future.grow() && past.grow();
+    if (!finishWithin(entriesOfItsOwn)) {
+      synchronized (ONE_LARGE_SEARCH) {
+        finishWithin(Long.MAX_VALUE);
+      }
     }
     return met;
+  }
+
+  /** Ends the search and frees its memory, unless it first needs more entries than these. */
+  private boolean finishWithin(long entries) {
+    while (future.grow() && past.grow() && !met) {
+      if (future.entries() + past.entries() > entries) {
+        return false;
+      }
+    }
+    future.reset();
+    past.reset();
+    return true;
   }
 
   boolean causes(int cause, int effect, IntPredicate lanes) {
@@ -77,6 +109,8 @@ final class Order {
 
   /** Stretches of lanes that are still to be scanned, first in, first out. */
   private static final class Stretches {
+    private static final int SMALL = 256;
+
     private final LongArrayList items = new LongArrayList();
     private int head;
 
@@ -88,12 +122,21 @@ final class Order {
       return head == items.size();
     }
 
+    int size() {
+      return items.size() - head;
+    }
+
     long take() {
+      if (head > SMALL && head > size()) {
+        items.removeElements(0, head);
+        head = 0;
+      }
       return items.getLong(head++);
     }
 
     void clear() {
       items.clear();
+      items.trim(SMALL);
       head = 0;
     }
   }
@@ -116,6 +159,10 @@ final class Order {
       byMessage.clear();
       byActor.clear();
       turn = 0;
+    }
+
+    long entries() {
+      return (long) reached.size() + byMessage.size() + byActor.size();
     }
 
     boolean grow() {

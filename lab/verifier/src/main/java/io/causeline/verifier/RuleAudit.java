@@ -1,7 +1,6 @@
 package io.causeline.verifier;
 
 import io.causeline.report.Report;
-import io.causeline.report.Times;
 import io.causeline.rules.Clause;
 import io.causeline.rules.History;
 import io.causeline.rules.Rule;
@@ -34,9 +33,14 @@ final class RuleAudit {
   private final Coverage gapsEverSeen;
   private @Nullable HistoryEvents beginnings;
 
-  private record Found(Trigger trigger, Breach breach) {}
+  private record Found(Trigger trigger, Breach breach) {
+    Violation violation() {
+      return Violation.of(trigger, breach);
+    }
+  }
 
-  private record Sweep(long triggers, long unchecked, List<Found> found) {}
+  /** A concurrent pair may be seen from a trigger in another range too, so it is settled later. */
+  private record Sweep(Tally settled, List<Found> pairs) {}
 
   RuleAudit(Rule rule, Kinds kinds, Desk desk, Timeline timeline, Tally tally, Progress progress) {
     this.rule = rule;
@@ -62,8 +66,7 @@ final class RuleAudit {
             : new HistoryEvents(kinds, history.until(), history.key(), rule.variables().size());
     for (Clause clause : rule.clauses()) {
       ClausePlan plan = ClausePlan.of(kinds, rule, clause, ends);
-      Map<Violation, Report> reports = checkReports(plan);
-      violations(plan).forEach((violation, ways) -> settle(clause, ways, reports.get(violation)));
+      checkTriggers(plan, checkReports(plan));
     }
     return new RuleOutcome(
         rule.name(),
@@ -72,44 +75,46 @@ final class RuleAudit {
         tally.reported - reportedBefore);
   }
 
-  /** Each certain violation, with the one or two triggers from which it can be seen. */
-  private Map<Violation, List<Found>> violations(ClausePlan plan) {
-    Map<Violation, List<Found>> violations = new LinkedHashMap<>();
+  private void checkTriggers(ClausePlan plan, Map<Violation, Report> reports) {
+    Map<Violation, List<Found>> pairs = new LinkedHashMap<>();
     for (Sweep sweep :
-        spread("triggers", plan, Ranges.of(desk.run().size), range -> sweep(plan, range))) {
-      tally.triggers += sweep.triggers;
-      tally.unchecked += sweep.unchecked;
-      for (Found found : sweep.found) {
-        violations
-            .computeIfAbsent(Violation.of(found.trigger, found.breach), key -> new ArrayList<>(2))
-            .add(found);
+        spread(
+            "triggers", plan, Ranges.of(desk.run().size), range -> sweep(plan, range, reports))) {
+      tally.add(sweep.settled);
+      for (Found found : sweep.pairs) {
+        pairs.computeIfAbsent(found.violation(), key -> new ArrayList<>(2)).add(found);
       }
     }
-    return violations;
+    pairs.forEach((pair, ways) -> settle(plan.clause(), ways, reports.get(pair), tally));
   }
 
-  private Sweep sweep(ClausePlan plan, Ranges.Range range) {
+  /**
+   * Settles violations as it finds them, since a backlog can break a deadline millions of times.
+   */
+  private Sweep sweep(ClausePlan plan, Ranges.Range range, Map<Violation, Report> reports) {
     Desk own = desk.forAnotherThread();
-    List<Found> found = new ArrayList<>();
+    var settled = new Tally();
+    List<Found> pairs = new ArrayList<>();
     long installedAt = timeline.installedAt(rule.name());
     long concernedFrom = installedAt < desk.run().startMicros ? 0 : installedAt + desk.tolerance();
-    long count = 0;
-    long unchecked = 0;
     for (int event = range.from(); event < range.to(); event++) {
       if (!triggers.last.mayMatch(event) || desk.run().time(event) <= concernedFrom) {
         continue;
       }
       for (Trigger trigger : triggers.at(event, own)) {
-        count++;
-        unchecked += standingGaps.seenAt(plan.clause(), trigger, 0) == Window.NEVER ? 0 : 1;
+        settled.triggers++;
+        settled.unchecked += standingGaps.seenAt(plan.clause(), trigger, 0) == Window.NEVER ? 0 : 1;
         for (Breach breach : new Inquiry(plan, trigger, own).breaches()) {
-          if (breach.certain()) {
-            found.add(new Found(trigger, breach));
+          var found = new Found(trigger, breach);
+          if (breach.certain() && breach.partner() != Run.NONE) {
+            pairs.add(found);
+          } else if (breach.certain()) {
+            settle(plan.clause(), List.of(found), reports.get(found.violation()), settled);
           }
         }
       }
     }
-    return new Sweep(count, unchecked, found);
+    return new Sweep(settled, pairs);
   }
 
   private Map<Violation, Report> checkReports(ClausePlan plan) {
@@ -170,27 +175,28 @@ final class RuleAudit {
     return !targets.matching(trigger.bindings(), Long.MIN_VALUE, latest).isEmpty();
   }
 
-  private void settle(Clause clause, List<Found> ways, @Nullable Report report) {
+  /** {@code ways} are the one or two triggers from which a certain violation can be seen. */
+  private void settle(Clause clause, List<Found> ways, @Nullable Report report, Tally into) {
     Found first = ways.get(0);
     long settledAt = first.breach.settledAt();
     long toldAt = firstSeen(gapsEverSeen, clause, ways);
-    tally.violations++;
+    into.violations++;
     if (report != null) {
-      tally.reported++;
+      into.reported++;
       toldAt = Math.min(toldAt, timeline.seenAt(report));
-      tally.delays.add(Math.max(0, toldAt - settledAt));
+      into.delays.add(Math.max(0, toldAt - settledAt));
     } else if (firstSeen(standingGaps, clause, ways) != Window.NEVER) {
-      tally.underGap++;
+      into.underGap++;
     } else {
-      tally.fail(Failure.MISSED, () -> describe(clause, first));
+      into.fail(Failure.MISSED, () -> describe(clause, first));
       return;
     }
     long delay = toldAt - settledAt;
     if (delay > PROMISED_MICROS) {
       String what = report == null ? "its gap" : "report " + report.id();
-      tally.lateSpans.add(new Outcome.LateSpan(Times.instant(settledAt), Times.instant(toldAt)));
-      tally.fail(
-          Failure.LATE,
+      into.failLate(
+          settledAt,
+          toldAt,
           () -> describe(clause, first) + ": " + what + " came after " + delay / 1_000 + " ms");
     }
   }

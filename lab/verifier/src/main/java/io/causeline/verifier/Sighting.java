@@ -41,14 +41,14 @@ public record Sighting(
   }
 
   /** Reads the files of all watchers. A last line that a kill cut short is left out. */
-  public static List<Sighting> readAll(Path folder) throws IOException {
+  public static List<Sighting> readAll(Path folder, Compactor compactor) throws IOException {
     List<Sighting> sightings = new ArrayList<>();
     try (Stream<Path> files = Files.list(folder)) {
       for (Path file : files.filter(each -> each.toString().endsWith(SUFFIX)).toList()) {
         try (MappingIterator<Sighting> lines =
             Json.MAPPER.readerFor(Sighting.class).readValues(file.toFile())) {
           while (lines.hasNextValue()) {
-            sightings.add(lines.nextValue());
+            sightings.add(lines.nextValue().compacted(compactor));
           }
         } catch (IOException unreadable) {
           if (endsWithWholeLine(file)) {
@@ -58,6 +58,14 @@ public record Sighting(
       }
     }
     return sightings;
+  }
+
+  private Sighting compacted(Compactor compactor) {
+    return new Sighting(
+        at,
+        report == null ? null : compactor.compact(report),
+        gap == null ? null : compactor.compact(gap),
+        clusterAhead);
   }
 
   private static boolean endsWithWholeLine(Path file) throws IOException {

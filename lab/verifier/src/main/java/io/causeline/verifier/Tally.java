@@ -1,5 +1,6 @@
 package io.causeline.verifier;
 
+import io.causeline.report.Times;
 import io.causeline.verifier.Outcome.LateSpan;
 import io.causeline.verifier.Outcome.RuleOutcome;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Adds up an {@link Outcome}. For one thread. */
 final class Tally {
@@ -22,14 +24,43 @@ final class Tally {
   long doubtful;
   final LongArrayList delays = new LongArrayList();
   final List<RuleOutcome> rules = new ArrayList<>();
-  final List<LateSpan> lateSpans = new ArrayList<>();
+
+  /** For each late violation, when it settled and when it was first told. */
+  private final LongArrayList lateTimes = new LongArrayList();
+
   private final Map<Failure, Long> failures = new EnumMap<>(Failure.class);
-  private final List<String> details = new ArrayList<>();
+  private final Map<Failure, List<String>> details = new EnumMap<>(Failure.class);
 
   void fail(Failure kind, Supplier<String> detail) {
     if (failures.merge(kind, 1L, Long::sum) <= DETAILS_PER_KIND) {
-      details.add(kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ": " + detail.get());
+      detailsOf(kind)
+          .add(kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ": " + detail.get());
     }
+  }
+
+  void failLate(long settledAt, long toldAt, Supplier<String> detail) {
+    lateTimes.add(settledAt);
+    lateTimes.add(toldAt);
+    fail(Failure.LATE, detail);
+  }
+
+  /** Goes on as if all that the other was told had been told to this one. */
+  void add(Tally later) {
+    triggers += later.triggers;
+    unchecked += later.unchecked;
+    violations += later.violations;
+    reported += later.reported;
+    underGap += later.underGap;
+    doubtful += later.doubtful;
+    delays.addAll(later.delays);
+    rules.addAll(later.rules);
+    lateTimes.addAll(later.lateTimes);
+    later.failures.forEach((kind, count) -> failures.merge(kind, count, Long::sum));
+    later.details.forEach(
+        (kind, lines) -> {
+          List<String> own = detailsOf(kind);
+          own.addAll(lines.subList(0, Math.min(lines.size(), DETAILS_PER_KIND - own.size())));
+        });
   }
 
   Outcome outcome(long messages, long gaps, boolean watched) {
@@ -53,8 +84,22 @@ final class Tally {
         delayMillis(1),
         watched,
         List.copyOf(rules),
-        List.copyOf(lateSpans),
-        details.stream().sorted().toList());
+        lateSpans(),
+        details.values().stream().flatMap(List::stream).sorted().toList());
+  }
+
+  private List<String> detailsOf(Failure kind) {
+    return details.computeIfAbsent(kind, first -> new ArrayList<>());
+  }
+
+  private List<LateSpan> lateSpans() {
+    return IntStream.range(0, lateTimes.size() / 2)
+        .mapToObj(
+            i ->
+                new LateSpan(
+                    Times.instant(lateTimes.getLong(2 * i)),
+                    Times.instant(lateTimes.getLong(2 * i + 1))))
+        .toList();
   }
 
   private long count(Failure kind) {

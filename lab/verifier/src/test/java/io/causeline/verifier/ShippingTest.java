@@ -29,7 +29,7 @@ class ShippingTest {
 
     assertThat(ship()).isEqualTo(2);
     assertThat(ship()).isEqualTo(2);
-    assertThat(Sighting.readAll(collector)).hasSize(1);
+    assertThat(Sighting.readAll(collector, new Compactor())).hasSize(1);
     try (Stream<Path> files = Files.list(collector)) {
       assertThat(files).hasSize(2);
     }
@@ -48,8 +48,8 @@ class ShippingTest {
       Path seen = files.filter(f -> f.toString().endsWith(".jsonl")).findAny().orElseThrow();
       Files.writeString(seen, "{\"at\":12,\"rep", StandardOpenOption.APPEND);
     }
-    assertThat(Sighting.readAll(machine)).hasSize(2);
-    assertThat(Sighting.medianClusterAhead(Sighting.readAll(machine)) / 1e6)
+    assertThat(Sighting.readAll(machine, new Compactor())).hasSize(2);
+    assertThat(Sighting.medianClusterAhead(Sighting.readAll(machine, new Compactor())) / 1e6)
         .isBetween(3590., 3610.);
   }
 
