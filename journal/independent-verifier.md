@@ -159,3 +159,31 @@ that, so a squeezed page cache is still untested.
 
 Two things did not help. Huge pages saved a tenth of the CPU time and no wall time. And two rules of the full burst each end with
 about 20 s on few threads; ranges an eighth of the size left that as it was, so it is probably a few very large searches.
+
+## Out of heap
+
+On a real burst of 577 million messages, with 17,502 reports and 7,045 gaps that listed 2.1 million keys, `verify` ran out of its
+25.6 GiB at 35% of the last rule, `right-truck`. The simulators had ended over a minute late, so backlogs were far longer than the
+2 s tried before. The log was gone again. Reading the code, and a heap histogram of a small real burst, showed three things with no bound:
+
+| What | Size | Now |
+|---|---|---|
+| Every version of every gap and report, as parsed | 250 bytes for each key of each version | Versions share keys, events and links; keys are small maps; suspects are dropped |
+| A clause's violations, kept until its sweep ended | A backlog breaks a 5 s deadline for most triggers: 655,000 violations in 36 million messages | Each range of events settles its own. Only concurrent pairs wait |
+| Searches | They kept each stretch that they had scanned, and their tables until the next search. A report's audit kept them until the clause ended | Scanned stretches are dropped, and tables freed at once. Threads share 8% of the heap; a search that outgrows its part waits to be the only one |
+
+The largest searches answer "no" for a planted bug of `right-truck`, whose two events a backlog has moved seconds apart. With 28 s of
+backlog in 36 million messages, one took 1.25 million turns on each side, with under 100 stretches pending at its end.
+
+Two other bounds were weighed on paper. A bit for each event would cost 150 MB for each side of each thread's search. Growing only the
+smaller side would save little, since both sides were of like size.
+
+The failure did not reproduce at a sixteenth or an eleventh of the size with the heap in proportion, probably because both the number
+and the size of large searches fall with the rate. So which of the three ended the real run is inferred, not shown. The logs below are in
+virtual time, except the first. They were given gaps of the real run's number and sizes, scaled, and reports that are held but not judged.
+
+| Log; heap in MiB | Most heap after a collection, before | After | Same JSON |
+|---|---|---|---|
+| `sim --burst 10`, 45 million messages, its own 763 reports and 1,067 gaps | Not compared | | Yes |
+| 36 million, 28 s behind, 16 times the bugs; 1,650 | 1,521 | 1,331 | Yes |
+| 36 million, workers too slow for the burst; 1,450 | 1,448, with two full collections | 1,211 | Yes |
