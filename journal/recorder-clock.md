@@ -17,3 +17,19 @@ the jump is reported as that batch's error.
 first compared the stamp with the floor. A profile showed the second reading anyway wherever no monitor answered, because the
 floor moved only with pings. The first fix raised the floor at every batch. That moved the clock of a stalled thread, and the
 watermark test caught it. The recent time is now a field of its own.
+
+## One wrong wall clock at a restart
+
+When no monitor knows the cluster's time, something must start it. That was the leader's own wall clock. The simulation stepped all
+wall clocks together, and never across a restart of all five. Two half hours on separate machines did not show the flaw either: the
+stepped machine has to win the election. In the third it did. Cluster time leapt an hour and stayed there, the running agents stated
+the leap as clock error, and minutes later nearly every trigger still lay in a gap.
+
+| Option | Verdict |
+|---|---|
+| The median of all members' wall clocks, sent with the heartbeats | Built. Two wrong clocks of five change nothing, as with two crashes |
+| Carry on from the time that the ledger stored last | The outage would have no length, but the agents' clocks ran through it |
+| Ask the returning agents | It would survive five wrong clocks, but lets one application node set the time unless they vote too. Not built |
+
+If three or more wall clocks were changed since the cluster first started, a restart of all five still moves its time. What follows a
+leap forward was seen once, as above. A leap backward was not tried.
