@@ -187,3 +187,9 @@ virtual time, except the first. They were given gaps of the real run's number an
 | `sim --burst 10`, 45 million messages, its own 763 reports and 1,067 gaps | Not compared | | Yes |
 | 36 million, 28 s behind, 16 times the bugs; 1,650 | 1,521 | 1,331 | Yes |
 | 36 million, workers too slow for the burst; 1,450 | 1,448, with two full collections | 1,211 | Yes |
+| 584 million, 28 s behind, only `capture-answered` and `right-truck`; 26,224 | 22,538 when stopped, at 9% of `right-truck` | 20,688 | Not compared |
+
+On that last log the claims took 2,063 MiB before and 412 after. Counting garbage, the heap peaked at 23,802 MiB before and 21,530 after,
+which leaves 18%, with 6.7 million violations and no full collection. Time is now the danger: `right-truck` took 721 s with 8 threads on
+3 to 5 shared cores. In 53 stack samples at most one thread was waiting for another's large search, so the searches themselves are slow.
+No real burst has been verified at full scale since.
