@@ -61,8 +61,9 @@ these, and each now has a test of its own.
 | New keys were unchecked 35 s after the last loss | A step count gave up if the actor's record *before* the trigger lay in an old loss |
 | After a replay, gaps named triggers that had been judged long before | A match that the ledger knew to be closed was kept out of the first gap, but came back as a suspect or as a late trigger |
 | A gap named matches 134 s old, where none lives over 80 s | A trigger came from a silent node after its history's end had been seen and dropped, so nothing could close it |
+| After a silent node's return, gaps named its triggers a second time, over 10 s late | Each late trigger was flagged by key, though the node's own gap covered it |
 
-The last two causes were inferred from the runs' gaps, and then reproduced in one engine.
+The last three causes were inferred from the runs' gaps, and their fixes tested in one engine.
 
 ## Misses found by reading
 
@@ -88,6 +89,18 @@ The test now has two crashes with unstored findings in 3 of 31 cases, and remove
 2 of 2,902 cases with crashes fail, and both seeds are in the build. Letting the heir's replay begin in mid-run then failed 21 of 14,517.
 In twenty, the engine threw on an unreadable batch from before the replay's start (seed 9201 does the same). One was late by 0.4 s because the test
 itself stepped 2 s past each crash before the heir had a turn. It now stops at the crash.
+
+The repeat has a price: after one burst, a healthy monitor's hand-back stated 18 needless gaps. To drop them safely, the taker would
+have to know that the maker had lived on.
+
+| New seeds from, with these twists | Commit | Cases | Failing |
+|---|---|---|---|
+| 820,000,000 | 54d9b15 | 450,000 | 0 |
+| 830,000,000 | 4153cf0 | Stopped after 4 minutes | 830003962, a short chain: where a step count was in doubt, a path was sought only to the first possible step |
+| 840,000,000 | d6077b6 | Stopped after 22 minutes | 840066359, a miss: a replay that read only a gone node's older batches forgot that its last ones were lost. A monitor's own replay probably reads no such batch |
+| 850,000,000 | 51a15e0 | 500,000 | 0 |
+
+Three other runs were stopped within 12 minutes, with no failure, because the code had changed.
 
 Two suspects were innocent. When the list of 2,048 late receives overflows, or a path takes two such messages, the verdict is right or
 unchecked and the chain says that it is incomplete. But a chain did claim to be complete when the actor that owed an event lay beyond
