@@ -59,9 +59,8 @@ first seven rank nothing. "Cold" means that the monitors were overloaded before 
 Two more, the first and sixth policies side by side on six cores each, starved everything. They reported 147 of 1,938 and 159
 of 1,865, and the second had 8 gaps up to 11.1 s late.
 
-The least pace for shedding is a third. More would suit the reference rules, but simulated bursts with dearer matching then
-skipped where shedding would have done: 2 of 50 at a half. So most monitors in `burst` still try it once, for 3 s. That, and code
-that is still warming up, keep the rate near 75% of the best and not 80%.
+A least pace was a poor guide: a third let most monitors in `burst` try shedding once, for 3 s, and at a half 2 of 50 simulated bursts
+skipped where shedding would have done. A monitor now times its reading, and works out what shedding would yield.
 
 **The tenfold burst is still a cliff on four cores:** most of its violations end under a gap. Only a divided step log
 lifts that limit: see [cluster-shape.md](cluster-shape.md).
@@ -71,6 +70,60 @@ the releases come a minute after their ack. It now asks that new keys be checked
 idle truck's first step after a loss led back into the hole, so its step window could not be counted, and up to 300 new
 shipments a second stayed unchecked to the run's end.
 
+## The 80% is still not met reliably
+
+The goal is that a burst's rate be 80% of the best 10 s. Profiles of the burst showed these costs, in hundredths of a core, of 400:
+
+| Cost | Before | Now |
+|---|---|---|
+| First use of memory, in the burst's first 9 s: slabs, batch buffers and the file cache | 90 to 110 | 0 to 25. It is taken ahead, and a strained log passes the cache by |
+| The optimising compiler | 50 to 60 | About 25, and 75 for 3 s at the first skip: see [the list](monitor-jvm.md#a-list-of-what-may-be-optimised) |
+| The ledger's entries for readers | About 100 before the burst | About 60: see [rounds](ledger-rounds.md#readers-that-each-cost-an-entry) |
+| Storing and serving 650,000 named keys, and suspects | About 50, for 10 s | Coarse gaps between skips |
+| Sweeps, step counts and excerpts of matches that were flagged already | Up to 70 | They are dropped: with an event lost, they cannot be broken |
+
+Every run, in order, in thousands of messages a second. The machine's load average ran from 20 to 120, and its speed with that, so
+neighbouring rows rank nothing. Only those with a count of reports were verified.
+
+| With | In the burst; at best | Share | Reported |
+|---|---|---|---|
+| Nothing, twice | 74; 165 and 166; 255 | 45%, 65% | 239, 297; some late |
+| Readers share entries | 243; 341 | 71% | |
+| Ranges for open matches; timed reading | 157; 239 and 175; 272 | 66%, 64% | |
+| No uncommon traps, as a trial | 356; 421 | 85% | |
+| Lost step counts are not retried | 395; 610 | 65% | |
+| The list, no traps, and past the cache | 284; 463 | 61% | |
+| Memory taken ahead | 502; 665 | 75% | |
+| No suspects between skips | 567; 731 | 77% | |
+| Traps again, and too short a list | 492; 686 | 72% | |
+| One trap a method | 609; 832 and 604; 805 | 73%, 75% | |
+| Flagged matches are dropped | 457; 525 and 671; 835 | 87%, 80% | 786 in the second |
+| Shedding given up sooner | 605; 758, then 536; 703 and 625; 761 | 80%, 76%, 82% | 741 and 728 in the last two |
+| 51a15e0, beside another scenario | 480; 645 | 74% | 637 |
+| 51a15e0, three in a row | 616; 898, then 692; 804 and 531; 683 | 69%, 86%, 78% | 754, 763, 673 |
+
+Far more is checked and reported, but the share has hardly moved, because nearly every saving raises the best too. What is left:
+
+- The best 10 s straddle the burst's end. Intake then frees an eighth of the engine's time, while the backlog keeps it busy.
+- The first 9 s check every key whole, and make excerpts as the step log shortens. Messages after a skip are cheaper.
+- The first skip costs 3 s at a third of the pace, while the code for losses is compiled.
+
+Not tried: having agents drop what every monitor will skip, which would remove the first; and rehearsing a loss at the start, for the last.
+
+In the run at 82% a monitor began to shed 5 s after the burst, and went on until it was calm, 4 s later. A rule that looks back 2 s then
+had a gap for new keys 0.6 s past the limit. Shedding should end once the pace is ample, and not only when the lag is gone.
+
+## Gaps that outlast a burst
+
+About 180 gaps come later than 10 s after the burst, and the last 37 s after it, when the load ends. Nearly all name shipments whose booking
+or ack lay in a skip, and whose release comes up to a minute later. The rest are orders whose path crosses a skip, or has left the short step log.
+
+They cannot be stated once, in time. A key that began in a skip is unknown until its trigger comes, so only a gap with no keys could
+cover it, and that would cover new keys too. Known keys could be named ahead, but many of their triggers are then seen to hold.
+
+One kind was needless: a monitor that fetched a copy stated its own earlier skips again when it took the partition back. It no longer does.
+It can still restate the last 10 s of the snapshot's maker, since it cannot know that they were stored.
+
 ## Copies that came and went
 
 Near saturation a monitor dropped its copies, and one quiet 0.7 s made it fetch more, again and again. Fetching one stalls
@@ -79,9 +132,11 @@ was rejected on paper: a monitor left at a pace of 1.01 would stay seconds behin
 `OverloadTest` and by the bursts above; the full reference load on two cores was not run again.
 
 Two simulated bursts of 500 had a node's batches held up. In seed 267 the engine idled while it waited, took that for calm,
-fetched its copies and had to skip; such idle time no longer counts. Seed 120 has failed since. The held-up batches come just as
-the burst begins, and seem to be fed in one slice of 5 s, which leaves no moment to shed. A slice is bounded by its bytes, which
-means a fraction of a second on a real machine and nothing at the simulation's scale. I left the test and the feed as they are.
+fetched its copies and had to skip; such idle time no longer counts. In seed 120 held-up batches came just as the burst began, and were fed
+in one slice of 5 s, which left no moment to shed. Slices now begin at the earliest unread batch, so they are short in stream time too.
+
+Three later seeds of 10,000 had gaps with no keys long after a fault. A monitor that acted for 15 partitions or more passed the 5 keys
+a second that it would name for a forbidden order. That allowance is now 25.
 
 ## What made overload sustain itself
 
@@ -145,6 +200,9 @@ shared that allowance and used it up with no flood at all, so they have their ow
 The engine's own allowance let each monitor store 500 reports at once. A reader then fell behind, and a gap that still
 grows keeps moving to the end of the feed, so it saw neither report nor gap for 11 s. At 250 the audit's `flood` passes
 on twelve cores. On six crowded cores, with 500, a reader took 150 reports a second of 230, and fell 36 s behind.
-The margin is thin: at 250, with benchmarks on three of the twelve cores and before the compiler inlined less, 8,221 were late.
+The margin was thin: at 250, with benchmarks on three of the twelve cores, 8,221 were late. Two later runs gave a longest delay of 9.3 s
+and a failure at 10.1 s, since the audit's reader takes about 280 reports a second and the monitors stored 240. So a refused report
+now costs a twentieth of a stored one, and 150 may come at once. The longest delay was then 5.9 s and 3.3 s, and about 2,000 reports were
+stored instead of 9,700.
 
 The allowance is applied after the chain is built, so it spares the ledger and the clients but not the engine.
