@@ -32,6 +32,9 @@ public final class MemberApp {
   private final Semaphore returned = new Semaphore(0);
   private final ActorRef post;
 
+  /** A second actor system in this JVM, started by the first command for it. */
+  private MemberApp twin;
+
   private MemberApp(String name, String port) {
     String settings =
         """
@@ -69,6 +72,11 @@ public final class MemberApp {
       case "circle" -> circle(words.get(1), new ArrayList<>(words.subList(2, words.size())));
       case "post" -> Doer.tell(post, Note.root("lap").with(words.subList(1, 2)));
       case "quarantine" -> quarantine(words.get(1), Long.parseLong(words.get(2)));
+      case "leave" -> leave();
+      case "twin" -> {
+        twin = twin == null ? new MemberApp("twin", "0") : twin;
+        return twin.obey(words.subList(1, words.size()));
+      }
       case "uid" -> {
         return cluster.selfUniqueAddress().longUid();
       }
@@ -79,6 +87,11 @@ public final class MemberApp {
       default -> throw new IllegalArgumentException(words.toString());
     }
     return cluster.selfAddress().getPort().orElseThrow();
+  }
+
+  private void leave() {
+    cluster.leave(cluster.selfAddress());
+    system.getWhenTerminated().toCompletableFuture().join();
   }
 
   private void awaitMembers(int count) throws InterruptedException {

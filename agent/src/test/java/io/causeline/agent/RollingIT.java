@@ -97,9 +97,7 @@ class RollingIT {
   @Test
   void aPeerThatReturnsAfterAForgottenQuarantineIsNoticedAgain() throws Exception {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
-      List<String> options = new ArrayList<>(List.of(App.agent(monitor, "a")));
-      options.addAll(App.setting("remote.artery.advanced.remove-quarantined-association-after=2s"));
-      App sender = member("a", "0", options, App.classPath());
+      App sender = forgetfulMember(monitor);
       App receiver = member("b", "0", List.of(), App.classPath());
       String port = receiver.ask("await 0");
       sender.ask("post b:" + port);
@@ -117,6 +115,59 @@ class RollingIT {
           .noneMatch(loss -> loss.from() < quarantined && loss.to() >= quarantined)
           .anyMatch(loss -> loss.to() > forgotten);
     }
+  }
+
+  @Test
+  void aPeerStaysNoticedUntilEverySystemOfTheJvmHasQuarantinedIt() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      App sender = forgetfulMember(monitor);
+      App receiver = member("b", "0", List.of(), App.classPath());
+      String port = receiver.ask("await 0");
+      sender.ask("post b:" + port);
+      receiver.ask("collect");
+      sender.ask("twin post b:" + port);
+      receiver.ask("collect");
+      String quarantine = "quarantine %s %s".formatted(port, receiver.ask("uid"));
+      sender.ask(quarantine);
+      long oneLeft = monitor.now() - 500_000;
+      sender.ask("twin " + quarantine);
+      long noneLeft = monitor.now() - 500_000;
+      sender.finish();
+
+      assertThat(peerLosses(monitor.records(), port))
+          .anyMatch(loss -> loss.to() > oneLeft)
+          .allMatch(loss -> loss.to() < noneLeft);
+    }
+  }
+
+  @Test
+  void aPeerStaysNoticedWhenOnlyOneSystemOfTheJvmLeavesItsCluster() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      App sender = member("a", "0", List.of(App.agent(monitor, "a")), App.classPath());
+      App receiver = member("b", "0", List.of(), App.classPath());
+      String port = receiver.ask("await 0");
+      receiver.ask("join " + port);
+      sender.ask("join " + port);
+      awaitMembers(2, sender, receiver);
+      sender.ask("twin post b:" + port);
+      receiver.ask("collect");
+      sender.ask("leave");
+      // Long enough for a gap that ended with the removal to have been closed.
+      Thread.sleep(1000);
+      long sent = monitor.now();
+      sender.ask("twin post b:" + port);
+      receiver.ask("collect");
+      sender.finish();
+
+      assertThat(peerLosses(monitor.records(), port)).anyMatch(loss -> loss.to() > sent);
+    }
+  }
+
+  /** A monitored member that forgets a quarantine after 2 s. */
+  private App forgetfulMember(FakeMonitor monitor) throws IOException {
+    List<String> options = new ArrayList<>(List.of(App.agent(monitor, "a")));
+    options.addAll(App.setting("remote.artery.advanced.remove-quarantined-association-after=2s"));
+    return member("a", "0", options, App.classPath());
   }
 
   private App member(String name, String port, List<String> options, String classPath)
