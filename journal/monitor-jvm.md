@@ -107,3 +107,11 @@ got, so each variant shared one core with the old options, three times:
 
 The final list adds `ArrayList` and other parts of the JDK that the engine calls. It and the limit of one trap were not measured so.
 The network thread takes about a quarter more than before.
+
+## Did it cost the reference load?
+
+At a8621a9 five monitors of 2 cores left 29% of the reference load unchecked, two hours after afa1aed had left none on other hosts. I
+suspected the allow-list. A build from before all of this work then made 2,739 gaps on the same five machines in a run a third as long, so
+the hosts were the larger part. On one machine, side by side and once, afa1aed took 434 core-seconds and a8621a9 took 455. The new code with
+the old compiler options had four gaps there, and so gave no figure. The 5% may be real, and is not traced. The lesson is about the
+margin: a run that passes with every core busy says more about its hosts than about the code.
