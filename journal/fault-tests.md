@@ -44,15 +44,44 @@ What failed was the handling of an application node that falls silent, and of ba
 | Faultless runs had 2 to 7 gaps, after an optimisation | `healthy`, `two-killed` | Fixed in bba8bac |
 | `verify` ran out of heap on 94 million messages | Run 1 | Its launcher had lost the heap option in a merge |
 
-## What is still open
+Overload sustained itself in those runs: a loss made thousands of keyed gaps, which cost the monitors and their
+clients more than checking did. [overload.md](overload.md) has what followed.
 
-[docs/audit.md](../docs/audit.md#results) has the last run, of 390 s. Half an hour without a failure was never reached.
+## Half an hour, and why one seed was not enough
 
-Overload sustains itself. A loss makes thousands of keyed gaps, and those cost the monitors and their
-clients more than checking did. `healthy`, `membership` and `bad-disks` passed with no gap on 8 cores at f97e3ec,
-and failed on 8 cores at 1a2b12a. Those were other virtual machines, on which five monitors took 19 to 28 s
-to start where they had taken 9 to 13 s. The two commits were not compared on one machine, so a slowdown in the
-code is not ruled out.
+The first schedule had one fault at a time and only simulated nodes. It broke `gaps-are-prompt` 115 times at
+7f9982a, and kept all 19 checks at 26f81e4, but it was known while the causes were fixed. Nor did any check judge
+the goal that new keys are checked within 10 s: on that same record, `new-keys-are-checked` fails two restarts.
+
+So the schedule now overlaps faults, each run has a new seed, and a second cluster takes the same faults under the
+real agent, with three JVMs at 10,000 messages a second. Each new seed found something that the last had not.
+
+| Commit | Seed | Load | Broken | Unchecked |
+|---|---|---|---|---|
+| f7ab3ad | 7311 | Simulated | `gaps-are-prompt` 21 times; `new-keys-are-checked` after all five restarts of a majority | 19.0% |
+| | | Real | Nothing | 2.6% |
+| 51a15e0 | 99033, ended after 20 minutes with no `verify` | Simulated | `gaps-are-prompt` 21 times; `new-keys-are-checked` after all three restarts | |
+| | | Real | A report after 10.4 s. Then `cluster-time-is-steady`, and with it most checks of time | |
+| a8621a9 | 99033 again | Both | See [the results](../docs/audit.md#results) | |
+
+| Found | At | Then |
+|---|---|---|
+| **The cluster's time jumped by an hour.** All five restarted while the next leader's wall clock was an hour fast, and all took its time. Reports almost stopped for seven minutes, under gaps that reached an hour each way. Earlier restarts with a stepped clock, and the simulated cluster in the same second, had shown nothing | 51a15e0 | The time starts from the median of the wall clocks, 08b0cec. In the repeat, a monitor with a stepped clock led once after such a restart, and the time held |
+| After a restart of all five, a monitor with an old disk acted from its stale state, never caught up and skipped what its peers had | f7ab3ad | Every holder saves checkpoints, and the first whose replay gets there restores |
+| The ledger took 5 to 11 s to start with a 65 MB database, even from five intact disks | f7ab3ad, bc59057 | Followers fetch the log's tail, and do not copy the database |
+| A backlog's triggers got second, keyed gaps over 10 s behind `checkedThrough` | f7ab3ad | None for a trigger that its node's silence covers, d6077b6. Three of a like kind came at 51a15e0 |
+| A growing gap's `from` crept earlier by up to 0.5 ms, which across an outage counts as reaching back | f7ab3ad | Harmless, but the check has not been loosened for it |
+| With two monitors cut off, the other three took 10 s to elect a leader | 51a15e0 | Cause unknown. Not fixed |
+
+How long new keys stayed under a gap, from the start of all five monitors, at 150,000 messages a second on 2 cores:
+
+| Commit | Intact disks | Two wiped | One old, one wiped | Ledger |
+|---|---|---|---|---|
+| f7ab3ad | 29 s | 31 s | 29 s, then keyed gaps to 98 s | Grown in the run |
+| bc59057 | 31 s | 47 s, with skips | 35 s, with skips | Kept from that run, and still being read by the recorder at first |
+| 9dd7ef6 | 11 s | 22 s | 21 s | New |
+
+The rows differ in the ledger's size as well as the code, so they overstate the last step's gain.
 
 ## Where the tests were wrong
 
@@ -69,5 +98,8 @@ code is not ruled out.
   Those reports are probably true, but nothing shows it.
 - **A shared machine proves nothing about time.** At a load average of 150 on 32 cores, reports were late
   before any fault.
-- **`gaps-are-prompt` knows one window, 60 s.** Two reference rules wait for a `history` to end instead, so
-  some of its complaints are about gaps that must reach that far. It has not been loosened.
+- **`gaps-are-prompt` first knew one window, 60 s.** Two reference rules wait for a `history` to end instead, and most
+  have a far shorter one. It now has each rule's own.
+- **An outage excused too much.** A violation settled 25 s after it could still be late. Now only the first 10 s can.
+- **The checker assumes one clock.** It takes the median distance of the cluster's time from its own, so after the
+  jump of an hour only `cluster-time-is-steady` meant anything.
