@@ -10,15 +10,12 @@ import io.causeline.monitor.log.BatchLog;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.sim.SimDisk;
 import io.causeline.report.NodeState;
-import io.causeline.report.OpenSince;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.Keys;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** One node has sent a batch a second for 100 s, and the step log lasts 60 s. */
@@ -79,24 +76,12 @@ class HeadStartTest {
 
   private static View view(
       long cluster, List<NodeState> roster, RuleSet rules, List<RuleSet> earlier) {
-    return new View(
+    return Samples.view(
         cluster,
         100 * SECOND,
         rules,
         earlier,
         roster,
-        Map.of(),
-        Collections.nCopies(Keys.PARTITIONS, 99 * SECOND),
-        OpenSince.UNKNOWN,
-        Map.of(),
-        false,
-        Set.of(),
-        0,
-        0,
-        0,
-        0,
-        Map.of(),
-        List.of(),
-        new View.Health(null, List.of(), null, null));
+        Collections.nCopies(Keys.PARTITIONS, 99 * SECOND));
   }
 }

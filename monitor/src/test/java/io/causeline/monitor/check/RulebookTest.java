@@ -9,10 +9,7 @@ import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.RuleSet.Installed;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.Counters;
-import io.causeline.report.OpenSince;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -52,24 +49,6 @@ class RulebookTest {
   }
 
   private static View view(RuleSet latest, List<RuleSet> earlier, long checkedThrough) {
-    return new View(
-        1,
-        0,
-        latest,
-        earlier,
-        List.of(),
-        Map.of(),
-        List.of(checkedThrough),
-        OpenSince.UNKNOWN,
-        Map.of(),
-        false,
-        Set.of(),
-        0,
-        0,
-        0,
-        0,
-        Map.of(),
-        List.of(),
-        new View.Health(null, List.of(), null, null));
+    return Samples.view(1, 0, latest, earlier, List.of(), List.of(checkedThrough));
   }
 }

@@ -1,14 +1,19 @@
 package io.causeline.monitor.check;
 
+import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.View;
 import io.causeline.report.Event;
 import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
+import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Findings for tests. */
+/** Findings and views for tests. */
 final class Samples {
   private Samples() {}
 
@@ -37,6 +42,34 @@ final class Samples {
   static Gap gap(String id, List<Map<String, Object>> keys) {
     Instant time = Instant.EPOCH;
     return new Gap(id, List.of("rule"), time, time, "loss", null, keys, null, List.of());
+  }
+
+  static View view(
+      long cluster,
+      long rosterTime,
+      RuleSet rules,
+      List<RuleSet> earlier,
+      List<NodeState> roster,
+      List<Long> checkedThrough) {
+    return new View(
+        cluster,
+        rosterTime,
+        rules,
+        earlier,
+        roster,
+        Map.of(),
+        checkedThrough,
+        OpenSince.UNKNOWN,
+        Map.of(),
+        false,
+        Set.of(),
+        0,
+        0,
+        0,
+        0,
+        Map.of(),
+        List.of(),
+        new View.Health(null, List.of(), null, null));
   }
 
   private static Event event(int at, Instant triggered) {
