@@ -6,7 +6,7 @@ spec:
     spec:
       initContainers:
         - name: causeline-agent
-          image: causeline:0.1.0
+          image: causeline:0.2.0
           command: [cp, /opt/causeline/causeline-agent.jar, /causeline/]
           securityContext:
             runAsNonRoot: true

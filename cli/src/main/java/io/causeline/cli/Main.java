@@ -19,7 +19,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "causeline",
     description = "Checks rules across the actors of a live Pekko or Akka system.",
-    version = "causeline 0.1.0",
+    version = "causeline 0.2.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     synopsisSubcommandLabel = "COMMAND",
