@@ -10,17 +10,30 @@ public enum RecordKind {
   STEP(EventKind.RECEIVE),
   /** A send that a rule names. Its cause is the record that began the step, aside or strand. */
   SEND(EventKind.SEND),
-  /** A send with no past. Its actor is a thread. */
+  /**
+   * A thread's send. It follows the thread's earlier sends and waits, and its cause, if it has one,
+   * is its own latest {@link #JOIN} or {@link #OVERRUN}.
+   */
   ROOT(EventKind.SEND),
   /** Activity in the actor's own order that is no step. Its cause, if any, is its own record. */
   ASIDE(null),
   /** A continuation begins, and receives the message that set it up. */
   STRAND(EventKind.RECEIVE),
-  /** The same continuation receives a completion or an ask's reply. */
+  /**
+   * A continuation, a step or a thread receives a completion or an ask's reply. That send and the
+   * causes of the previous record both cause what follows.
+   */
   JOIN(EventKind.RECEIVE),
   FAIL(EventKind.FAIL),
   STOP(EventKind.STOP),
-  DEAD_LETTER(EventKind.DEAD_LETTER);
+  DEAD_LETTER(EventKind.DEAD_LETTER),
+  /** As a {@link #JOIN}, but the send only comes before it, and causes nothing that follows. */
+  WAIT(EventKind.RECEIVE),
+  /**
+   * A continuation has run for over a second, and goes on as a new strand of its thread. The old
+   * strand's send comes before it, but whether it causes what follows is unknown.
+   */
+  OVERRUN(EventKind.RECEIVE);
 
   private static final RecordKind[] ALL = values();
 
