@@ -3,8 +3,10 @@ package io.causeline.api;
 import io.causeline.ledger.MonitorTrust;
 import io.causeline.report.Json;
 import io.causeline.wire.protocol.Credentials;
+import io.causeline.wire.protocol.LocalUser;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -33,10 +35,12 @@ final class Connection {
 
   private final List<URI> monitors;
   private final HttpClient http;
+  private final boolean tls;
   private volatile @Nullable URI chosen;
 
   Connection(List<String> addresses, @Nullable Credentials credentials) {
-    String scheme = credentials == null ? "http://" : "https://";
+    tls = credentials != null;
+    String scheme = tls ? "https://" : "http://";
     monitors = addresses.stream().map(address -> URI.create(scheme + address)).toList();
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     http =
@@ -131,6 +135,11 @@ final class Connection {
 
   private CompletableFuture<byte[]> send(
       URI monitor, String path, @Nullable Object body, Duration timeout) {
+    try {
+      checkListener(monitor);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(Refusal.unavailable(String.valueOf(e.getMessage())));
+    }
     HttpRequest.Builder request = HttpRequest.newBuilder(monitor.resolve(path));
     if (body != null) {
       request.header("Content-Type", "application/json");
@@ -143,6 +152,13 @@ final class Connection {
         .thenApply(Connection::successfulBody)
         .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
         .whenComplete((answer, failure) -> exchange.cancel(true));
+  }
+
+  /** Any user can take the port of a local monitor that is down, and would be sent the rules. */
+  private void checkListener(URI monitor) throws IOException {
+    if (!tls && Guard.isLoopback(monitor.getHost())) {
+      LocalUser.checkListeners(new InetSocketAddress(monitor.getHost(), monitor.getPort()));
+    }
   }
 
   private static byte[] successfulBody(HttpResponse<byte[]> response) {

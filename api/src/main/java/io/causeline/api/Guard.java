@@ -2,13 +2,18 @@ package io.causeline.api;
 
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
+import io.causeline.wire.protocol.LocalUser;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.Set;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.server.ConnectionMetaData;
 
 /** Decides who may ask what. It runs before every request. */
 final class Guard implements Handler {
@@ -16,6 +21,7 @@ final class Guard implements Handler {
       Pattern.compile("localhost|127(\\.\\d{1,3}){3}|\\[::1]", Pattern.CASE_INSENSITIVE);
   private static final String CONTENT_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'";
+  private static final String TRUSTED = "causeline.trusted";
 
   private final String ownHost;
   private final boolean tls;
@@ -23,6 +29,10 @@ final class Guard implements Handler {
   Guard(String ownHost, boolean tls) {
     this.ownHost = ownHost;
     this.tls = tls;
+  }
+
+  static boolean isLoopback(String host) {
+    return LOOPBACK.matcher(host).matches();
   }
 
   @Override
@@ -35,6 +45,7 @@ final class Guard implements Handler {
     if (tls) {
       checkRole(http, changes);
     } else {
+      checkUser(http);
       checkHost(http);
     }
     checkSite(http, changes);
@@ -63,10 +74,26 @@ final class Guard implements Handler {
     }
   }
 
+  /** Loopback is open to every user of the machine. The look-up is made once a connection. */
+  private static void checkUser(Context http) {
+    ConnectionMetaData connection =
+        ServletContextRequest.getServletContextRequest(http.req()).getConnectionMetaData();
+    if (connection.getAttribute(TRUSTED) == null) {
+      try {
+        LocalUser.requireClient(
+            (InetSocketAddress) connection.getRemoteSocketAddress(),
+            (InetSocketAddress) connection.getLocalSocketAddress());
+      } catch (IOException e) {
+        throw Refusal.forbidden(String.valueOf(e.getMessage()));
+      }
+      connection.setAttribute(TRUSTED, true);
+    }
+  }
+
   /** A site can point its own name at 127.0.0.1, but its requests still carry that name. */
   private void checkHost(Context http) {
     String host = http.req().getServerName();
-    if (!LOOPBACK.matcher(host).matches() && !host.equalsIgnoreCase(ownHost)) {
+    if (!isLoopback(host) && !host.equalsIgnoreCase(ownHost)) {
       throw Refusal.forbidden("without TLS, use the host name localhost or a loopback address");
     }
   }

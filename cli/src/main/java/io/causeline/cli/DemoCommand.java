@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -39,6 +40,12 @@ final class DemoCommand implements Callable<Integer> {
       description = "How long the application works. Default: 600.")
   int seconds = 600;
 
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "The first of the 23 ports that it takes. Default: any free ones.")
+  @Nullable Integer firstPort;
+
   private final List<Process> application = new CopyOnWriteArrayList<>();
   private final Set<String> printed = new HashSet<>();
   private final Object lifecycle = new Object();
@@ -50,7 +57,7 @@ final class DemoCommand implements Callable<Integer> {
       throw Refusal.badInput("--seconds must be at least 1");
     }
     int monitorPorts = ScratchCluster.MONITORS * MonitorAddress.PORTS;
-    int port = Ports.findFree(monitorPorts + NODES);
+    int port = Ports.choose(firstPort, monitorPorts + NODES);
     LocalCluster cluster = ScratchCluster.create("demo", port, HEAP_MIB, false, this::startNoMore);
     Path dir = cluster.dir();
 
@@ -77,10 +84,10 @@ final class DemoCommand implements Callable<Integer> {
     return Exit.OK;
   }
 
-  private void startApplication(AgentFlag agent, int firstPort, Path dir) throws IOException {
+  private void startApplication(AgentFlag agent, int port, Path dir) throws IOException {
     String members =
         IntStream.range(0, NODES)
-            .mapToObj(index -> "127.0.0.1:" + (firstPort + index))
+            .mapToObj(index -> "127.0.0.1:" + (port + index))
             .collect(Collectors.joining(","));
     for (int index = 0; index < NODES; index++) {
       List<String> command =

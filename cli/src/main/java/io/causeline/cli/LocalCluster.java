@@ -45,6 +45,7 @@ final class LocalCluster {
   }
 
   static LocalCluster open(Path dir) throws IOException {
+    OwnFolder.require(dir);
     if (!existsIn(dir)) {
       throw Refusal.badInput(dir + " holds no cluster; start one with: causeline up --dir " + dir);
     }
@@ -69,7 +70,7 @@ final class LocalCluster {
 
   /** Keeps other {@code up} commands waiting until the result is closed. */
   static FileChannel lock(Path dir) throws IOException {
-    Files.createDirectories(dir);
+    OwnFolder.claim(dir);
     FileChannel file =
         FileChannel.open(dir.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     file.lock();
@@ -114,6 +115,7 @@ final class LocalCluster {
 
   /** Starts the monitors that are down, and returns their number once all are ready. */
   int start(List<String> jvmOptions) throws IOException, InterruptedException {
+    Processes.stop(processes().stream().flatMap(it -> it.processOpenToAll().stream()).toList());
     List<LocalMonitor> down = processes().stream().filter(it -> it.process().isEmpty()).toList();
     down.forEach(LocalMonitor::requireFreePorts);
     List<String> arguments = new ArrayList<>(List.of("--cluster", joined(monitors(), ",")));

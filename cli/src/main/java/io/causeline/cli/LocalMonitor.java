@@ -11,6 +11,8 @@ import java.util.Optional;
 
 /** One monitor of a local cluster, run as a background process. */
 record LocalMonitor(Path dir, MonitorAddress address) {
+  /** Release 0.1.0 started its monitors without this mark, and they serve every user. */
+  private static final String OWNER_ONLY = "-Dcauseline.owner-only";
 
   Path pidFile() {
     return dir.resolve("pid");
@@ -23,8 +25,17 @@ record LocalMonitor(Path dir, MonitorAddress address) {
   /** Found by its mark, since a pid file can be wiped, or name another process after a reboot. */
   Optional<ProcessHandle> process() {
     return ProcessHandle.allProcesses()
-        .filter(it -> it.info().arguments().map(List::of).orElse(List.of()).contains(mark()))
+        .filter(it -> has(it, mark()))
+        .filter(it -> it.info().user().equals(ProcessHandle.current().info().user()))
         .findAny();
+  }
+
+  Optional<ProcessHandle> processOpenToAll() {
+    return process().filter(it -> !has(it, OWNER_ONLY));
+  }
+
+  private static boolean has(ProcessHandle process, String argument) {
+    return process.info().arguments().map(List::of).orElse(List.of()).contains(argument);
   }
 
   private String mark() {
@@ -37,7 +48,8 @@ record LocalMonitor(Path dir, MonitorAddress address) {
     List<String> arguments =
         new ArrayList<>(List.of("monitor", "--dir=" + dir, "--address=" + address));
     arguments.addAll(clusterArguments);
-    List<String> options = new ArrayList<>(List.of(mark(), "@" + Home.file("monitor.options")));
+    List<String> options =
+        new ArrayList<>(List.of(mark(), OWNER_ONLY, "@" + Home.file("monitor.options")));
     options.add("-XX:CompilerDirectivesFile=" + Home.file("monitor.directives"));
     options.addAll(jvmOptions);
     List<String> command = new ArrayList<>(List.of("nohup"));

@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds and checks runs of free ports. */
 final class Ports {
@@ -18,6 +19,18 @@ final class Ports {
   private static final int TRIES = 200;
 
   private Ports() {}
+
+  /** The first of a run of free loopback ports: the one that {@code --port} gave, or any. */
+  static int choose(@Nullable Integer given, int count) {
+    if (given == null) {
+      return findFree(count);
+    }
+    if (given < 1 || given > LAST - count + 1) {
+      throw Refusal.badInput("--port must be from 1 to " + (LAST - count + 1));
+    }
+    requireFree(InetAddress.getLoopbackAddress(), given, count);
+    return given;
+  }
 
   /** Chosen at random, so that clusters which start at one moment do not choose alike. */
   static int findFree(int count) {

@@ -8,7 +8,6 @@ import io.causeline.monitor.MonitorAddress;
 import io.causeline.rules.RuleException;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -58,8 +57,14 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--webhook", paramLabel = "URL", description = "Post reports and gaps here.")
   @Nullable List<URI> webhooks;
 
+  @Option(names = "--no-webhook", description = "Remove the webhooks that the folder remembers.")
+  boolean noWebhook;
+
   @Override
   public Integer call() throws IOException, InterruptedException, RuleException {
+    if (noWebhook && webhooks != null) {
+      throw Refusal.badInput("give either --webhook or --no-webhook");
+    }
     CheckedRules checked = rules == null ? null : CheckedRules.read(rules);
     try (FileChannel unused = LocalCluster.lock(dir)) {
       LocalCluster cluster =
@@ -84,11 +89,7 @@ final class UpCommand implements Callable<Integer> {
     if (count < 1 || count > Ports.BLOCK / MonitorAddress.PORTS) {
       throw Refusal.badInput("--monitors must be from 1 to " + Ports.BLOCK / MonitorAddress.PORTS);
     }
-    int first = port == null ? Ports.findFree(ports) : port;
-    if (first < 1 || first > Ports.LAST - ports + 1) {
-      throw Refusal.badInput("--port must be from 1 to " + (Ports.LAST - ports + 1));
-    }
-    Ports.requireFree(InetAddress.getLoopbackAddress(), first, ports);
+    int first = Ports.choose(port, ports);
     return new LocalCluster.Layout(
         LocalCluster.FORMAT, count, first, heapMib(usualHeapMib(count)), tls, webhooks(List.of()));
   }
@@ -113,12 +114,15 @@ final class UpCommand implements Callable<Integer> {
             webhooks(old.webhooks()));
     if (!changed.equals(old) && cluster.isRunning()) {
       throw Refusal.badInput(
-          "to change --memory or --webhook, first run: causeline down --dir " + dir);
+          "to change --memory or the webhooks, first run: causeline down --dir " + dir);
     }
     return changed;
   }
 
   private List<URI> webhooks(List<URI> otherwise) {
+    if (noWebhook) {
+      return List.of();
+    }
     return webhooks == null ? otherwise : webhooks.stream().map(ApiConfig::webhook).toList();
   }
 

@@ -40,6 +40,8 @@ class CommandsTest {
       up --dir $D --port 65530                    | --port must be
       up --dir $D --webhook ftp://localhost/x     | http or https
       up --dir $D --rules $D/none.rules           | none.rules
+      up --dir $D --no-webhook --webhook http://localhost/x | either --webhook
+      demo --port 65530                           | --port must be
       off rule --dir $D                           | 'rule NAME'
       reports abc --follow --dir $D               | only one of
       reports delete --dir $D                     | give one of

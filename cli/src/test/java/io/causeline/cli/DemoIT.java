@@ -14,8 +14,11 @@ class DemoIT {
   @Timeout(240)
   void printsAChainAcrossJvmsFromAnyFolderAndLeavesNothing(@TempDir Path elsewhere)
       throws Exception {
+    int port = Ports.findFree(Ports.BLOCK);
     String out =
-        Packaged.run(Packaged.command("demo", "--seconds", 5).directory(elsewhere.toFile()))
+        Packaged.run(
+                Packaged.command("demo", "--seconds", 5, "--port", port)
+                    .directory(elsewhere.toFile()))
             .succeeded();
     Pattern node = Pattern.compile("dispatch-\\d");
 
@@ -25,6 +28,7 @@ class DemoIT {
             chain ->
                 node.matcher(chain).results().map(found -> found.group()).distinct().count() > 1);
     assertThat(out).contains("VIOLATION paid-release", "Web page: http://127.0.0.1:");
+    assertThat(out).contains("127.0.0.1:" + port + " ");
     Matcher dir = Pattern.compile("--dir (\\S+)").matcher(out);
     assertThat(dir.find()).isTrue();
     assertThat(Path.of(dir.group(1))).doesNotExist();

@@ -1,5 +1,7 @@
 package io.causeline.ledger;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.RaftServer;
@@ -13,10 +15,14 @@ import org.jspecify.annotations.Nullable;
  * Ratis's own waits for the next entry or the next heartbeat that is due.
  */
 final class CommitTeller extends GrpcLogAppender {
+  private static final long SILENCE_MILLIS = 200;
+
+  private final boolean tls;
   private volatile long told = -1;
 
-  CommitTeller(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+  CommitTeller(RaftServer.Division server, LeaderState leader, FollowerInfo follower, boolean tls) {
     super(server, leader, follower);
+    this.tls = tls;
   }
 
   @Override
@@ -30,6 +36,13 @@ final class CommitTeller extends GrpcLogAppender {
   @Override
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
+    if (!tls
+        && getFollower().getLastRpcResponseTime().elapsedTimeMs() > SILENCE_MILLIS
+        && OwnerFilter.isAnotherUsers(getFollower().getPeer().getAddress())) {
+      // Ratis asks again at once.
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SILENCE_MILLIS));
+      return null;
+    }
     // A follower commits only what it has synced, so it learns nothing while it owes an answer.
     boolean heeded = !hasPendingDataRequests();
     AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);

@@ -64,7 +64,10 @@ final class Life implements AutoCloseable {
     Parameters parameters = new Parameters();
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
-        (builder, types) -> builder.addService(service).intercept(new AddresseeCheck(self.id())));
+        (builder, types) ->
+            (tls == null ? builder.addTransportFilter(new OwnerFilter()) : builder)
+                .addService(service)
+                .intercept(new AddresseeCheck(self.id())));
     if (tls != null) {
       GrpcConfigKeys.TLS.setConf(parameters, tls);
     }

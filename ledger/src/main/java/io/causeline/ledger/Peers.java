@@ -101,6 +101,9 @@ final class Peers implements AutoCloseable {
     if (closed) {
       return CompletableFuture.failedFuture(new IOException("this monitor is stopping"));
     }
+    if (tls == null && OwnerFilter.isAnotherUsers(address)) {
+      return CompletableFuture.failedFuture(new IOException(address + " is another user's port"));
+    }
     Line line =
         lines.computeIfAbsent(
             address, at -> new Line(connect(at), new AtomicLong(System.nanoTime())));

@@ -3,6 +3,7 @@ package io.causeline.recorder;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Frame;
 import io.causeline.wire.protocol.Frames;
+import io.causeline.wire.protocol.LocalUser;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,6 +29,7 @@ final class Connection implements AutoCloseable {
   private ByteBuffer incoming;
   private boolean socketFull;
   private boolean ended;
+  private boolean ownerChecked;
 
   Connection(
       InetSocketAddress address, @Nullable Credentials credentials, Selector selector, Object owner)
@@ -63,9 +65,19 @@ final class Connection implements AutoCloseable {
     key.interestOps(room && socket.isConnectionPending() ? SelectionKey.OP_CONNECT : whenConnected);
   }
 
+  /** Any user can take a local monitor's port while it is down, and would then send the rules. */
+  private boolean isConnected() throws IOException {
+    boolean connected = socket.finishConnect();
+    if (connected && tls == null && !ownerChecked) {
+      LocalUser.requireServer((InetSocketAddress) socket.getRemoteAddress());
+      ownerChecked = true;
+    }
+    return connected;
+  }
+
   /** Writes what the socket will take, and returns whether that was everything. */
   boolean flush() throws IOException {
-    if (!socket.finishConnect()) {
+    if (!isConnected()) {
       return false;
     }
     boolean ready = tls == null || tls.prepareToWrite();
@@ -88,7 +100,7 @@ final class Connection implements AutoCloseable {
   /** Returns the frames that have arrived. Frames that came before the stream's end are kept. */
   List<Frame> receive() throws IOException {
     List<Frame> frames = new ArrayList<>();
-    boolean more = socket.finishConnect();
+    boolean more = isConnected();
     while (more && !ended) {
       int room = incoming.remaining();
       int count = tls == null ? socket.read(incoming) : tls.read(incoming);

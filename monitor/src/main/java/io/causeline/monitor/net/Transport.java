@@ -217,6 +217,7 @@ public final class Transport implements Executor, AutoCloseable {
 
   private void secure(Channel channel, boolean asClient, Access role) {
     if (credentials == null) {
+      channel.pipeline().addLast(new OwnerCheck(asClient, handshakes));
       return;
     }
     SSLEngine engine = credentials.context().createSSLEngine();

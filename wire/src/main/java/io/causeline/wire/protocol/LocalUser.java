@@ -1,0 +1,134 @@
+package io.causeline.wire.protocol;
+
+import java.io.BufferedReader;
+import java.io.File;
+import java.io.FileReader;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.SocketException;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Stands in for {@link Credentials} on loopback: the other end of a connection must belong to this
+ * process's user or to root. Linux lists each socket's user in {@code /proc/net}.
+ */
+public final class LocalUser {
+  /** Java's sockets are in the first table, unless the kernel has no IPv6 and so no such file. */
+  private static final List<File> TABLES =
+      List.of(new File("/proc/net/tcp6"), new File("/proc/net/tcp"));
+
+  private static final String LISTENING = "0A";
+  private static final long ROOT = 0;
+
+  /** The kernel lists a table a page at a time, and can skip a row while others come and go. */
+  private static final int READINGS = 3;
+
+  private LocalUser() {}
+
+  /** The id of the user that this process runs as. */
+  public static long id() throws IOException {
+    try (BufferedReader status = open(new File("/proc/self/status"))) {
+      String ids = status.lines().filter(line -> line.startsWith("Uid:")).findAny().orElseThrow();
+      return Long.parseLong(ids.split("\\s+", -1)[2]);
+    }
+  }
+
+  /** Root needs no keeping out, since it can read the cluster's folder and its memory. */
+  public static boolean trusts(long user) throws IOException {
+    return user == ROOT || user == id();
+  }
+
+  /** Throws unless a trusted user holds the client's end of a connection that was accepted. */
+  public static void requireClient(InetSocketAddress client, InetSocketAddress server)
+      throws IOException {
+    for (int reading = 0; reading < READINGS; reading++) {
+      for (Row row : rows(client.getPort(), false)) {
+        // A socket that its process has closed may be listed as root's, whoever made it.
+        if (row.held() && row.local().equals(client) && row.remote().equals(server)) {
+          require(row, "the client");
+          return;
+        }
+      }
+    }
+    throw new SocketException("no process of this machine holds the client's end");
+  }
+
+  /** Throws unless something listens at this loopback address, and only trusted users do. */
+  public static void requireServer(InetSocketAddress server) throws IOException {
+    for (int reading = 0; reading < READINGS; reading++) {
+      if (checkListeners(server)) {
+        return;
+      }
+    }
+    throw new SocketException("no process of this machine listens on port " + server.getPort());
+  }
+
+  /** Throws if another user listens at this loopback address, and says whether anyone does. */
+  public static boolean checkListeners(InetSocketAddress server) throws IOException {
+    boolean found = false;
+    for (Row row : rows(server.getPort(), true)) {
+      if (row.local().equals(server) || row.local().getAddress().isAnyLocalAddress()) {
+        require(row, "port " + server.getPort());
+        found = true;
+      }
+    }
+    return found;
+  }
+
+  private static void require(Row row, String what) throws IOException {
+    if (!trusts(row.user())) {
+      throw new ProtocolException(
+          what
+              + " belongs to another user of this machine (uid "
+              + row.user()
+              + "); users can share a cluster only with credentials");
+    }
+  }
+
+  private record Row(InetSocketAddress local, InetSocketAddress remote, long user, boolean held) {}
+
+  /** The sockets that have this port as their own. */
+  private static List<Row> rows(int port, boolean onlyListeners) throws IOException {
+    String mark = String.format(":%04X ", port);
+    List<Row> rows = new ArrayList<>();
+    for (File table : TABLES.stream().filter(File::exists).toList()) {
+      try (BufferedReader text = open(table)) {
+        Stream<String> lines = text.lines().skip(1);
+        // Listeners come first, which saves the kernel a walk through every connection.
+        if (onlyListeners) {
+          lines = lines.takeWhile(line -> line.contains(" " + LISTENING + " "));
+        }
+        for (String line : lines.filter(it -> it.contains(mark)).toList()) {
+          String[] cells = line.strip().split(" +", -1);
+          long user = Long.parseLong(cells[7]);
+          rows.add(new Row(address(cells[1]), address(cells[2]), user, !cells[9].equals("0")));
+        }
+      }
+    }
+    return rows.stream().filter(row -> row.local().getPort() == port).toList();
+  }
+
+  /** The kernel prints an address as 32-bit words in the processor's byte order. */
+  private static InetSocketAddress address(String cell) throws UnknownHostException {
+    int colon = cell.indexOf(':');
+    ByteBuffer bytes = ByteBuffer.allocate(colon / 2).order(ByteOrder.nativeOrder());
+    for (int at = 0; at < colon; at += 8) {
+      bytes.putInt(Integer.parseUnsignedInt(cell, at, at + 8, 16));
+    }
+    return new InetSocketAddress(
+        InetAddress.getByAddress(bytes.array()), Integer.parseInt(cell.substring(colon + 1), 16));
+  }
+
+  /** A channel would take direct memory, which in the agent is the application's. */
+  private static BufferedReader open(File file) throws IOException {
+    return new BufferedReader(new FileReader(file, StandardCharsets.ISO_8859_1));
+  }
+}
