@@ -67,3 +67,155 @@ tests:
             exp_annotations: {summary: "The monitors are giving up checking to keep pace. See: causeline gaps"}
       - {eval_time: 9m, alertname: CauselineOverloaded, exp_alerts: []}
       - {eval_time: 12m, alertname: CauselineOverloaded, exp_alerts: *overloaded}
+
+  - name: a violation that rests on an assumption warns, and a plain one after it pages
+    interval: 1m
+    input_series:
+      - {series: 'causeline_verdicts_total{rule="paid", verdict="violated"}', values: "0x9 1x9 2x9"}
+      - {series: 'causeline_assumed_violations_total{rule="paid"}', values: "0x9 1x19"}
+    alert_rule_test:
+      - {eval_time: 12m, alertname: CauselineViolation, exp_alerts: []}
+      - eval_time: 12m
+        alertname: CauselineAssumedViolation
+        exp_alerts:
+          - exp_labels: {rule: paid, severity: warning}
+            exp_annotations: {summary: "Rule paid was broken, if its history statement is true and nothing unseen ordered the events. See: causeline reports --rule paid"}
+      - eval_time: 22m
+        alertname: CauselineViolation
+        exp_alerts:
+          - exp_labels: {rule: paid, severity: page}
+            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
+      - {eval_time: 22m, alertname: CauselineAssumedViolation, exp_alerts: []}
+
+  - name: no agent is not health
+    interval: 1m
+    input_series:
+      - {series: 'causeline_nodes{state="live"}', values: "3x5 0x9"}
+      - {series: 'causeline_nodes{state="exited"}', values: "0x5 3x9"}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: CauselineNoAgent, exp_alerts: []}
+      - eval_time: 9m
+        alertname: CauselineNoAgent
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No application is connected, so nothing is checked. See the agent's standard error."}
+
+  - name: a switch that is left off warns
+    interval: 1m
+    input_series:
+      - {series: 'causeline_switches_off', values: "0 1 0x5 1x9"}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: CauselineSwitchedOff, exp_alerts: []}
+      - eval_time: 12m
+        alertname: CauselineSwitchedOff
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A rule, a node or the fleet is switched off. See: causeline status"}
+
+  - name: a cluster with no rules warns
+    interval: 1m
+    input_series:
+      - {series: 'causeline_ready', values: "1x30"}
+      - {series: 'causeline_triggers_total{rule="paid"}', values: "_x20 0x9"}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: CauselineNoRules
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No rule is installed. See: causeline rules apply --help"}
+      - {eval_time: 25m, alertname: CauselineNoRules, exp_alerts: []}
+
+  - name: a rule that never triggers warns, and so does one that stops
+    interval: 1m
+    input_series:
+      - {series: 'causeline_triggers_total{rule="paid"}', values: "0x20 7x100"}
+      - {series: 'causeline_triggers_total{rule="busy"}', values: "1+1x120"}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: CauselineRuleIdle
+        exp_alerts:
+          - exp_labels: {rule: paid, severity: warning}
+            exp_annotations: {summary: "Nothing triggers rule paid. Was a class renamed? See: causeline status"}
+      - {eval_time: 50m, alertname: CauselineRuleIdle, exp_alerts: []}
+      - eval_time: 100m
+        alertname: CauselineRuleIdle
+        exp_alerts:
+          - exp_labels: {rule: paid, severity: warning}
+            exp_annotations: {summary: "Nothing triggers rule paid. Was a class renamed? See: causeline status"}
+
+  - name: reports for lack of a pattern that never matched are doubted
+    interval: 1m
+    input_series:
+      - {series: 'causeline_verdicts_total{rule="paid", verdict="violated"}', values: "0x5 9x5"}
+      - {series: 'causeline_rule_unmatched_patterns{rule="paid"}', values: "1x12"}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: CauselinePatternNeverMatched, exp_alerts: []}
+      - eval_time: 9m
+        alertname: CauselinePatternNeverMatched
+        exp_alerts:
+          - exp_labels: {rule: paid, severity: warning}
+            exp_annotations: {summary: "Rule paid is reported, but a pattern of it has never matched. Is it misspelt? See: causeline status"}
+
+  - name: a match that stays open warns
+    interval: 1m
+    input_series:
+      - {series: 'causeline_oldest_open_match_seconds{rule="paid"}', values: "0+60x80"}
+    alert_rule_test:
+      - {eval_time: 50m, alertname: CauselineOldOpenMatch, exp_alerts: []}
+      - eval_time: 70m
+        alertname: CauselineOldOpenMatch
+        exp_alerts:
+          - exp_labels: {rule: paid, severity: warning}
+            exp_annotations: {summary: "A trigger of paid has waited over an hour for its verdict. Give the rule a time window."}
+
+  - name: a report that a webhook gave up warns
+    interval: 1m
+    input_series:
+      - {series: 'causeline_webhook_given_up_total', values: "0x5 1x5"}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: CauselineWebhookGaveUp, exp_alerts: []}
+      - eval_time: 9m
+        alertname: CauselineWebhookGaveUp
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A webhook's receiver refused a report or gap for good. The leader's log has its id."}
+
+  - name: a filling disk and expiring certificates warn
+    interval: 1m
+    input_series:
+      - {series: 'causeline_monitor_disk_free_bytes{instance="a"}', values: "9000000000x5 4000000000x5"}
+      - {series: 'causeline_monitor_certificate_seconds_left{instance="a"}', values: "1209900-60x12"}
+      - {series: 'causeline_monitor_agent_certificate_seconds_left{instance="a"}', values: "1209900-60x12"}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: CauselineDiskLow, exp_alerts: []}
+      - eval_time: 9m
+        alertname: CauselineDiskLow
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a has under 5 GiB of free disk. See: causeline reports delete --help"}
+      - {eval_time: 3m, alertname: CauselineCertificateExpiring, exp_alerts: []}
+      - eval_time: 9m
+        alertname: CauselineCertificateExpiring
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The certificate of a expires within 14 days."}
+      - {eval_time: 3m, alertname: CauselineAgentCertificateExpiring, exp_alerts: []}
+      - eval_time: 9m
+        alertname: CauselineAgentCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A connected agent's certificate expires within 14 days."}
+
+  - name: cluster time that is off warns, and one machine's wrong clock does not
+    interval: 1m
+    input_series:
+      - {series: 'causeline_wall_clock_distance_seconds{instance="a"}', values: "-900x12"}
+      - {series: 'causeline_wall_clock_distance_seconds{instance="b"}', values: "0x5 -900x6"}
+      - {series: 'causeline_wall_clock_distance_seconds{instance="c"}', values: "0x5 -900x6"}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: CauselineClockAdrift, exp_alerts: []}
+      - eval_time: 10m
+        alertname: CauselineClockAdrift
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Cluster time, which dates the reports, is over 5 s from the wall clock. See: causeline status"}

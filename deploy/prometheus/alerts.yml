@@ -2,15 +2,77 @@
 groups:
   - name: causeline
     rules:
+      - record: causeline:plain_violations:total
+        expr: |
+          causeline_verdicts_total{verdict="violated"} - ignoring (verdict) causeline_assumed_violations_total
+            or ignoring (verdict) causeline_verdicts_total{verdict="violated"}
+
       # increase() does not see a count that is above 0 in its first scrape.
       - alert: CauselineViolation
         expr: |
-          max by (rule) (increase(causeline_verdicts_total{verdict="violated"}[5m])) > 0
-            or (max by (rule) (causeline_verdicts_total{verdict="violated"}) > 0
+          max by (rule) (increase(causeline:plain_violations:total[5m])) > 0
+            or (max by (rule) (causeline:plain_violations:total) > 0
               unless on (rule) causeline_verdicts_total offset 5m)
         labels: {severity: page}
         annotations:
           summary: "Rule {{ $labels.rule }} was broken. See: causeline reports --rule {{ $labels.rule }}"
+
+      - alert: CauselineAssumedViolation
+        expr: |
+          max by (rule) (increase(causeline_assumed_violations_total[5m])) > 0
+            or (max by (rule) (causeline_assumed_violations_total) > 0
+              unless on (rule) causeline_verdicts_total offset 5m)
+        labels: {severity: warning}
+        annotations:
+          summary: "Rule {{ $labels.rule }} was broken, if its history statement is true and nothing unseen ordered the events. See: causeline reports --rule {{ $labels.rule }}"
+
+      # In the next three cases checkedThrough stays current, and no gap need be open.
+      - alert: CauselineNoAgent
+        expr: max(causeline_nodes{state="live"}) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "No application is connected, so nothing is checked. See the agent's standard error."
+
+      - alert: CauselineSwitchedOff
+        expr: max(causeline_switches_off) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A rule, a node or the fleet is switched off. See: causeline status"
+
+      - alert: CauselineNoRules
+        expr: max(causeline_ready) == 1 unless on () causeline_triggers_total
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "No rule is installed. See: causeline rules apply --help"
+
+      # Widen the hour for a rule whose trigger is rare.
+      - alert: CauselineRuleIdle
+        expr: |
+          max by (rule) (causeline_triggers_total) == 0
+            or (max by (rule) (changes(causeline_triggers_total[1h])) == 0
+              and on (rule) causeline_triggers_total and on (rule) causeline_triggers_total offset 1h)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nothing triggers rule {{ $labels.rule }}. Was a class renamed? See: causeline status"
+
+      - alert: CauselinePatternNeverMatched
+        expr: |
+          max by (rule) (causeline_rule_unmatched_patterns) > 0
+            and on (rule) causeline_verdicts_total{verdict="violated"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Rule {{ $labels.rule }} is reported, but a pattern of it has never matched. Is it misspelt? See: causeline status"
+
+      - alert: CauselineOldOpenMatch
+        expr: min by (rule) (causeline_oldest_open_match_seconds) > 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A trigger of {{ $labels.rule }} has waited over an hour for its verdict. Give the rule a time window."
 
       # Monitors that check nothing still hold the lag under 10 s, with gaps.
       - alert: CauselineNotChecking
@@ -64,3 +126,36 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A webhook is not accepting its calls. See the leader's log."
+
+      - alert: CauselineWebhookGaveUp
+        expr: max(increase(causeline_webhook_given_up_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A webhook's receiver refused a report or gap for good. The leader's log has its id."
+
+      - alert: CauselineDiskLow
+        expr: causeline_monitor_disk_free_bytes < 5 * 2^30
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under 5 GiB of free disk. See: causeline reports delete --help"
+
+      - alert: CauselineCertificateExpiring
+        expr: causeline_monitor_certificate_seconds_left < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 14 days."
+
+      - alert: CauselineAgentCertificateExpiring
+        expr: min(causeline_monitor_agent_certificate_seconds_left) < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A connected agent's certificate expires within 14 days."
+
+      # The median ignores one machine whose own clock is wrong.
+      - alert: CauselineClockAdrift
+        expr: abs(quantile(0.5, causeline_wall_clock_distance_seconds)) > 5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cluster time, which dates the reports, is over 5 s from the wall clock. See: causeline status"
