@@ -29,4 +29,5 @@ spec:
       volumes:
         - {name: causeline, emptyDir: {}}
         - name: causeline-credentials
-          secret: {secretName: causeline-agent}
+          # Without the secret the application runs unwatched, and the agent says so.
+          secret: {secretName: causeline-agent, optional: true}

@@ -38,7 +38,7 @@ spec:
   serviceName: causeline
   replicas: 5
   podManagementPolicy: Parallel
-  # A monitor votes well before it has replayed the log and holds its partitions again.
+  # A rollout leaves each monitor time to warm up.
   minReadySeconds: 120
   selector:
     matchLabels: {app: causeline}
@@ -53,6 +53,15 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: causeline}
+      # No zone gets three monitors, so all five need three zones. Fewer zones than minDomains count
+      # as if one were empty, which makes maxSkew the most for each.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 2
+          minDomains: 5
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: causeline}
       containers:
         - name: monitor
           image: causeline:0.2.0
@@ -68,7 +77,12 @@ spec:
             - name: POD
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
-          # Ready only once caught up, so that a rolling restart takes one vote at a time.
+            # Some JDKs do not see the container's limit, and would size the heap by the node.
+            - name: MEMORY_LIMIT
+              valueFrom:
+                resourceFieldRef: {resource: limits.memory}
+            - {name: CAUSELINE_OPTS, value: "-XX:MaxRAM=$(MEMORY_LIMIT)"}
+          # Ready only once it holds its partitions, so that a drain takes one monitor at a time.
           readinessProbe:
             exec:
               command:
@@ -76,7 +90,7 @@ spec:
                 - -c
                 - >-
                   curl -sf --cacert /credentials/ca.pem --cert /credentials/cert.pem
-                  --key /credentials/key.pem https://localhost:7403/api/v1/ready
+                  --key /credentials/key.pem https://localhost:7403/api/v1/steady
             timeoutSeconds: 5
           resources:
             requests: {cpu: "4", memory: 16Gi}
