@@ -4,14 +4,30 @@ Time windows need one time across nodes, and one node's wrong or stepped wall cl
 reads a wall clock. Its time is `System.nanoTime()` plus an offset that it measures against its monitor a few times a second.
 
 **An interval, not an estimate.** A round trip proves that the offset lies between two bounds, whatever the delays were. The
-clock intersects all such intervals, widens the result by 500 parts per million as time passes (the fastest that Linux slews the
-monotonic clock), and uses the middle. We did not try averaging or a best-of-N filter: neither gives a bound, and a verdict near
+clock intersects all such intervals, widens the result by 500 parts per million as time passes (the most that ntpd changes a
+clock's pace), and uses the middle. We did not try averaging or a best-of-N filter: neither gives a bound, and a verdict near
 a deadline needs one. With the intersection a slow round trip costs nothing, which matters because pings queue behind batches.
 `ClusterClockTest` checks the bound over 20,000 lopsided round trips at drifts of -490, 0 and +490 parts per million.
 
 **It never falls.** A watermark that has been sent cannot be taken back. When the offset drops, time stands at a floor until
-it catches up, and the amount held back counts as error. If a new interval misses the old one altogether (a suspended machine),
-the jump is reported as that batch's error.
+it catches up, and the amount held back counts as error. 
+**A clock that stood still.** A frozen machine resumes with its monotonic clock where it was, and learns of that only at the next pong.
+The first release stated the jump as the error of the batch after that pong. The batches before it had left with stale times and a small
+error: 5 of 8 pauses gave 57 false reports under `within 50ms`.
+
+| Option | Verdict |
+|---|---|
+| A batch leaves only after a later ping is answered, and takes any jump as its error | Built. It costs one round trip of delay, and ten pings a second where there were four |
+| Hold the watermark back until a pong confirms it | The stale records would still leave, and a verdict of "held" need not wait for a watermark |
+| Drop the unconfirmed batches | Every small jump, as after a restart of all monitors, would lose a whole outage's records |
+| Compare with the wall clock | A hypervisor's pause can hold both clocks |
+
+A freeze shorter than the round trip stays unseen. So does one whose batches reach a spool file unconfirmed and are sent by another JVM.
+
+**Slews.** We had taken 500 parts per million for the kernel's limit. Chrony may slew by one part in 12. Always allowing for that would add
+17 ms of error for each 100 ms between pings, on every node. So agents and monitors allow for it only for 10 s after a measurement has
+disagreed by an amount that a slew could explain. That first disagreement is charged as a jump. While the leader's own clock is slewed,
+cluster time runs at its pace.
 
 **Two mistakes.** A stamp from more than 10 s ahead is treated as unknown. To avoid a second reading of the clock, that check
 first compared the stamp with the floor. A profile showed the second reading anyway wherever no monitor answered, because the

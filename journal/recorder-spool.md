@@ -20,4 +20,6 @@ operator. The file gets its name only after it is locked, or a neighbour could t
 **Choosing a monitor.** Node ids are consecutive, so `id mod monitors` spreads nodes evenly with no redirect in the protocol.
 An agent leaves a monitor after 1.2 s of silence or 1.5 s with no acknowledgement, which also catches one that answers pings
 but is cut off from its peers. The limits grow with each round of failures, so that an overloaded machine can still finish a
-handshake. It tries its own monitor again after 20 s, then less often.
+handshake. It tries its own monitor again after 20 s, then less often, on a second connection. At first it hung up before it tried.
+Behind NAT, where the monitors' own names lead nowhere, five dead names then cost 6 s of silence each time. Until one of those names has
+worked, every other attempt after a failure is also at a configured address.

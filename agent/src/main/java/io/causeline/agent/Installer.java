@@ -25,15 +25,29 @@ public final class Installer {
       Node.warn("the agent is attached twice; only the first -javaagent argument counts");
       return;
     }
-    RecorderConfig config = RecorderConfig.parse(options);
     Sender sender = Sender.start();
-    Node.use(sender.open(config));
+    open(sender, options);
     installed = true;
     try {
       runLastAtExit(sender::close, instrumentation);
       Weaver.install(AllHooks.list(), instrumentation);
     } catch (Throwable failure) {
       Node.blind("the hooks could not be installed: " + failure);
+    }
+  }
+
+  /** A JVM that cannot be recorded still joins, so that the monitors show it as a gap. */
+  private static void open(Sender sender, String options) throws IOException {
+    try {
+      Node.use(sender.open(RecorderConfig.parse(options)));
+    } catch (IOException | RuntimeException | OutOfMemoryError failure) {
+      try {
+        Node.use(sender.open(RecorderConfig.salvage(options)));
+      } catch (IllegalArgumentException noMonitor) {
+        sender.close();
+        throw failure;
+      }
+      Node.blind("its agent could not start: " + failure.getMessage());
     }
   }
 

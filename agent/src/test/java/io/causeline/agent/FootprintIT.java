@@ -2,20 +2,35 @@ package io.causeline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.RecordKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What the agent keeps on the application's heap. */
+/** What the agent takes from the application: its memory, and its secrets. */
 class FootprintIT {
   /** Less than a byte for each actor of the full run. */
   private static final long GROWTH_MAX_BYTES = 2 << 20;
 
   /** Without the field, each of the JDK's futures costs a lock and a weak reference. */
   @Test
-  void theAgentDoesNotLoadTheJdksFutureBeforeItCanAddAField() throws Exception {
+  void theAgentFitsInLittleDirectMemoryAndAddsItsFieldBeforeTheJdksFutureLoads() throws Exception {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.DISCARDS)) {
-      App.Result result = App.run(List.of(App.agent(monitor, "node")), "StartingApp");
+      List<String> options = List.of("-XX:MaxDirectMemorySize=1m", App.agent(monitor, "node"));
+      App.Result result = App.run(options, "StartingApp");
+      assertThat(result.errors()).doesNotContain("causeline");
       assertThat(result.value("futureFields")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void noDescendantOfAHashedActorGivesItsNameAway() throws Exception {
+    var plan = new CapturePlan(1, List.of(), List.of(), List.of("Customer"), List.of(), List.of());
+    try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
+      App.run(List.of(App.agent(monitor, "node")), "FamilyApp");
+      assertThat(monitor.records().of(RecordKind.START))
+          .hasSize(5)
+          .noneMatch(start -> start.actorId().contains("secret"));
     }
   }
 

@@ -48,6 +48,15 @@ class OwningUpIT {
     }
   }
 
+  @Test
+  void aBadOptionIsAGapAtTheMonitorsThatTheOtherOptionsName() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS)) {
+      App.Result result = App.run(List.of(App.agent(monitor, "node") + ",spol=x"), "StartingApp");
+      assertThat(result.errors()).contains("unknown agent option 'spol=x'");
+      assertThat(monitor.records().losses()).anyMatch(loss -> loss.contains("spol=x"));
+    }
+  }
+
   private void assertUnchecked(String reason, String... settings) throws Exception {
     String classPath = patches + File.pathSeparator + App.classPath();
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS);

@@ -15,6 +15,7 @@ public class ActorState extends Actor {
   Supplier<String> path = () -> "";
   @Nullable Class<?> type;
   boolean opaque;
+  @Nullable ActorState parent;
 
   /** A cache, which continuations may also fill. */
   @Nullable RoleReader reader;
@@ -64,6 +65,11 @@ public class ActorState extends Actor {
   public final void setType(Class<?> type) {
     this.type = type;
     reader = null;
+  }
+
+  /** Names the actor's parent, whose id its own name may repeat. Call it before any record. */
+  public final void setParent(@Nullable ActorState parent) {
+    this.parent = parent;
   }
 
   void useWriter(int generation) {

@@ -5,6 +5,7 @@ import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.TypeNames;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,9 @@ final class Catalog {
   /** Only the sender uses it. */
   final KeyedHash hash;
 
+  /** With no rules, nobody has said which ids are secret, and nothing needs any of them. */
+  private final boolean noRules;
+
   private final Map<BuiltIn, Shape> builtIns = new EnumMap<>(BuiltIn.class);
   private final Map<RoleKey, RoleReader> roles = new ConcurrentHashMap<>();
   private final ClassTable<Reading> plain = new ClassTable<>();
@@ -37,13 +41,18 @@ final class Catalog {
    * first call, which would hold up an application thread.
    */
   private record RoleKey(
-      @Nullable String entityType, Class<?> type, boolean opaque, List<String> kindsByGlob) {
+      @Nullable String entityType,
+      Class<?> type,
+      boolean opaque,
+      List<String> kindsByGlob,
+      boolean underHashed) {
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof RoleKey key
           && Objects.equals(entityType, key.entityType)
           && type == key.type
           && opaque == key.opaque
+          && underHashed == key.underHashed
           && kindsByGlob.equals(key.kindsByGlob);
     }
 
@@ -56,6 +65,11 @@ final class Catalog {
   Catalog(CapturePlan plan, KeyedHash hash) {
     this.hash = hash;
     this.plan = plan;
+    noRules =
+        plan.captures().isEmpty()
+            && plan.shown().isEmpty()
+            && plan.kinds().isEmpty()
+            && plan.hashedKinds().isEmpty();
     for (BuiltIn builtIn : BuiltIn.values()) {
       builtIns.put(builtIn, builtIn.newShape());
     }
@@ -63,21 +77,43 @@ final class Catalog {
 
   RoleReader readerOf(ActorState actor) {
     RoleReader known = actor.reader;
-    return known != null && known.catalog == this ? known : resolve(actor);
+    if (known == null || known.catalog != this) {
+      known = resolve(actor);
+      actor.reader = known;
+    }
+    return known;
   }
 
   private RoleReader resolve(ActorState actor) {
     Class<?> type = actor.type == null ? Object.class : actor.type;
     List<String> byGlob = type == THREAD ? List.of() : kindsByGlob(actor);
-    RoleKey key = new RoleKey(actor.entityType, type, actor.opaque, byGlob);
+    RoleKey key = new RoleKey(actor.entityType, type, actor.opaque, byGlob, isUnderHashed(actor));
     RoleReader reader = roles.get(key);
     if (reader == null) {
-      RoleReader made = new RoleReader(this, type == THREAD ? Role.THREAD : role(key));
+      RoleReader made =
+          type == THREAD ? new RoleReader(this, Role.THREAD, IdForm.CLEAR) : newReader(key);
       RoleReader earlier = roles.putIfAbsent(key, made);
       reader = earlier == null ? made : earlier;
     }
-    actor.reader = reader;
     return reader;
+  }
+
+  private boolean isUnderHashed(ActorState actor) {
+    ActorState parent = actor.parent;
+    if (parent == null || plan.hashedKinds().isEmpty()) {
+      return false;
+    }
+    // A relay is never described, but it may stand between two actors that are.
+    return parent.id.isEmpty() ? isUnderHashed(parent) : resolve(parent).idForm != IdForm.CLEAR;
+  }
+
+  private RoleReader newReader(RoleKey key) {
+    Role role = role(key);
+    if (!Collections.disjoint(role.kinds(), plan.hashedKinds())) {
+      return new RoleReader(this, role, IdForm.HASHED);
+    }
+    return new RoleReader(
+        this, role, noRules || key.underHashed() ? IdForm.WITHHELD : IdForm.CLEAR);
   }
 
   private List<String> kindsByGlob(ActorState actor) {
@@ -104,7 +140,7 @@ final class Catalog {
       }
     }
     Role.Nature unsharded = key.opaque() ? Role.Nature.OPAQUE : Role.Nature.PLAIN;
-    Role.Nature nature = key.entityType() != null ? Role.Nature.ENTITY : unsharded;
+    Role.Nature nature = key.entityType() != null && !noRules ? Role.Nature.ENTITY : unsharded;
     return new Role(ownKind, List.copyOf(kinds), className, nature, plan.version());
   }
 

@@ -10,8 +10,14 @@ import java.util.function.LongSupplier;
  * all such intervals, widens it for drift as time passes, and uses its middle.
  */
 final class ClusterClock {
-  /** One part in 2,000, the fastest that the kernel slews a monotonic clock. */
+  /** One part in 2,000 is the most that ntpd and systemd-timesyncd change a clock's pace. */
   private static final long DRIFT_DIVISOR = 2_000;
+
+  /** Chrony may change it by one part in 12, here and at the monitor. */
+  private static final long SLEW_DIVISOR = 6;
+
+  /** That pace is allowed for only this long after it was seen, since it costs much accuracy. */
+  private static final long SLEW_NANOS = 10_000_000_000L;
 
   private final LongSupplier localNanos;
   private volatile long offsetNanos;
@@ -24,6 +30,7 @@ final class ClusterClock {
   private long lowestOffset;
   private long highestOffset;
   private long measuredAt;
+  private long slewNanosLeft;
   private int samples;
   private boolean started;
 
@@ -54,19 +61,29 @@ final class ClusterClock {
     return samples;
   }
 
-  /** Takes in a monitor's time and error bound, read between two readings of the local clock. */
-  void sample(long sentNanos, long receivedNanos, long time, long error) {
+  /**
+   * Takes in a monitor's time and error bound, read between two readings of the local clock.
+   * Returns 0 if it agrees with the earlier ones, and else how far off recent times may have been.
+   */
+  int sample(long sentNanos, long receivedNanos, long time, long error) {
     long lowest = (time - error) * 1000 - receivedNanos;
     long highest = (time + error + 1) * 1000 - sentNanos;
+    long jump = 0;
     if (samples++ > 0) {
-      long drift = (receivedNanos - measuredAt) / DRIFT_DIVISOR;
+      long elapsed = receivedNanos - measuredAt;
+      long drift = drift(elapsed);
+      long apart = Math.max(lowest - highestOffset, lowestOffset - highest);
       worstErrorNanos = Math.max(worstErrorNanos, errorNanos(receivedNanos));
-      if (lowest <= highestOffset + drift && highest >= lowestOffset - drift) {
+      slewNanosLeft = Math.max(0, slewNanosLeft - elapsed);
+      if (apart > elapsed / DRIFT_DIVISOR && apart <= elapsed / SLEW_DIVISOR) {
+        slewNanosLeft = SLEW_NANOS;
+      }
+      if (apart <= drift) {
         lowest = Math.max(lowest, lowestOffset - drift);
         highest = Math.min(highest, highestOffset + drift);
       } else {
-        // This machine was suspended, or cluster time jumped: recent times were off by this much.
-        long jump = Math.max(Math.abs(lowest - offsetNanos), Math.abs(highest - offsetNanos));
+        // This machine was frozen, a clock is being slewed, or cluster time jumped.
+        jump = Math.max(Math.abs(lowest - offsetNanos), Math.abs(highest - offsetNanos));
         worstErrorNanos = Math.max(worstErrorNanos, jump);
       }
     }
@@ -78,6 +95,7 @@ final class ClusterClock {
     }
     offsetNanos = lowest + (highest - lowest) / 2;
     worstErrorNanos = Math.max(worstErrorNanos, errorNanos(receivedNanos));
+    return jump == 0 ? 0 : micros(jump);
   }
 
   /** From here on the time is in use, and never falls. Earlier samples may move it freely. */
@@ -97,11 +115,19 @@ final class ClusterClock {
     long current = errorNanos(localNanos());
     long worst = Math.max(worstErrorNanos, current);
     worstErrorNanos = current;
-    return (int) Math.min(Integer.MAX_VALUE, worst / 1000 + 1);
+    return micros(worst);
+  }
+
+  private static int micros(long errorNanos) {
+    return (int) Math.min(Integer.MAX_VALUE, errorNanos / 1000 + 1);
+  }
+
+  private long drift(long elapsed) {
+    return elapsed / DRIFT_DIVISOR + Math.min(elapsed, slewNanosLeft) / SLEW_DIVISOR;
   }
 
   private long errorNanos(long local) {
     long heldAhead = Math.max(0, floor * 1000 - (local + offsetNanos));
-    return (highestOffset - lowestOffset) / 2 + (local - measuredAt) / DRIFT_DIVISOR + heldAhead;
+    return (highestOffset - lowestOffset) / 2 + drift(local - measuredAt) + heldAhead;
   }
 }

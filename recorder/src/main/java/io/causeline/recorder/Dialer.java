@@ -3,6 +3,7 @@ package io.causeline.recorder;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ProtocolException;
 import java.nio.channels.Selector;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -10,14 +11,24 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
-/** Opens connections for a sender. Names are looked up on other threads, since that can block. */
-record Dialer(Selector selector, Executor lookUps, @Nullable Credentials credentials) {
+/**
+ * Opens connections for a sender. Names are looked up and credentials read on other threads, since
+ * both can block.
+ */
+record Dialer(Selector selector, Executor lookUps, @Nullable CredentialsFolder credentials) {
+
+  /** What a look-up finds. */
+  record Target(InetSocketAddress address, @Nullable Credentials credentials) {}
 
   /** Not a {@code CompletableFuture}: the agent can add its field only before that class loads. */
-  Future<InetSocketAddress> lookUp(String monitor) {
+  Future<Target> lookUp(String monitor) {
     InetSocketAddress named = MonitorList.address(monitor);
-    FutureTask<InetSocketAddress> found =
-        new FutureTask<>(() -> new InetSocketAddress(named.getHostString(), named.getPort()));
+    FutureTask<Target> found =
+        new FutureTask<>(
+            () ->
+                new Target(
+                    new InetSocketAddress(named.getHostString(), named.getPort()),
+                    credentials == null ? null : credentials.current()));
     lookUps.execute(
         () -> {
           found.run();
@@ -27,10 +38,14 @@ record Dialer(Selector selector, Executor lookUps, @Nullable Credentials credent
   }
 
   /** Connects to the result of a look-up that is done. */
-  Connection connect(Future<InetSocketAddress> lookUp, Uplink owner) throws IOException {
+  Connection connect(Future<Target> lookUp, Uplink owner) throws IOException {
     try {
-      return new Connection(lookUp.get(), credentials, selector, owner);
-    } catch (ExecutionException | InterruptedException e) {
+      Target target = lookUp.get();
+      return new Connection(target.address(), target.credentials(), selector, owner);
+    } catch (ExecutionException e) {
+      Throwable cause = e.getCause();
+      throw new ProtocolException(cause instanceof IOException ? cause.getMessage() : "" + cause);
+    } catch (InterruptedException e) {
       throw new IOException("its name could not be looked up", e);
     }
   }

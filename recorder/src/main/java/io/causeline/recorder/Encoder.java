@@ -8,6 +8,7 @@ import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -29,6 +30,11 @@ final class Encoder {
   private long watermark;
   private long declaredThrough;
   private int epochBytes;
+
+  /** A clock's error holds for every record in the ring, however many batches those become. */
+  private int clockError;
+
+  private boolean caughtUp;
 
   /** Once the head reaches this position, the watermark may move to this time. */
   private long awaitedTail;
@@ -81,6 +87,7 @@ final class Encoder {
       awaitedTail = tail;
       awaitedTime = time;
     }
+    caughtUp = false;
     int count = 0;
     for (int slot; head != tail && (slot = ring.published(head)) >= 0; ) {
       if (count % GIVE_WAY_EVERY == 0) {
@@ -100,7 +107,8 @@ final class Encoder {
       }
     }
     ring.release(head);
-    if (head == tail) {
+    caughtUp = head == tail;
+    if (caughtUp) {
       watermark = Math.max(watermark, time);
     } else if (Ring.seq(head) >= Ring.seq(awaitedTail)) {
       watermark = Math.max(watermark, awaitedTime);
@@ -128,7 +136,9 @@ final class Encoder {
           new Notice.Loss(declaredThrough + 1, to, Notice.Scope.ALL, "it was switched off"));
     }
     scribe.losses.take(declaredThrough + 1, node.clock()).forEach(writer::notice);
-    byte[] batch = writer.finish(watermark, node.clock().takeError(), oldestPlanInBatch, last);
+    int error = Math.max(clockError, node.clock().takeError());
+    clockError = caughtUp ? 0 : error;
+    byte[] batch = writer.finish(watermark, error, oldestPlanInBatch, last);
     declaredThrough = watermark;
     offInBatch = off;
     oldestPlanInBatch = planVersion;
@@ -161,7 +171,11 @@ final class Encoder {
             Stamp.clock(tick),
             actor,
             role.role,
-            role.hashedId ? Objects.requireNonNull(hash.of(actor.id)) : actor.id,
+            switch (role.idForm) {
+              case CLEAR -> actor.id;
+              case HASHED -> Objects.requireNonNull(hash.of(actor.id));
+              case WITHHELD -> Values.UNREADABLE;
+            },
             ring.step(slot),
             ring.onStrand(slot),
             ring.previous(slot));

@@ -1,9 +1,15 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.protocol.Frame;
+
 /**
  * What lets a node be resumed at any monitor.
  *
  * @param cluster 0, like {@code node}, until the node is registered
  * @param keyPrint the fingerprint of its hash key
  */
-record Identity(String name, long token, long cluster, int node, long keyPrint) {}
+record Identity(String name, long token, long cluster, int node, long keyPrint) {
+  Frame.Hello hello(long oldestBatch) {
+    return new Frame.Hello(name, token, cluster, node, oldestBatch, keyPrint);
+  }
+}

@@ -30,12 +30,21 @@ final class KeyedHash {
     this.key = key;
   }
 
-  static KeyedHash load(@Nullable Path keyFile) throws IOException {
-    byte[] key = keyFile == null ? null : Files.readAllBytes(keyFile);
-    if (key != null && key.length < KEY_BYTES_MIN) {
-      throw new IOException(keyFile + " must hold at least " + KEY_BYTES_MIN + " random bytes");
+  /** A key that cannot be used is no key, which leaves unchecked only what the rules hash. */
+  static KeyedHash load(@Nullable Path keyFile) {
+    if (keyFile == null || !Files.exists(keyFile)) {
+      return NONE;
     }
-    return new KeyedHash(key);
+    try {
+      byte[] key = Files.readAllBytes(keyFile);
+      if (key.length >= KEY_BYTES_MIN) {
+        return new KeyedHash(key);
+      }
+      Log.warn(keyFile + " must hold at least " + KEY_BYTES_MIN + " random bytes");
+    } catch (IOException e) {
+      Log.warn("cannot read the hash key: " + e);
+    }
+    return NONE;
   }
 
   /** Tells keys apart without giving them away. It is 0 only if there is no key. */

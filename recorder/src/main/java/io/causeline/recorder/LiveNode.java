@@ -37,7 +37,6 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   private final RecorderConfig config;
   private final Dialer dialer;
   private final Courtesy courtesy;
-  private final KeyedHash hash;
   private final Spool spool;
   private final Uplink uplink;
   private final @Nullable SpoolFolder folder;
@@ -46,6 +45,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   private volatile @Nullable Long closeBy;
   private volatile boolean suspended;
 
+  private KeyedHash hash = KeyedHash.NONE;
   private Identity identity;
   private int generation;
   private final long openedAt = System.nanoTime();
@@ -68,7 +68,6 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
     this.dialer = dialer;
     long fillNanos = config.ringRecords() * 1_000_000_000L / SUDDEN_RECORDS_PER_SECOND;
     drainEveryMax = Math.max(IDLE_EVERY, Math.min(BATCH_EVERY, fillNanos));
-    hash = KeyedHash.load(config.hashKey());
     spool = new Spool(config.spoolBytes());
     identity = unregistered(config.name());
     folder =
@@ -164,7 +163,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   }
 
   private void startIfReady() {
-    if (encoder == null && clock != null && plan != null && Uplink.isSettled(clock)) {
+    if (encoder == null && clock != null && plan != null && Pings.isSettled(clock)) {
       Ring ring = new Ring(config.ringRecords());
       long trustedFrom = earlierClusterUntil == 0 ? 0 : Math.max(earlierClusterUntil, clock.now());
       Registration registration =
@@ -211,6 +210,11 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
 
   @Override
   public Identity identity() {
+    // The key may come late, with credentials that were missing at the start.
+    if (identity.node() == 0 && identity.keyPrint() == 0) {
+      hash = KeyedHash.load(config.hashKey());
+      identity = new Identity(identity.name(), identity.token(), 0, 0, hash.keyPrint());
+    }
     return identity;
   }
 
@@ -260,6 +264,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
               + identity.name()
               + (own == 0
                   ? " until its agent has a hash-key"
+                      + (config.hashKey() == null ? "" : " in " + config.hashKey())
                   : ", because " + config.hashKey() + " is not the key that the cluster uses"));
     }
     return KeyedHash.NONE;

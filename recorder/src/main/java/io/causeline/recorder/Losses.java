@@ -106,7 +106,7 @@ final class Losses {
     }
     if (peer != null || departed != null) {
       lastPeer = peer != null ? peer : departed;
-      String named = "peer " + lastPeer + " has no agent";
+      String named = "peer " + lastPeer + " has no agent, or its agent has not reached a monitor";
       notices.add(new Notice.Loss(from, to, Scope.PEER, named));
     }
     for (int node : gone.isEmpty() ? List.<Integer>of() : List.copyOf(gone.keySet())) {

@@ -17,13 +17,21 @@ final class MonitorList {
   private final List<String> configured;
   private final long seed;
   private List<String> order;
-  private String current;
+  private int at;
 
   MonitorList(List<String> configured, long seed) {
     this.configured = configured;
     this.seed = seed;
     order = shuffled(configured);
-    current = order.get(0);
+  }
+
+  static boolean isAddress(String text) {
+    try {
+      address(text);
+      return true;
+    } catch (IllegalArgumentException malformed) {
+      return false;
+    }
   }
 
   static InetSocketAddress address(String hostAndPort) {
@@ -36,19 +44,40 @@ final class MonitorList {
   }
 
   /**
-   * The configured addresses stay as a last resort: they may be the only ones that can be reached.
+   * Takes in the members' own names, after a welcome. Until one of those has been reached they may
+   * all lie behind NAT, so every other attempt is then at an address that the node was given.
    */
   void learn(List<String> members, int node) {
-    Set<String> preferred = new LinkedHashSet<>();
-    preferred.add(members.isEmpty() ? current : members.get(node % members.size()));
-    preferred.addAll(shuffled(members));
-    preferred.addAll(shuffled(configured));
-    preferred.add(current);
-    order = List.copyOf(preferred);
+    String current = current();
+    String home = members.isEmpty() ? current : members.get(node % members.size());
+    Set<String> named = new LinkedHashSet<>(List.of(home));
+    named.addAll(shuffled(members));
+    List<String> given = shuffled(configured);
+    if (named.contains(current)) {
+      named.addAll(given);
+      order = new ArrayList<>(named);
+    } else {
+      List<String> own = List.copyOf(named);
+      order = new ArrayList<>();
+      for (int turn = 0; turn < Math.max(own.size(), given.size()); turn++) {
+        order.add(own.get(turn % own.size()));
+        order.add(given.get(turn % given.size()));
+      }
+    }
+    // The present monitor may be in neither list, if it has just been removed from the cluster.
+    if (!order.contains(current)) {
+      order.add(current);
+    }
+    at = order.indexOf(current);
   }
 
   String current() {
-    return current;
+    return order.get(at);
+  }
+
+  /** The node's own monitor, once it has been welcomed. */
+  String home() {
+    return order.get(0);
   }
 
   int size() {
@@ -56,15 +85,15 @@ final class MonitorList {
   }
 
   void advance() {
-    current = order.get((order.indexOf(current) + 1) % order.size());
+    at = (at + 1) % order.size();
   }
 
   boolean isHome() {
-    return current.equals(order.get(0));
+    return current().equals(home());
   }
 
   void goHome() {
-    current = order.get(0);
+    at = 0;
   }
 
   private List<String> shuffled(List<String> monitors) {

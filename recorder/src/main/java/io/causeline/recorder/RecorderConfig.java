@@ -4,9 +4,11 @@ import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,6 @@ public record RecorderConfig(
     long clockSkewMicros) {
 
   private static final int NAME_MAX = 200;
-  private static final int SPOOL_BYTES_MIN = 256 << 10;
   private static final long ROOMY_HEAP_BYTES = 240L << 20;
   private static final Path KERNEL_HOST_NAME = Path.of("/proc/sys/kernel/hostname");
   private static final List<String> OPTIONS =
@@ -47,7 +48,7 @@ public record RecorderConfig(
             && ringRecords >= Ring.RECORDS_MIN
             && ringRecords <= Ring.RECORDS_MAX,
         "a ring holds a power of two from " + Ring.RECORDS_MIN + " to " + Ring.RECORDS_MAX);
-    require(spoolBytes >= SPOOL_BYTES_MIN, "a spool needs at least " + SPOOL_BYTES_MIN + " bytes");
+    require(spoolBytes >= Spool.BYTES_MIN, "a spool needs at least " + Spool.BYTES_MIN + " bytes");
   }
 
   /** With buffers that suit this JVM's heap. */
@@ -94,6 +95,32 @@ public record RecorderConfig(
         .withCredentials(path(given.get("credentials")));
   }
 
+  /**
+   * Picks from options that may be wrong what it takes to tell the monitors of a gap: whatever
+   * looks like a monitor's address, the name and the credentials. Its buffers are the smallest.
+   *
+   * @throws IllegalArgumentException if the options name no monitor
+   */
+  public static RecorderConfig salvage(String options) {
+    List<String> monitors = new ArrayList<>();
+    String name = defaultName();
+    Path credentials = null;
+    for (String option : options.split(",", -1)) {
+      String key = option.substring(0, option.indexOf('=') + 1).replace(" ", "");
+      String value = option.substring(option.indexOf('=') + 1).strip();
+      if (key.equals("name=") && !value.isEmpty()) {
+        name = value.substring(0, Math.min(NAME_MAX, value.length()));
+      } else if (key.startsWith("cred")) {
+        credentials = Path.of(value);
+      } else if (key.isEmpty() || key.startsWith("monitor")) {
+        Stream.of(value.split("\\s*\\+\\s*")).filter(MonitorList::isAddress).forEach(monitors::add);
+      }
+    }
+    return of(name, monitors)
+        .withCredentials(credentials)
+        .withSizes(Ring.RECORDS_MIN, Spool.BYTES_MIN);
+  }
+
   public RecorderConfig withSizes(int ringRecords, int spoolBytes) {
     return new RecorderConfig(
         name,
@@ -109,7 +136,7 @@ public record RecorderConfig(
   /** Also takes the folder's hash key, unless one is set. */
   public RecorderConfig withCredentials(@Nullable Path folder) {
     Path inFolder = folder == null ? null : folder.resolve(Credentials.HASH_KEY_FILE);
-    Path key = hashKey == null && inFolder != null && Files.exists(inFolder) ? inFolder : hashKey;
+    Path key = hashKey == null ? inFolder : hashKey;
     return new RecorderConfig(
         name, monitors, folder, key, spoolFolder, ringRecords, spoolBytes, clockSkewMicros);
   }

@@ -3,14 +3,13 @@ package io.causeline.recorder;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
-import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /** What one version of the plan says about the events of all actors of one role. */
 final class RoleReader {
   final Catalog catalog;
   final Role role;
-  final boolean hashedId;
+  final IdForm idForm;
 
   /** For a record that has no message and that no rule can name. */
   final Reading bare;
@@ -25,10 +24,10 @@ final class RoleReader {
   private final Reading stopped;
 
   @SuppressWarnings("NullAway") // The readings only keep a reference to this.
-  RoleReader(Catalog catalog, Role role) {
+  RoleReader(Catalog catalog, Role role, IdForm idForm) {
     this.catalog = catalog;
     this.role = role;
-    hashedId = !Collections.disjoint(role.kinds(), catalog.plan.hashedKinds());
+    this.idForm = idForm;
     bare = Reading.withoutFields(this, false, null);
     for (BuiltIn builtIn : BuiltIn.values()) {
       builtIns[builtIn.ordinal()] = Reading.withoutFields(this, false, catalog.shapeOf(builtIn));

@@ -1,6 +1,5 @@
 package io.causeline.recorder;
 
-import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.nio.channels.Selector;
 import java.nio.file.Path;
@@ -23,7 +22,7 @@ public final class Sender implements AutoCloseable {
   private final Selector selector;
   private final ThreadPoolExecutor lookUps;
   private final List<LiveNode> nodes = new CopyOnWriteArrayList<>();
-  private final Map<Path, Credentials> credentialsByFolder = new HashMap<>();
+  private final Map<Path, CredentialsFolder> credentialsByFolder = new HashMap<>();
   private final Courtesy courtesy = new Courtesy();
   private volatile boolean closed;
 
@@ -71,11 +70,10 @@ public final class Sender implements AutoCloseable {
     selector.wakeup();
   }
 
-  private synchronized @Nullable Credentials credentials(@Nullable Path folder) throws IOException {
-    if (folder != null && !credentialsByFolder.containsKey(folder)) {
-      credentialsByFolder.put(folder, Credentials.load(folder));
-    }
-    return credentialsByFolder.get(folder);
+  private synchronized @Nullable CredentialsFolder credentials(@Nullable Path folder) {
+    return folder == null
+        ? null
+        : credentialsByFolder.computeIfAbsent(folder, CredentialsFolder::new);
   }
 
   private void run() {

@@ -1,7 +1,16 @@
 package io.causeline.recorder;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.causeline.wire.BatchHeader;
+import io.causeline.wire.FinishedBatch;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -13,18 +22,33 @@ final class Spool {
   /** Idle nodes make tiny batches, so their number needs a limit too: about 27 minutes of them. */
   private static final int BATCHES_MAX = 1 << 14;
 
+  /** A spool this small lies on the heap, so that it can be had when nothing else can. */
+  static final int BYTES_MIN = 256 << 10;
+
+  /** The batches from one number up to another were made by a clock that was off by this much. */
+  private record Jump(long from, long until, int micros) {}
+
   private final ByteBuffer bytes;
 
   /** Where each batch begins, counted from the first byte ever added. */
   private final long[] starts = new long[BATCHES_MAX];
 
   private final Deque<Long> epochs = new ArrayDeque<>();
+  private final Deque<Jump> jumps = new ArrayDeque<>();
   private long oldest;
   private long next;
   private long end;
 
-  Spool(int capacity) {
-    bytes = ByteBuffer.allocateDirect(capacity);
+  Spool(int capacity) throws IOException {
+    bytes = capacity <= BYTES_MIN ? ByteBuffer.allocate(capacity) : outsideAllLimits(capacity);
+  }
+
+  /** A private mapping is never written to its file, and is neither heap nor direct memory. */
+  private static ByteBuffer outsideAllLimits(int capacity) throws IOException {
+    Path empty = Files.createTempFile("causeline-", ".spool");
+    try (FileChannel file = FileChannel.open(empty, READ, WRITE, DELETE_ON_CLOSE)) {
+      return file.map(FileChannel.MapMode.PRIVATE, 0, capacity);
+    }
   }
 
   int capacity() {
@@ -43,6 +67,7 @@ final class Spool {
 
   void clear() {
     epochs.clear();
+    jumps.clear();
     oldest = 0;
     next = 0;
   }
@@ -77,7 +102,18 @@ final class Spool {
     int at = (int) (start % capacity());
     int beforeWrap = Math.min(batch.length, capacity() - at);
     bytes.get(at, batch, 0, beforeWrap).get(0, batch, beforeWrap, batch.length - beforeWrap);
+    for (Jump jump : jumps) {
+      if (number >= jump.from() && number < jump.until()) {
+        batch = FinishedBatch.withClockError(batch, jump.micros());
+      }
+    }
     return batch;
+  }
+
+  /** Makes every batch from this one to the latest state a clock error of at least this much. */
+  void widenClockError(long from, int micros) {
+    jumps.removeIf(jump -> jump.until() <= oldest);
+    jumps.addLast(new Jump(from, next, micros));
   }
 
   /** The first batch of the epoch that this batch is in, or the oldest if it has been dropped. */

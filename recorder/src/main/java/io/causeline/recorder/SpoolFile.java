@@ -65,9 +65,7 @@ final class SpoolFile {
     OPEN.add(path);
     try {
       channel.lock();
-      file.append(
-          new Frame.Hello(
-              node.name(), node.token(), node.cluster(), node.node(), 0, node.keyPrint()));
+      file.append(node.hello(0));
       file.helloBytes = channel.position();
       Files.move(draft, path);
       return file;

@@ -6,10 +6,8 @@ import io.causeline.wire.WireException;
 import io.causeline.wire.protocol.Frame;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.List;
-import java.util.concurrent.Future;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Uplink {
   private static final long SILENCE_MAX = MILLISECONDS.toNanos(1200);
   private static final long UNACKED_MAX = MILLISECONDS.toNanos(1500);
-  private static final long PING_EVERY = MILLISECONDS.toNanos(250);
   private static final long READ_EVERY = MILLISECONDS.toNanos(50);
   private static final long ROUND_PAUSE = MILLISECONDS.toNanos(100);
-  private static final long FIRST_HOMECOMING = MILLISECONDS.toNanos(20_000);
-  private static final long LAST_HOMECOMING = MILLISECONDS.toNanos(320_000);
   private static final int SLOWDOWN_MAX = 5;
-  private static final int QUICK_PINGS = 4;
 
   /** The node that is being sent. */
   interface Source {
@@ -50,9 +44,10 @@ final class Uplink {
   private final Spool spool;
   private final Dialer dialer;
   private final MonitorList monitors;
+  private final Pings pings;
+  private final Homecoming homecoming = new Homecoming();
 
-  private @Nullable Future<InetSocketAddress> lookUp;
-  private @Nullable Connection connection;
+  private @Nullable Call call;
   private boolean readable;
   private boolean welcomed;
   private boolean saidGoodbye;
@@ -66,19 +61,15 @@ final class Uplink {
   private int failuresInARow;
   private boolean warned;
   private long retryAt = System.nanoTime();
-  private long heardAt;
   private long progressAt;
   private long readAt = retryAt;
-  private long pingAt;
-  private boolean awaitingPong;
-  private long homecomingAt = retryAt;
-  private long homecomingDelay = FIRST_HOMECOMING;
 
   Uplink(Source source, Spool spool, Dialer dialer, List<String> configured) {
     this.source = source;
     this.spool = spool;
     this.dialer = dialer;
     monitors = new MonitorList(configured, source.identity().token());
+    pings = new Pings(spool);
   }
 
   /** The last batch that three monitors hold; -1 if none. */
@@ -102,8 +93,9 @@ final class Uplink {
 
   /** Ignores the socket until the next {@link #work}. */
   void mute() {
-    if (connection != null) {
-      connection.wakeOn(false, false);
+    homecoming.cancel();
+    if (call != null) {
+      call.mute();
     }
   }
 
@@ -114,46 +106,44 @@ final class Uplink {
   /** Does what can be done now. Reading comes first, so a pause of this JVM is not a timeout. */
   void work(long now) {
     try {
-      if (connection == null && !finished) {
-        connect(now);
+      if (call == null && !finished && now - retryAt >= 0) {
+        call = new Call(dialer, this, monitors.current(), now);
       }
-      if (connection != null && (readable || now - readAt >= 0)) {
-        readable = false;
-        readAt = now + READ_EVERY;
-        for (Frame frame : connection.receive()) {
-          handle(frame, now);
-        }
+      if (call != null) {
+        converse(call, now);
+        checkHealth(call, now);
+        considerHome(now);
       }
-      if (connection != null) {
-        transmit(connection, now);
-        // An acknowledgement can wait for the next batch. Each waking takes a core for a while.
-        connection.wakeOn(
-            !welcomed || awaitingPong || ackedHere < 0 || source.goodbye() != null, true);
-      }
-      checkHealth(now);
     } catch (IOException | IllegalArgumentException | WireException e) {
       finished = saidGoodbye && e instanceof EOFException;
       failOver(now, e);
     }
   }
 
-  private void connect(long now) throws IOException {
-    if (lookUp == null && now - retryAt >= 0) {
-      heardAt = now;
-      lookUp = dialer.lookUp(monitors.current());
+  private void converse(Call with, long now) throws IOException {
+    Connection connection = with.connection(this::hello);
+    if (connection == null) {
+      return;
     }
-    if (lookUp != null && lookUp.isDone()) {
-      connection = dialer.connect(lookUp, this);
-      lookUp = null;
-      Identity own = source.identity();
-      connection.send(
-          new Frame.Hello(
-              own.name(), own.token(), own.cluster(), own.node(), spool.oldest(), own.keyPrint()));
+    if (readable || now - readAt >= 0) {
+      readable = false;
+      readAt = now + READ_EVERY;
+      for (Frame frame : connection.receive()) {
+        handle(with, frame, now);
+      }
     }
+    transmit(connection, now);
+    // An acknowledgement can wait for the next batch. Each waking takes a core for a while.
+    connection.wakeOn(
+        !welcomed || pings.isWaiting() || ackedHere < 0 || source.goodbye() != null, true);
   }
 
-  private void handle(Frame frame, long now) throws IOException {
-    heardAt = now;
+  private Frame.Hello hello() {
+    return source.identity().hello(spool.oldest());
+  }
+
+  private void handle(Call from, Frame frame, long now) throws IOException {
+    from.heardAt = now;
     ClusterClock clock = source.clock();
     if (frame instanceof Frame.Refused refused) {
       refused(refused);
@@ -164,9 +154,7 @@ final class Uplink {
     } else if (frame instanceof Frame.Ack ack) {
       acknowledge(Math.min(ack.batch(), spool.next() - 1), now);
     } else if (frame instanceof Frame.Pong pong) {
-      awaitingPong = false;
-      clock.sample(pong.nonce(), clock.localNanos(), pong.time(), pong.error());
-      pingAt = clock.samples() < QUICK_PINGS ? now : pingAt;
+      pings.answered(pong, clock, now);
     } else if (frame instanceof Frame.Plan plan) {
       source.planned(plan);
     } else if (frame instanceof Frame.Resend resend) {
@@ -174,14 +162,10 @@ final class Uplink {
     }
   }
 
-  /** Whether the first few round trips, which are slow while code is cold, are over. */
-  static boolean isSettled(ClusterClock clock) {
-    return clock.samples() >= QUICK_PINGS;
-  }
-
   private void refused(Frame.Refused refused) throws IOException {
     if (refused.reason() == Frame.Reason.UNKNOWN_NODE) {
       acked = -1;
+      pings.reset();
       source.disowned();
     }
     if (refused.reason() == Frame.Reason.REJECTED) {
@@ -202,7 +186,7 @@ final class Uplink {
     cursor = Math.min(welcome.nextBatch(), spool.next());
     ackedHere = -1;
     progressAt = now;
-    pingAt = now;
+    pings.connected(now);
   }
 
   private void acknowledge(long batch, long now) {
@@ -225,18 +209,17 @@ final class Uplink {
     if (!to.flush() || !welcomed || clock == null || saidGoodbye) {
       return;
     }
-    if (now - pingAt >= 0) {
-      pingAt = now + PING_EVERY;
-      awaitingPong = true;
-      to.send(new Frame.Ping(clock.localNanos()));
+    Frame.Ping ping = pings.due(clock, now);
+    if (ping != null) {
+      to.send(ping);
     }
     cursor = Math.max(cursor, spool.oldest());
     // A few at a time, so that a long resend does not keep the sender from the rings.
-    for (int left = 16; to.flush() && cursor < spool.next() && left > 0; left--) {
+    for (int left = 16; to.flush() && hasBacklog() && left > 0; left--) {
       to.send(new Frame.Batch(spool.get(cursor++)));
     }
     Frame.Goodbye goodbye = source.goodbye();
-    if (goodbye != null && !hasBacklog() && (acked >= goodbye.lastBatch() || isEmpty())) {
+    if (goodbye != null && cursor == spool.next() && (acked >= goodbye.lastBatch() || isEmpty())) {
       to.send(goodbye);
       to.flush();
       saidGoodbye = true;
@@ -249,16 +232,13 @@ final class Uplink {
 
   /** Whether there are batches to send as soon as the socket takes them. */
   boolean hasBacklog() {
-    return welcomed && cursor < spool.next();
+    return welcomed && cursor < pings.confirmed();
   }
 
-  private void checkHealth(long now) throws IOException {
-    if (connection == null && lookUp == null) {
-      return;
-    }
+  private void checkHealth(Call with, long now) throws IOException {
     // On a machine so loaded that every monitor seems dead, patience has to grow.
     int slowdown = Math.min(SLOWDOWN_MAX, 1 + failuresInARow / monitors.size());
-    if (now - heardAt > SILENCE_MAX * slowdown) {
+    if (now - with.heardAt > SILENCE_MAX * slowdown) {
       throw new IOException("it does not answer");
     }
     if (!welcomed) {
@@ -269,17 +249,28 @@ final class Uplink {
     } else if (now - progressAt > UNACKED_MAX * slowdown) {
       throw new IOException("it acknowledges nothing");
     }
-    if (ackedHere < 0 || failuresInARow > 0 || source.goodbye() != null) {
+  }
+
+  /** Moves to the node's own monitor, but only once that one has said welcome. */
+  private void considerHome(long now) throws IOException {
+    if (!welcomed || ackedHere < 0 || failuresInARow > 0 || source.goodbye() != null) {
+      homecoming.cancel();
       return;
     }
     if (monitors.isHome()) {
-      homecomingDelay = FIRST_HOMECOMING;
-    } else if (now - homecomingAt >= 0) {
-      homecomingAt = now + homecomingDelay;
-      homecomingDelay = Math.min(LAST_HOMECOMING, 2 * homecomingDelay);
+      homecoming.atHome();
+      return;
+    }
+    Homecoming.Arrival arrival =
+        homecoming.work(now, () -> new Call(dialer, this, monitors.home(), now), this::hello);
+    if (arrival != null) {
       disconnect();
       monitors.goHome();
-      connect(now);
+      call = arrival.call();
+      for (Frame frame : arrival.frames()) {
+        handle(call, frame, now);
+      }
+      converse(call, now);
     }
   }
 
@@ -304,7 +295,7 @@ final class Uplink {
               + ". The application runs on, and the agent keeps trying");
     }
     if (monitors.isHome()) {
-      homecomingAt = now + homecomingDelay;
+      homecoming.leftHome(now);
     }
     monitors.advance();
     int rounds = failuresInARow / monitors.size();
@@ -314,13 +305,10 @@ final class Uplink {
   }
 
   void disconnect() {
-    if (connection != null) {
-      connection.close();
-      connection = null;
-    }
-    if (lookUp != null) {
-      lookUp.cancel(false);
-      lookUp = null;
+    homecoming.cancel();
+    if (call != null) {
+      call.hangUp();
+      call = null;
     }
     welcomed = false;
     saidGoodbye = false;

@@ -31,6 +31,20 @@ class ClusterClockTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-83_333, -2_000, 2_000, 83_333})
+  void staysWithinItsBoundOnceItHasSeenAFastSlew(int slewPpm) {
+    roundTrip(50_000, 50_000, 0);
+    clock.start();
+    for (int ping = 0; ping < 50; ping++) {
+      pass(100_000_000, slewPpm);
+      long wrongBy = Math.abs(clock.now() - trueNanos / 1000);
+      long stated = clock.takeError();
+      roundTrip(50_000, 50_000, slewPpm);
+      assertThat(ping < 2 || stated >= wrongBy).as("%d of %d", stated, wrongBy).isTrue();
+    }
+  }
+
   @Test
   void oneSlowRoundTripDoesNotSpoilAGoodMeasurement() {
     roundTrip(50_000, 50_000, 0);

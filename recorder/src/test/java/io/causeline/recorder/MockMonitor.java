@@ -41,8 +41,11 @@ final class MockMonitor implements AutoCloseable {
     private final Map<Integer, ConcurrentNavigableMap<Long, byte[]>> batches =
         new ConcurrentHashMap<>();
 
+    /** Raising this is what a node sees when its machine is frozen with its clock. */
+    volatile long aheadMicros;
+
     long now() {
-      return 1_800_000_000_000_000L + System.nanoTime() / 1000;
+      return 1_800_000_000_000_000L + aheadMicros + System.nanoTime() / 1000;
     }
 
     ConcurrentNavigableMap<Long, byte[]> batchesOf(int node) {
@@ -57,6 +60,7 @@ final class MockMonitor implements AutoCloseable {
   }
 
   volatile Fault fault = Fault.NONE;
+  final AtomicInteger hellos = new AtomicInteger();
   final Map<Socket, Integer> connectedNodes = new ConcurrentHashMap<>();
 
   private final Cluster cluster;
@@ -88,9 +92,18 @@ final class MockMonitor implements AutoCloseable {
   @Override
   public void close() throws IOException {
     server.close();
+    hangUp();
+  }
+
+  /** Drops every connection, and goes on listening. */
+  void hangUp() throws IOException {
     for (Socket socket : sockets) {
       socket.close();
     }
+  }
+
+  int calls() {
+    return sockets.size();
   }
 
   private void accept() throws IOException {
@@ -111,6 +124,7 @@ final class MockMonitor implements AutoCloseable {
 
   private void serve(Socket socket, DataInputStream in) throws IOException {
     Frame.Hello hello = (Frame.Hello) next(socket, in);
+    hellos.incrementAndGet();
     if (hello.node() != 0 && hello.cluster() != cluster.id) {
       send(socket, new Frame.Refused(Frame.Reason.UNKNOWN_NODE, "another cluster's"));
       return;

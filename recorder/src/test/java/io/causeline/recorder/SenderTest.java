@@ -203,6 +203,47 @@ class SenderTest {
     assertThat(transcript.entries().get(0).clock()).isBetween(before - error, after + error);
   }
 
+  @Test
+  void everyTimeFromAClockThatStoodStillIsWithinItsBatchsError() throws IOException {
+    Recorder recorder = started(config());
+    List<Long> earliest = new ArrayList<>();
+    for (int freeze = 0; freeze < 4; freeze++) {
+      cluster.aheadMicros = 5_000_000L * (freeze + 1);
+      earliest.add(cluster.now());
+      steps(recorder, 1);
+      awaitSteps(1, freeze + 1);
+    }
+
+    Transcript transcript = cluster.transcriptOf(1);
+    for (BatchHeader header : transcript.headers()) {
+      if (header.records() > 0) {
+        int step = (int) header.firstSeq();
+        assertThat(transcript.entries().get(step).clock() + header.clockErrorMicros())
+            .isGreaterThanOrEqualTo(earliest.get(step));
+      }
+    }
+  }
+
+  @Test
+  void keepsAWorkingLinkWhileTheMonitorsOwnNamesCannotBeReached() throws IOException {
+    List<String> balancer = List.of(cluster.members.remove(0));
+    List<MockMonitor> behindNat = monitors.subList(1, 3);
+    behindNat.forEach(monitor -> monitor.fault = Fault.PAUSED);
+    Recorder recorder = started(RecorderConfig.of("n", balancer));
+    Await.until("it tries its own monitor", () -> behindNat.get(1).calls() > 0);
+    steps(recorder, 10);
+    awaitSteps(1, 10);
+    assertThat(monitors.get(0).hellos).hasValue(1);
+
+    monitors.get(0).hangUp();
+    steps(recorder, 10);
+    awaitSteps(1, 20);
+    assertThat(behindNat.get(0).calls() + behindNat.get(1).calls())
+        .as("that try, and one more")
+        .isEqualTo(2);
+    assertComplete(1, 20);
+  }
+
   private RecorderConfig config() {
     return RecorderConfig.of("dispatch-1", cluster.members);
   }

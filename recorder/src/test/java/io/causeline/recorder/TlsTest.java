@@ -61,6 +61,22 @@ class TlsTest {
     assertRefuses(issue("monitor", keyPair()));
   }
 
+  @Test
+  void returnsOnceItsCertificateIsRenewedAndWaitsForOneThatIsMissing() throws Exception {
+    try (MockMonitor monitor = monitor(issue("monitor", authority));
+        Sender sender = Sender.start()) {
+      Path missing = root.resolve("agent");
+      Recorder recorder =
+          sender.open(RecorderConfig.of("n", cluster.members).withCredentials(missing));
+      assertThat(recorder.awaitPlan(PATIENCE)).isFalse();
+      issue("agent", keyPair());
+      Await.until("it tries a certificate that is not valid", () -> monitor.calls() > 0);
+      assertThat(cluster.nodesByToken).isEmpty();
+      issue("agent", authority);
+      Await.until("it joins", () -> !cluster.batchesOf(1).isEmpty());
+    }
+  }
+
   /** The address is the wildcard and is refused before any socket is opened. */
   @Test
   void refusesPlainTextOffLoopback() throws IOException {
@@ -102,7 +118,7 @@ class TlsTest {
   }
 
   private Path issue(String role, KeyPair signer) throws Exception {
-    Path folder = Files.createDirectory(root.resolve(role));
+    Path folder = Files.createDirectories(root.resolve(role));
     KeyPair own = keyPair();
     pem(folder, Credentials.AUTHORITY_FILE, "CERTIFICATE", sign("CN=ca", authority, authority));
     pem(folder, Credentials.CERTIFICATE_FILE, "CERTIFICATE", sign("OU=" + role, own, signer));

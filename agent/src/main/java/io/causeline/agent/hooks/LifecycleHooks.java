@@ -7,6 +7,7 @@ import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
 import io.causeline.recorder.BuiltIn;
@@ -15,6 +16,7 @@ import net.bytebuddy.asm.Advice.Argument;
 import net.bytebuddy.asm.Advice.OnMethodEnter;
 import net.bytebuddy.asm.Advice.OnMethodExit;
 import net.bytebuddy.asm.Advice.This;
+import org.jspecify.annotations.Nullable;
 
 /** Spawning, identity, failure and death. */
 public final class LifecycleHooks {
@@ -32,11 +34,20 @@ public final class LifecycleHooks {
   @Hook(in = "actor.ActorCell", method = Hook.CONSTRUCTOR, probed = Probed.CLASSIC)
   public static final class Spawn {
     @OnMethodExit(inline = false, suppress = Throwable.class)
-    public static void exit(@This Holder actorCell, @Argument(1) Object self) {
-      actorCell.causelineHold(
+    public static void exit(
+        @This Holder actorCell, @Argument(1) Object self, @Argument(4) Object parent) {
+      Cell cell =
           self instanceof Holder spawned
-              ? spawned.causelineHeld()
-              : new Cell(self, Frames.current().top()));
+              ? (Cell) Objects.requireNonNull(spawned.causelineHeld())
+              : new Cell(self, Frames.current().top());
+      actorCell.causelineHold(cell);
+      cell.setParent(cellOf(parent));
+    }
+
+    private static @Nullable Cell cellOf(Object reference) {
+      boolean local = Framework.nameOf(reference.getClass()).equals("actor.LocalActorRef");
+      Object holder = local ? Reflect.call(reference, "underlying") : reference;
+      return holder instanceof Holder it && it.causelineHeld() instanceof Cell cell ? cell : null;
     }
   }
 

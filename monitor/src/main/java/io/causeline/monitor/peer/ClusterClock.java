@@ -11,6 +11,11 @@ public final class ClusterClock {
   /** Two machines' monotonic clocks are taken to differ in pace by at most one part in this. */
   private static final long DRIFT_DIVISOR = 10_000;
 
+  /** Chrony may slew each clock by one part in 12, which is allowed for only once it is seen. */
+  private static final long SLEW_DIVISOR = 6;
+
+  private static final long SLEW_MICROS = 10_000_000;
+
   /** A correction backwards is waited out, unless it is so large that time would stand still. */
   private static final long WAIT_MICROS_MAX = 1_000_000;
 
@@ -19,6 +24,9 @@ public final class ClusterClock {
   private long lowOffset;
   private long highOffset;
   private long agedAt;
+  private long measuredAt;
+  private long slewMicrosLeft;
+  private long slewWidening;
   private boolean leading;
   private long latest;
 
@@ -64,6 +72,12 @@ public final class ClusterClock {
     age();
     long low = time - error - agedAt;
     long high = time + error + roundTrip - agedAt;
+    long apart = Math.max(low - highOffset, lowOffset - high) + slewWidening;
+    if (known && apart > 0 && apart <= (agedAt - measuredAt) / SLEW_DIVISOR) {
+      slewMicrosLeft = SLEW_MICROS;
+    }
+    measuredAt = agedAt;
+    slewWidening = 0;
     boolean agrees = known && low <= highOffset && high >= lowOffset;
     lowOffset = agrees ? Math.max(lowOffset, low) : low;
     highOffset = agrees ? Math.min(highOffset, high) : high;
@@ -78,7 +92,11 @@ public final class ClusterClock {
   private void age() {
     long now = monotonic.getAsLong();
     long drift = now / DRIFT_DIVISOR - agedAt / DRIFT_DIVISOR;
-    long widening = leading ? -Math.min(10 * drift, (highOffset - lowOffset) / 2) : drift;
+    long slewing = Math.min(now - agedAt, slewMicrosLeft);
+    long slew = (agedAt + slewing) / SLEW_DIVISOR - agedAt / SLEW_DIVISOR;
+    slewMicrosLeft -= slewing;
+    slewWidening += slew;
+    long widening = leading ? -Math.min(10 * drift, (highOffset - lowOffset) / 2) : drift + slew;
     lowOffset -= widening;
     highOffset += widening;
     agedAt = now;

@@ -42,6 +42,18 @@ class ClusterClockTest {
     assertThat(clock.error()).isZero();
   }
 
+  @Test
+  void staysWithinItsErrorOnceItHasSeenAFastSlew() {
+    for (int round = 0; round < 300; round++) {
+      monotonic += 100_000;
+      long leader = LEADER_AHEAD + monotonic + monotonic / 12;
+      if (round >= 2) {
+        assertThat(Math.abs(clock.now() - leader)).isLessThanOrEqualTo(clock.error());
+      }
+      clock.measure(leader, 0, 100);
+    }
+  }
+
   private long leaderTime() {
     return LEADER_AHEAD + monotonic - monotonic / 20_000;
   }

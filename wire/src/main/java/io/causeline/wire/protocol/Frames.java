@@ -1,5 +1,6 @@
 package io.causeline.wire.protocol;
 
+import io.causeline.wire.Release;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -14,10 +15,11 @@ import java.util.List;
 
 /**
  * Encodes {@link Frame}s: a big-endian length of four bytes, then a body of that length, which is a
- * type byte and the fields. A hello's fields begin with a magic number and the protocol's version.
+ * type byte and the fields. A hello's fields begin with a magic number, the protocol's version and
+ * the release.
  */
 public final class Frames {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
   public static final int LENGTH_BYTES = 4;
   public static final int MAX_BODY_BYTES = 4 << 20;
 
@@ -105,6 +107,7 @@ public final class Frames {
       out.writeByte(HELLO);
       out.writeInt(MAGIC);
       out.writeShort(VERSION);
+      out.writeUTF(Release.NAME);
       out.writeUTF(hello.name());
       out.writeLong(hello.token());
       out.writeLong(hello.cluster());
@@ -173,9 +176,12 @@ public final class Frames {
       throw new ProtocolException("the peer is not a Causeline agent");
     }
     int version = in.readUnsignedShort();
+    // Only the first release's hello did not name it.
+    String release = version == 1 ? "0.1.0" : in.readUTF();
     if (version != VERSION) {
       throw new ProtocolException(
-          "the agent speaks protocol " + version + " and this monitor speaks " + VERSION);
+          "the agent is of release %.40s and speaks protocol %d, and this monitor is of release %s and speaks protocol %d"
+              .formatted(release, version, Release.NAME, VERSION));
     }
     return new Frame.Hello(
         in.readUTF(), in.readLong(), in.readLong(), in.readInt(), in.readLong(), in.readLong());

@@ -1,0 +1,77 @@
+package io.causeline.recorder;
+
+import static io.causeline.wire.Values.UNREADABLE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.Role;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HashedIdsTest {
+  private static final String SECRET = "ann@example.com";
+
+  private static final class Cart {}
+
+  private final Transcript transcript = new Transcript();
+  private final StringBuilder sent = new StringBuilder();
+  private final MemoryNode node =
+      new MemoryNode(
+          1,
+          CapturePlan.EMPTY,
+          batch -> {
+            transcript.add(batch);
+            sent.append(new String(batch, ISO_8859_1));
+          });
+  private final ActorState customer = new ActorState("Customer", SECRET, null, () -> "");
+
+  @Test
+  void noIdLeavesBeforeTheFirstRulesOrAfterTheyAreCleared() {
+    Entry before = step(customer);
+    node.use(hashing(1, "Customer"), false);
+    Entry hashed = step(customer);
+    node.use(hashing(2), false);
+    Entry after = step(customer);
+
+    assertThat(sent).doesNotContain(SECRET);
+    assertThat(hashed.actorId()).startsWith("#");
+    assertThat(List.of(hashed.previous(), after.previous()))
+        .containsExactly(before.id(), hashed.id());
+    assertThat(List.of(before, hashed, after))
+        .as("an id that is withheld names no entity")
+        .map(entry -> entry.role().nature())
+        .containsExactly(Role.Nature.PLAIN, Role.Nature.ENTITY, Role.Nature.PLAIN);
+  }
+
+  @Test
+  void theNamesOfAHashedActorsDescendantsStayBehind() {
+    node.use(hashing(1, "Customer"), false);
+    ActorState cart = child(customer, "cart-" + SECRET);
+    assertThat(step(cart).actorId()).isEqualTo(UNREADABLE.toString());
+    assertThat(step(child(cart, "line-" + SECRET)).actorId()).isEqualTo(UNREADABLE.toString());
+    ActorState shop = new ActorState("Shop", "1", null, () -> "");
+    assertThat(step(child(shop, "cart-1")).actorId()).isEqualTo("cart-1");
+
+    node.use(hashing(2, "Customer", "Cart"), false);
+    assertThat(step(cart).actorId()).startsWith("#");
+    assertThat(sent).doesNotContain(SECRET);
+  }
+
+  private static ActorState child(ActorState parent, String name) {
+    ActorState child = new ActorState(null, name, Cart.class, () -> "");
+    child.setParent(parent);
+    return child;
+  }
+
+  private static CapturePlan hashing(int version, String... kinds) {
+    return new CapturePlan(version, List.of(), List.of(), List.of(kinds), List.of(), List.of());
+  }
+
+  private Entry step(ActorState actor) {
+    node.recorder().step(new Context(), actor, "tick", 0, 0);
+    node.flush();
+    return transcript.entries().get(transcript.entries().size() - 1);
+  }
+}
