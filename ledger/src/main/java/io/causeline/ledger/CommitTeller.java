@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * Ratis's own waits for the next entry or the next heartbeat that is due.
  */
 final class CommitTeller extends GrpcLogAppender {
-  private static final long SILENCE_MILLIS = 200;
-
   private final boolean tls;
   private volatile long told = -1;
 
@@ -37,10 +35,11 @@ final class CommitTeller extends GrpcLogAppender {
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
     if (!tls
-        && getFollower().getLastRpcResponseTime().elapsedTimeMs() > SILENCE_MILLIS
+        && getFollower().getLastRpcResponseTime().elapsedTime().toLong(TimeUnit.NANOSECONDS)
+            > OwnerFilter.SILENCE_NANOS
         && OwnerFilter.isAnotherUsers(getFollower().getPeer().getAddress())) {
       // Ratis asks again at once.
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SILENCE_MILLIS));
+      LockSupport.parkNanos(OwnerFilter.SILENCE_NANOS);
       return null;
     }
     // A follower commits only what it has synced, so it learns nothing while it owes an answer.

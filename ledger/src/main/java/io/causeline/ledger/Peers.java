@@ -101,7 +101,10 @@ final class Peers implements AutoCloseable {
     if (closed) {
       return CompletableFuture.failedFuture(new IOException("this monitor is stopping"));
     }
-    if (tls == null && OwnerFilter.isAnotherUsers(address)) {
+    Line known = lines.get(address);
+    boolean inTouch =
+        known != null && System.nanoTime() - known.heardAtNanos().get() < OwnerFilter.SILENCE_NANOS;
+    if (tls == null && !inTouch && OwnerFilter.isAnotherUsers(address)) {
       return CompletableFuture.failedFuture(new IOException(address + " is another user's port"));
     }
     Line line =

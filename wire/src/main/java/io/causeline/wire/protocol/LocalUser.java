@@ -2,8 +2,10 @@ package io.causeline.wire.protocol;
 
 import java.io.BufferedReader;
 import java.io.File;
-import java.io.FileReader;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -12,9 +14,9 @@ import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Stands in for {@link Credentials} on loopback: the other end of a connection must belong to this
@@ -25,7 +27,8 @@ public final class LocalUser {
   private static final List<File> TABLES =
       List.of(new File("/proc/net/tcp6"), new File("/proc/net/tcp"));
 
-  private static final String LISTENING = "0A";
+  private static final String LISTENING = " 0A ";
+  private static final int ROW_BYTES = 150;
   private static final long ROOT = 0;
 
   /** The kernel lists a table a page at a time, and can skip a row while others come and go. */
@@ -35,7 +38,7 @@ public final class LocalUser {
 
   /** The id of the user that this process runs as. */
   public static long id() throws IOException {
-    try (BufferedReader status = open(new File("/proc/self/status"))) {
+    try (BufferedReader status = open(new File("/proc/self/status"), Integer.MAX_VALUE)) {
       String ids = status.lines().filter(line -> line.startsWith("Uid:")).findAny().orElseThrow();
       return Long.parseLong(ids.split("\\s+", -1)[2]);
     }
@@ -49,19 +52,20 @@ public final class LocalUser {
   /** Throws unless a trusted user holds the client's end of a connection that was accepted. */
   public static void requireClient(InetSocketAddress client, InetSocketAddress server)
       throws IOException {
+    // A socket that its process has closed may be listed as root's, whoever made it.
+    Predicate<Row> fits =
+        row -> row.held() && row.local().equals(client) && row.remote().equals(server);
     for (int reading = 0; reading < READINGS; reading++) {
-      for (Row row : rows(client.getPort(), false)) {
-        // A socket that its process has closed may be listed as root's, whoever made it.
-        if (row.held() && row.local().equals(client) && row.remote().equals(server)) {
-          require(row, "the client");
-          return;
-        }
+      Optional<Row> found = find(client.getPort(), false, fits);
+      if (found.isPresent()) {
+        require(found.get(), "the client");
+        return;
       }
     }
     throw new SocketException("no process of this machine holds the client's end");
   }
 
-  /** Throws unless something listens at this loopback address, and only trusted users do. */
+  /** Throws unless a trusted user listens at this loopback address. */
   public static void requireServer(InetSocketAddress server) throws IOException {
     for (int reading = 0; reading < READINGS; reading++) {
       if (checkListeners(server)) {
@@ -73,14 +77,16 @@ public final class LocalUser {
 
   /** Throws if another user listens at this loopback address, and says whether anyone does. */
   public static boolean checkListeners(InetSocketAddress server) throws IOException {
-    boolean found = false;
-    for (Row row : rows(server.getPort(), true)) {
-      if (row.local().equals(server) || row.local().getAddress().isAnyLocalAddress()) {
-        require(row, "port " + server.getPort());
-        found = true;
-      }
+    int port = server.getPort();
+    Optional<Row> found =
+        find(
+            port,
+            true,
+            row -> row.local().equals(server) || row.local().getAddress().isAnyLocalAddress());
+    if (found.isPresent()) {
+      require(found.get(), "port " + port);
     }
-    return found;
+    return found.isPresent();
   }
 
   private static void require(Row row, String what) throws IOException {
@@ -95,25 +101,34 @@ public final class LocalUser {
 
   private record Row(InetSocketAddress local, InetSocketAddress remote, long user, boolean held) {}
 
-  /** The sockets that have this port as their own. */
-  private static List<Row> rows(int port, boolean onlyListeners) throws IOException {
+  /** Reads no further than it must, since the kernel's walk through a whole table is slow. */
+  private static Optional<Row> find(int port, boolean listener, Predicate<Row> fits)
+      throws IOException {
     String mark = String.format(":%04X ", port);
-    List<Row> rows = new ArrayList<>();
     for (File table : TABLES.stream().filter(File::exists).toList()) {
-      try (BufferedReader text = open(table)) {
-        Stream<String> lines = text.lines().skip(1);
-        // Listeners come first, which saves the kernel a walk through every connection.
-        if (onlyListeners) {
-          lines = lines.takeWhile(line -> line.contains(" " + LISTENING + " "));
-        }
-        for (String line : lines.filter(it -> it.contains(mark)).toList()) {
-          String[] cells = line.strip().split(" +", -1);
-          long user = Long.parseLong(cells[7]);
-          rows.add(new Row(address(cells[1]), address(cells[2]), user, !cells[9].equals("0")));
+      try (BufferedReader text = open(table, listener ? ROW_BYTES : Integer.MAX_VALUE)) {
+        text.readLine();
+        for (String line = text.readLine(); line != null; line = text.readLine()) {
+          // Listeners come first.
+          if (listener && !line.contains(LISTENING)) {
+            break;
+          }
+          if (line.contains(mark)) {
+            Row row = row(line);
+            if (row.local().getPort() == port && fits.test(row)) {
+              return Optional.of(row);
+            }
+          }
         }
       }
     }
-    return rows.stream().filter(row -> row.local().getPort() == port).toList();
+    return Optional.empty();
+  }
+
+  private static Row row(String line) throws UnknownHostException {
+    String[] cells = line.strip().split(" +", -1);
+    long user = Long.parseLong(cells[7]);
+    return new Row(address(cells[1]), address(cells[2]), user, !cells[9].equals("0"));
   }
 
   /** The kernel prints an address as 32-bit words in the processor's byte order. */
@@ -128,7 +143,14 @@ public final class LocalUser {
   }
 
   /** A channel would take direct memory, which in the agent is the application's. */
-  private static BufferedReader open(File file) throws IOException {
-    return new BufferedReader(new FileReader(file, StandardCharsets.ISO_8859_1));
+  private static BufferedReader open(File file, int bytesAtOnce) throws IOException {
+    InputStream bytes =
+        new FileInputStream(file) {
+          @Override
+          public int read(byte[] into, int at, int length) throws IOException {
+            return super.read(into, at, Math.min(length, bytesAtOnce));
+          }
+        };
+    return new BufferedReader(new InputStreamReader(bytes, StandardCharsets.ISO_8859_1));
   }
 }
