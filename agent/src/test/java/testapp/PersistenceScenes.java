@@ -42,7 +42,8 @@ record PersistenceScenes(TypedScenes typed) {
 
   private void durableState() {
     ActorRef<Note> sink = typed.sink("sink");
-    ActorRef<Note> state = typed.spawn("state", Behaviors.setup(c -> new Durable(c, sink)));
+    ActorRef<Note> state =
+        typed.spawn("state", Behaviors.setup(c -> new Durable(c, "state", sink)));
     typed.once(
         "source",
         (got, context) -> List.of("write", "read", "write").forEach(w -> state.tell(got.then(w))));
@@ -121,7 +122,8 @@ record PersistenceScenes(TypedScenes typed) {
 
   private Behavior<Note> writer(Writer.Deed deed) {
     ActorRef<Note> sink = typed.sink("sink");
-    return Behaviors.setup(context -> new Writer(context, sink, deed));
+    return Behaviors.setup(
+        context -> new Writer(context, context.getSelf().path().name(), sink, deed));
   }
 
   private void tellClassic(Props props, Object message) {
@@ -141,8 +143,8 @@ record PersistenceScenes(TypedScenes typed) {
     private final Promise<String> written = Promise.apply();
     private Got write;
 
-    Writer(ActorContext<Note> context, ActorRef<Note> sink, Deed deed) {
-      super(PersistenceId.ofUniqueId(context.getSelf().path().name()));
+    Writer(ActorContext<Note> context, String id, ActorRef<Note> sink, Deed deed) {
+      super(PersistenceId.ofUniqueId(id));
       this.context = context;
       this.sink = sink;
       this.deed = deed;
@@ -193,8 +195,8 @@ record PersistenceScenes(TypedScenes typed) {
     private final ActorContext<Note> context;
     private final ActorRef<Note> sink;
 
-    Durable(ActorContext<Note> context, ActorRef<Note> sink) {
-      super(PersistenceId.ofUniqueId(context.getSelf().path().name()));
+    Durable(ActorContext<Note> context, String id, ActorRef<Note> sink) {
+      super(PersistenceId.ofUniqueId(id));
       this.context = context;
       this.sink = sink;
     }

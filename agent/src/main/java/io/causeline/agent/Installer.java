@@ -32,17 +32,17 @@ public final class Installer {
       runLastAtExit(sender::close, instrumentation);
       Weaver.install(AllHooks.list(), instrumentation);
     } catch (Throwable failure) {
-      Node.blind("the hooks could not be installed: " + failure);
+      Node.unhooked("the hooks could not be installed: " + failure);
     }
   }
 
   /** A JVM that cannot be recorded still joins, so that the monitors show it as a gap. */
   private static void open(Sender sender, String options) throws IOException {
     try {
-      Node.use(sender.open(RecorderConfig.parse(options)));
+      Node.use(sender.prepare(RecorderConfig.parse(options)));
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
       try {
-        Node.use(sender.open(RecorderConfig.salvage(options)));
+        Node.use(sender.prepare(RecorderConfig.salvage(options)));
       } catch (IllegalArgumentException noMonitor) {
         sender.close();
         throw failure;

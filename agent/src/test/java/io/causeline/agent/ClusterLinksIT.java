@@ -54,9 +54,9 @@ class ClusterLinksIT {
     assertThat(records.withUnknownPast()).isEmpty();
     assertThat(
             records.all().stream()
-                .filter(entry -> entry.role().nature() == Role.Nature.OPAQUE)
+                .filter(entry -> entry.role().className().matches(".*\\.(stream|remote|io)\\..*"))
                 .limit(3))
-        .as("Artery's streams")
+        .as("Artery's streams and connections")
         .isEmpty();
   }
 

@@ -150,7 +150,8 @@ class LocalLinksIT {
   private static void roots(Records records) {
     assertThat(records.of(RecordKind.ROOT))
         .extracting(root -> root.actorId() + " " + root.message())
-        .contains("main Note", "database-driver (completion)", "(framework) Listing");
+        .contains("main Note", "database-driver (completion)")
+        .doesNotContain("(framework) Listing");
   }
 
   /** Only the shared object and the message that was stashed by a sending step go twice. */

@@ -132,7 +132,8 @@ final class Records {
       Entry cause = byId.get(id);
       if (id == Stamp.NONE || !seen.add(id)) {
         continue;
-      } else if (cause == null || cause.role().nature() == Role.Nature.OPAQUE) {
+      } else if (cause == null
+          || (cause.role().nature() == Role.Nature.OPAQUE && cause.kind() == RecordKind.STEP)) {
         found.add("unknown");
         continue;
       } else if (cause.kind() == RecordKind.ROOT) {
@@ -147,6 +148,19 @@ final class Records {
       }
     }
     return found;
+  }
+
+  /** Whether recorded links lead from one record to the other. */
+  boolean isBefore(Entry earlier, Entry later) {
+    Set<Long> seen = new HashSet<>();
+    ArrayDeque<Long> next = new ArrayDeque<>(List.of(later.id()));
+    while (!next.isEmpty()) {
+      Entry at = byId.get(next.pop());
+      if (at != null && seen.add(at.id())) {
+        next.addAll(List.of(at.previous(), at.cause()));
+      }
+    }
+    return seen.contains(earlier.id());
   }
 
   private static boolean isReceiveOfNote(Entry entry) {
@@ -170,8 +184,7 @@ final class Records {
     Entry send = byId.get(entry.cause());
     boolean byActor =
         send != null
-            && (send.role().nature() == Role.Nature.PLAIN
-                || send.role().nature() == Role.Nature.ENTITY);
+            && (send.role().nature() == Role.Nature.PLAIN || send.role().outlivesIncarnations());
     return describe(
         new App.Logged(
             scenario,

@@ -225,6 +225,15 @@ final class Scene {
       agent.recorder().start(context, actor, 0, 0);
       return new Entity(agent, actor);
     }
+
+    /** Spawns an actor that is not sharded, whose kind is the name of its class. */
+    Entity spawn(Class<?> type, String name, long identity, Sent spawn) {
+      now++;
+      ActorState actor = new ActorState(null, name, type, () -> "");
+      actor.makePersistent(identity);
+      agent.recorder().start(context, actor, spawn.id(), spawn.bits());
+      return new Entity(agent, actor);
+    }
   }
 
   /** One incarnation of a sharded entity. */

@@ -1,6 +1,7 @@
 package io.causeline.recorder;
 
 import io.causeline.wire.Actor;
+import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,25 @@ public class ActorState extends Actor {
   /** Names the actor's parent, whose id its own name may repeat. Call it before any record. */
   public final void setParent(@Nullable ActorState parent) {
     this.parent = parent;
+  }
+
+  public final boolean hasStepped() {
+    return step > 0;
+  }
+
+  Role.Nature nature() {
+    if (entityType != null) {
+      return Role.Nature.ENTITY;
+    } else if (identity != 0) {
+      return Role.Nature.PERSISTENT;
+    }
+    return opaque ? Role.Nature.OPAQUE : Role.Nature.PLAIN;
+  }
+
+  /** Makes the actor one with all others of this identity, from its next record on. */
+  public final void makePersistent(long identity) {
+    this.identity = identity;
+    reader = null;
   }
 
   void useWriter(int generation) {

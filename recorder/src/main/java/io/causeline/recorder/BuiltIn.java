@@ -11,6 +11,7 @@ public enum BuiltIn {
   COMPLETION,
   SIGNAL,
   PERSISTED,
+  REQUEST,
   DEATH_NOTICE;
 
   Shape newShape() {

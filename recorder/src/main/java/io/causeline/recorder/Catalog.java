@@ -43,7 +43,7 @@ final class Catalog {
   private record RoleKey(
       @Nullable String entityType,
       Class<?> type,
-      boolean opaque,
+      Role.Nature nature,
       List<String> kindsByGlob,
       boolean underHashed) {
     @Override
@@ -51,7 +51,7 @@ final class Catalog {
       return other instanceof RoleKey key
           && Objects.equals(entityType, key.entityType)
           && type == key.type
-          && opaque == key.opaque
+          && nature == key.nature
           && underHashed == key.underHashed
           && kindsByGlob.equals(key.kindsByGlob);
     }
@@ -87,7 +87,7 @@ final class Catalog {
   private RoleReader resolve(ActorState actor) {
     Class<?> type = actor.type == null ? Object.class : actor.type;
     List<String> byGlob = type == THREAD ? List.of() : kindsByGlob(actor);
-    RoleKey key = new RoleKey(actor.entityType, type, actor.opaque, byGlob, isUnderHashed(actor));
+    RoleKey key = new RoleKey(actor.entityType, type, actor.nature(), byGlob, isUnderHashed(actor));
     RoleReader reader = roles.get(key);
     if (reader == null) {
       RoleReader made =
@@ -139,8 +139,8 @@ final class Catalog {
         kinds.add(kind.name());
       }
     }
-    Role.Nature unsharded = key.opaque() ? Role.Nature.OPAQUE : Role.Nature.PLAIN;
-    Role.Nature nature = key.entityType() != null && !noRules ? Role.Nature.ENTITY : unsharded;
+    boolean nameless = noRules && key.nature() != Role.Nature.OPAQUE;
+    Role.Nature nature = nameless ? Role.Nature.PLAIN : key.nature();
     return new Role(ownKind, List.copyOf(kinds), className, nature, plan.version());
   }
 

@@ -23,6 +23,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   private static final long BATCH_EVERY = MILLISECONDS.toNanos(100);
   private static final long DRAIN_EVERY_MIN = MILLISECONDS.toNanos(1);
   private static final long IDLE_EVERY = MILLISECONDS.toNanos(25);
+  private static final long UNWANTED_EVERY = MILLISECONDS.toNanos(1000);
 
   /** An idle node sleeps for no longer than this rate would take to fill its ring. */
   private static final long SUDDEN_RECORDS_PER_SECOND = 1_000_000;
@@ -44,6 +45,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile @Nullable Long closeBy;
   private volatile boolean suspended;
+  private volatile boolean wanted;
 
   private KeyedHash hash = KeyedHash.NONE;
   private Identity identity;
@@ -84,7 +86,12 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   /** Does what is due, and returns when to come back unless a socket stirs first. */
   long work(long now) {
     Long deadline = closeBy;
-    if (suspended) {
+    if (!wanted) {
+      if (deadline != null) {
+        end();
+      }
+      return now + UNWANTED_EVERY;
+    } else if (suspended) {
       uplink.mute();
       if (deadline != null) {
         end();
@@ -301,6 +308,16 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   @Override
   public Frame.@Nullable Goodbye goodbye() {
     return goodbye;
+  }
+
+  @Override
+  public void connect() {
+    if (!wanted) {
+      // No event can come before the first actor system, so none has been missed.
+      scribe.losses.takeMissed();
+      wanted = true;
+      dialer.selector().wakeup();
+    }
   }
 
   @Override

@@ -36,6 +36,9 @@ public final class MemoryNode {
             scribe,
             new Recorder.Lifecycle() {
               @Override
+              public void connect() {}
+
+              @Override
               public boolean awaitPlan(Duration limit) {
                 return true;
               }

@@ -26,6 +26,8 @@ public final class Recorder implements AutoCloseable {
 
   /** The side of a recorder that the sender provides. */
   interface Lifecycle {
+    void connect();
+
     boolean awaitPlan(Duration limit);
 
     void suspend(boolean suspended);
@@ -45,6 +47,20 @@ public final class Recorder implements AutoCloseable {
   public void start(Context context, ActorState actor, long id, long bits) {
     long cause = actor.entityType == null ? id : Stamp.NONE;
     scribe.record(context, enter(context, actor), RecordKind.START, null, cause, bits);
+  }
+
+  /**
+   * Records that an actor which has started goes on as an incarnation of a persistent one. No rule
+   * sees this start. Does not change what the thread is doing.
+   */
+  public void startAgain(Context context, ActorState actor) {
+    context.push();
+    try {
+      Activity activity = enter(context, actor);
+      scribe.record(context, activity, RecordKind.START, BuiltIn.PERSISTED, Stamp.NONE, 0);
+    } finally {
+      context.pop();
+    }
   }
 
   /** Records that the actor handles a message, and enters that step. */
@@ -182,6 +198,11 @@ public final class Recorder implements AutoCloseable {
   /** Says that this node cannot be recorded exactly, from now until it ends. */
   public void blind(String reason) {
     scribe.losses.fromNowOn(reason);
+  }
+
+  /** Lets a recorder that was {@linkplain Sender#prepare prepared} become a node. */
+  public void connect() {
+    lifecycle.connect();
   }
 
   /** Waits for the first plan, but not once every monitor has failed. Returns whether it came. */

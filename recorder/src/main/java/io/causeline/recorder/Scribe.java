@@ -152,7 +152,7 @@ final class Scribe {
       case ROOT -> role.send(message);
       case DEAD_LETTER -> role.deadLetter(message);
       case FAIL -> role.failure(message.getClass());
-      case ASIDE -> role.aside(message);
+      case START, ASIDE -> role.aside(message);
       default -> role.receive(message);
     };
   }

@@ -48,10 +48,16 @@ public final class Sender implements AutoCloseable {
 
   /** Returns at once, and connects in the background. */
   public Recorder open(RecorderConfig config) throws IOException {
+    Recorder recorder = prepare(config);
+    recorder.connect();
+    return recorder;
+  }
+
+  /** Opens a recorder that the monitors do not hear of until {@link Recorder#connect}. */
+  public Recorder prepare(RecorderConfig config) throws IOException {
     Dialer dialer = new Dialer(selector, lookUps, credentials(config.credentials()));
     LiveNode node = new LiveNode(config, dialer, courtesy);
     nodes.add(node);
-    selector.wakeup();
     return new Recorder(node.scribe, node);
   }
 

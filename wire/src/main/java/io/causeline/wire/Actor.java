@@ -5,6 +5,9 @@ package io.causeline.wire;
  * thread touches these fields, so a recorder may extend this with state for application threads.
  */
 public class Actor {
+  /** For a persistent actor, a code of its journal and persistence id; otherwise 0. */
+  public long identity;
+
   long firstSeq = -1;
   long lastSeq = -1;
   long lastStep;

@@ -25,6 +25,7 @@ public final class BatchReader {
   private int idOffset;
   private int idLength;
   private long firstRecord;
+  private long identity;
   private long step;
   private long previous;
   private long cause;
@@ -102,6 +103,7 @@ public final class BatchReader {
     Values.skip(in);
     idLength = in.position() - idOffset;
     firstRecord = RecordLayout.namesFirstRecord(role()) ? back(in.varint(), 0) : Stamp.NONE;
+    identity = role().nature() == Role.Nature.PERSISTENT ? in.int64() : 0;
   }
 
   private void readCause() {
@@ -184,6 +186,11 @@ public final class BatchReader {
    */
   public long firstRecord() {
     return firstRecord;
+  }
+
+  /** The {@link Actor#identity} of an actor that this record defines. */
+  public long identity() {
+    return identity;
   }
 
   /** Whether {@link #step} is the same whatever it is given. */

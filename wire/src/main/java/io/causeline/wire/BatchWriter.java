@@ -202,6 +202,8 @@ public final class BatchWriter {
     }
     if (RecordLayout.namesFirstRecord(role)) {
       body.varint(seq - actor.firstSeq);
+    } else if (role.nature() == Role.Nature.PERSISTENT) {
+      body.int64(actor.identity);
     }
   }
 }

@@ -24,7 +24,14 @@ public record Role(
     ENTITY,
     /** A stream's interpreter: what causes its sends is unknown. */
     OPAQUE,
-    THREAD
+    THREAD,
+    /** An unsharded persistent actor: one across incarnations, known by {@link Actor#identity}. */
+    PERSISTENT
+  }
+
+  /** Whether several incarnations are one actor. */
+  public boolean outlivesIncarnations() {
+    return nature == Nature.ENTITY || nature == Nature.PERSISTENT;
   }
 
   public void write(ByteWriter out) {

@@ -3,6 +3,7 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.Activation;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Cell;
+import io.causeline.agent.trace.Deaths;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
@@ -55,7 +56,8 @@ public final class LifecycleHooks {
   public static final class Signal extends Leaves {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
     public static Frame enter(@This Holder actorCell, @Argument(0) Object message) {
-      return Activation.signal((Cell) Objects.requireNonNull(actorCell.causelineHeld()), message);
+      Cell cell = (Cell) Objects.requireNonNull(actorCell.causelineHeld());
+      return Activation.signal(actorCell, cell, message);
     }
   }
 
@@ -152,21 +154,50 @@ public final class LifecycleHooks {
     }
   }
 
-  /** An actor's first notice of its own death, which its parent always gets, marks its end. */
+  /** A child's failure, and its parent's decision. */
+  @Hook(
+      in = {"dispatch.sysmsg.Failed", "dispatch.sysmsg.Recreate", "dispatch.sysmsg.Resume"},
+      method = Hook.CONSTRUCTOR,
+      probed = Probed.CLASSIC)
+  public static final class Supervision {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Carrier signal) {
+      Frames.current().top().send(BuiltIn.SIGNAL, signal);
+    }
+  }
+
+  @Hook(in = "dispatch.MessageDispatcher", method = "unregister", probed = Probed.CLASSIC)
+  public static final class Death {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@Argument(0) Holder actorCell) {
+      Deaths.die((Cell) Objects.requireNonNull(actorCell.causelineHeld()));
+    }
+  }
+
   @Hook(
       in = "dispatch.sysmsg.DeathWatchNotification",
       method = Hook.CONSTRUCTOR,
       probed = Probed.CLASSIC)
   public static final class DeathNotice {
     @OnMethodExit(inline = false, suppress = Throwable.class)
-    public static void exit(@This Carrier notice, @Argument(0) Object dead) {
-      Frame frame = Frames.current().top();
-      Activation activation = frame.activation();
-      Cell cell = frame.cell();
-      if (activation != null && cell != null && cell.is(dead)) {
-        activation.stop();
-      }
-      frame.send(BuiltIn.DEATH_NOTICE, notice);
+    public static void exit(
+        @This Carrier notice,
+        @Argument(0) Object dead,
+        @Argument(1) boolean seenAlive,
+        @Argument(2) boolean nodeGone) {
+      Deaths.notice(notice, dead, !seenAlive && !nodeGone);
+    }
+  }
+
+  /** A watcher with no mailbox, such as a graceful stop's future, takes a notice at once. */
+  @Hook(
+      in = {"pattern.PromiseActorRef", "actor.FunctionRef"},
+      method = "sendSystemMessage",
+      probed = Probed.CLASSIC)
+  public static final class DirectNotice extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static @Nullable Frame enter(@Argument(0) Object signal) {
+      return signal instanceof Carrier notice ? Frame.relay(notice) : null;
     }
   }
 
@@ -174,8 +205,13 @@ public final class LifecycleHooks {
   @Hook(in = "cluster.sharding.Shard", method = "passivate", arity = 2)
   public static final class Passivation extends Leaves {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
-    public static Frame enter() {
-      return Frame.originate();
+    public static @Nullable Frame enter() {
+      Object inHand = Frames.current().top().causelinePayload();
+      boolean asked =
+          inHand != null
+              && Framework.nameOf(inHand.getClass())
+                  .equals("cluster.sharding.ShardRegion$Passivate");
+      return asked ? null : Frame.originate();
     }
   }
 

@@ -107,6 +107,15 @@ public final class MessageHooks {
     }
   }
 
+  /** A publication is one send, however many subscribers it finds. */
+  @Hook(in = "event.EventStream", method = "publish", arity = 1, probed = Probed.CLASSIC)
+  public static final class Publish extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static @Nullable Frame enter(@Argument(0) @Nullable Object event) {
+      return Tell.enter(event);
+    }
+  }
+
   /** A closed or a full mailbox gives the envelope's message to dead letters. */
   @Hook(
       in = {

@@ -3,6 +3,8 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.Activation;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Journals;
+import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.BuiltIn;
 import net.bytebuddy.asm.Advice.OnMethodEnter;
@@ -22,7 +24,63 @@ public final class PersistenceHooks {
   private static final String WRITING_EVENTS = EVENTS + "Running$PersistingEvents";
   private static final String WRITING_STATE = STATE + "Running$PersistingState";
 
+  private static final String DELIVERY = "persistence.AtLeastOnceDelivery$Internal$Delivery";
+
   private PersistenceHooks() {}
+
+  @Hook(in = "persistence.Eventsourced", method = "aroundPreStart")
+  public static final class Recover {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Object actor) {
+      Journals.recoverEvents(
+          Reflect.call(actor, "context", "system"),
+          Reflect.call(actor, "journal"),
+          (String) Reflect.call(actor, "persistenceId"));
+    }
+  }
+
+  @Hook(in = EVENTS + "BehaviorSetup", method = Hook.CONSTRUCTOR)
+  public static final class TypedRecover {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Object setUp) {
+      Journals.recoverEvents(
+          Reflect.call(setUp, "context", "system"),
+          Reflect.call(setUp, "journal"),
+          (String) Reflect.call(setUp, "persistenceId", "id"));
+    }
+  }
+
+  @Hook(in = STATE + "BehaviorSetup", method = Hook.CONSTRUCTOR)
+  public static final class RecoverState {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Object setUp) {
+      Journals.recoverState(
+          Reflect.call(setUp, "context", "system"),
+          Reflect.call(setUp, "settings", "durableStateStorePluginId"),
+          Reflect.call(setUp, "durableStateStore"),
+          (String) Reflect.call(setUp, "persistenceId", "id"));
+    }
+  }
+
+  @Hook(in = DELIVERY, method = Hook.CONSTRUCTOR)
+  public static final class DeliverLater {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Carrier delivery) {
+      Persist.exit(delivery);
+    }
+  }
+
+  /** One timer repeats all of an actor's deliveries, whichever step asked for them. */
+  @Hook(in = DELIVERY, method = "message")
+  public static final class Redeliver {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@This Carrier delivery) {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null) {
+        activation.returnToDelivery(delivery);
+      }
+    }
+  }
 
   @Hook(
       in = {CALLBACK, ASYNC_CALLBACK},

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import net.bytebuddy.asm.Advice.OnMethodEnter;
 import net.bytebuddy.asm.Advice.OnMethodExit;
 import net.bytebuddy.asm.Advice.This;
 
@@ -31,10 +32,17 @@ public final class SystemHooks {
 
   @Hook(in = "actor.ActorSystemImpl", method = Hook.CONSTRUCTOR)
   public static final class SystemMade {
+    /** A JVM with no actor system, such as a tool that inherits the agent's flag, is no node. */
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter() {
+      Node.recorder().connect();
+    }
+
     @OnMethodExit(inline = false, suppress = Throwable.class)
     public static void exit(@This Object system) {
       Class<?> scheduler = Reflect.call(system, "scheduler").getClass();
-      if (!Framework.isA(scheduler, "actor.LightArrayRevolverScheduler")) {
+      if (!Framework.isA(scheduler, TimerHooks.SCHEDULER)
+          && !Framework.isA(scheduler, TimerHooks.MANUAL_SCHEDULER)) {
         Node.blind("the scheduler " + scheduler.getName() + " is not covered");
       }
       Object provider = Reflect.call(system, "provider");

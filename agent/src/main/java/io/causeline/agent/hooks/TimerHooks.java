@@ -17,14 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The scheduler, and the actors' timers on top of it. */
 public final class TimerHooks {
-  private static final String SCHEDULER = "actor.LightArrayRevolverScheduler";
+  static final String SCHEDULER = "actor.LightArrayRevolverScheduler";
+  static final String MANUAL_SCHEDULER = "testkit.ExplicitlyTriggeredScheduler";
   private static final String CLASSIC_TIMERS = "actor.TimerSchedulerImpl";
   private static final String TYPED_TIMERS = "actor.typed.internal.TimerSchedulerImpl";
 
   private TimerHooks() {}
 
   @Hook(
-      in = SCHEDULER,
+      in = {SCHEDULER, MANUAL_SCHEDULER},
       method = "scheduleOnce",
       arity = 3,
       first = "FiniteDuration",
@@ -39,7 +40,7 @@ public final class TimerHooks {
   }
 
   @Hook(
-      in = SCHEDULER,
+      in = {SCHEDULER, MANUAL_SCHEDULER},
       method = {"schedule", "scheduleWithFixedDelay"},
       arity = 4,
       first = "FiniteDuration",

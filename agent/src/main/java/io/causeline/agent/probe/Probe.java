@@ -59,6 +59,7 @@ public final class Probe {
       Patterns.gracefulStop(pool, PATIENCE).toCompletableFuture().get();
       pool.tell(Note.ASK, ActorRef.noSender());
       system.actorSelection("/user/nobody").tell(Note.ASK, pool);
+      system.getEventStream().publish(Note.TICK);
       MessageBuffer.empty().append(Note.ASK, pool).forEach((message, sender) -> {});
       ExecutionContext direct = ExecutionContext.fromExecutor(Runnable::run);
       Future<Note> merged = Future.successful(Note.ASK).flatMap(Future::successful, direct);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Activation {
   /** The thread that a root names when the framework made the message. */
-  private static final String FRAMEWORK_THREAD = "(framework)";
+  static final String FRAMEWORK_THREAD = "(framework)";
 
   private enum Owed {
     NOTHING,
@@ -62,7 +62,7 @@ public final class Activation {
       Stamps.copy(outer, frame);
     }
     if (!recorded) {
-      return relay(frame, cell, message);
+      return relay(frame, cell, envelope);
     }
     frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
     frame.activation.begin(actorCell, message);
@@ -70,7 +70,7 @@ public final class Activation {
   }
 
   /** Enters an actor to handle a system message. */
-  public static Frame signal(Cell cell, Object message) {
+  public static Frame signal(Object actorCell, Cell cell, Object message) {
     Frame frame = Frames.current().next();
     frame.cell = cell;
     frame.causelineCarry(Stamp.NONE, Stamps.NO_PAST, null);
@@ -80,12 +80,20 @@ public final class Activation {
     if (cell.role == Role.UNIDENTIFIED) {
       return frame.push(Mode.LOST, Relays.NOTHING);
     } else if (!cell.recorded) {
-      return frame.push(Mode.FRAMEWORK, Relays.SAME);
+      Answers.receive(frame.push(Mode.FRAMEWORK, Relays.SAME), cell, message);
+      return frame;
     }
     frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
     if (frame.payload == BuiltIn.DEATH_NOTICE) {
       // The notice is received later, as the message that this frame makes of it.
       frame.activation.enterBetweenSteps();
+      if (!(Boolean) Reflect.call(actorCell, "childrenRefs", "isNormal")) {
+        // A parent that is stopping or restarting goes on only when its children have ended.
+        frame.activation.follow(frame);
+      }
+    } else if (Messages.isSupervision(message)) {
+      frame.activation.enterBetweenSteps();
+      frame.activation.follow(frame);
     } else {
       frame.activation.enterForMessage();
     }
@@ -97,21 +105,23 @@ public final class Activation {
     if (!cell.recorded) {
       // A router's or a supervisor's children were spawned by whoever spawned it.
       Stamps.copy(cell, frame);
-      frame.push(Mode.FRAMEWORK, Relays.SAME);
+      Answers.setUp(frame.push(Mode.FRAMEWORK, Relays.SAME), cell);
     } else if (!cell.started) {
       frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
       frame.activation.owed = Owed.START;
     }
   }
 
-  private static Frame relay(Frame frame, Cell cell, Object message) {
+  private static Frame relay(Frame frame, Cell cell, Parcel envelope) {
     if (frame.payload == null) {
-      frame.payload = Messages.unwrap(message);
+      frame.payload = Messages.unwrap(envelope.causelineMessage());
     }
     // A shard hands on what the application's own extractor takes out of the message.
     boolean extracts =
         cell.role == Role.SHARD && Messages.kindOf(frame.payload) == Kind.APPLICATION;
-    return frame.push(Mode.FRAMEWORK, extracts ? Relays.ANY : Relays.SAME);
+    frame.push(Mode.FRAMEWORK, extracts ? Relays.ANY : Relays.SAME);
+    Answers.receive(frame, cell, envelope);
+    return frame;
   }
 
   /** Notes the message that the handler is about to get. */
@@ -188,6 +198,39 @@ public final class Activation {
     Node.recorder().enter(frame.context, cell(), why, mark.causelineRecord(), mark.causelineTick());
   }
 
+  /** Puts the actor after a send, which is no cause of what it goes on to do. */
+  void follow(Carrier send) {
+    if (!Stamps.hasNoPast(send.causelineRecord(), send.causelineTick())) {
+      if (owed == Owed.START) {
+        start();
+      }
+      Context context = frame.context;
+      long record = Stamps.isBlank(send) ? Stamp.UNKNOWN : send.causelineRecord();
+      context.push();
+      try {
+        Node.recorder().enter(context, cell(), BuiltIn.SIGNAL, record, send.causelineTick());
+        Node.recorder().mark(context);
+      } finally {
+        context.pop();
+      }
+    }
+  }
+
+  /** Makes the actor an incarnation of the persistent actor with this identity. */
+  void becomePersistent(long identity) {
+    cell().makePersistent(identity);
+    if (cell().started) {
+      Node.recorder().startAgain(frame.context, cell());
+    }
+  }
+
+  /** Comes back to the step that asked for a delivery, if the framework is now repeating it. */
+  public void returnToDelivery(Carrier delivery) {
+    if (frame.payload != null && Messages.isRedelivery(frame.payload)) {
+      returnTo(delivery, BuiltIn.TIMER);
+    }
+  }
+
   /** Notes that a typed persistent actor begins a write. It has one at a time. */
   public void beginWrite() {
     Cell cell = cell();
@@ -220,6 +263,7 @@ public final class Activation {
       open();
       cell().stopped = true;
       Node.recorder().stop(frame.context, cell());
+      Journals.end(cell());
     }
   }
 

@@ -20,7 +20,7 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
     APPLICATION,
     /** The framework's, but it holds messages back and mixes them: ordered, with unknown causes. */
     OPAQUE,
-    /** The framework's. It passes stamps on and leaves no record. */
+    /** The framework's. It passes stamps on, and records only its {@linkplain Answers answers}. */
     RELAY,
     /** A relay whose children are entities. */
     SHARD,
@@ -49,6 +49,12 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
 
   Role role = Role.UNIDENTIFIED;
 
+  Conduct conduct = Conduct.SILENT;
+
+  /** The class of an actor that is the framework's own. */
+  Class<?> frameworkClass = Object.class;
+
+  private boolean described;
   long record;
   long tick;
   private @Nullable Object payload;
@@ -162,6 +168,23 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
     return (String) Reflect.call(self, "path", "toStringWithoutAddress");
   }
 
+  boolean doesIo() {
+    return Framework.nameOf(frameworkClass).startsWith("io.");
+  }
+
+  boolean doesSharding() {
+    return Framework.nameOf(frameworkClass).startsWith("cluster.sharding.");
+  }
+
+  /** Prepares one of the framework's actors for its first record, which most never have. */
+  void describeAsFrameworks() {
+    if (!described) {
+      described = true;
+      describe(null, name(self), frameworkClass, this);
+      makeOpaque();
+    }
+  }
+
   private void become(Role found, Class<?> type) {
     // Artery's streams are remoting, which is transport.
     boolean artery = found == Role.OPAQUE && name(self).matches("remote(Control)?-\\d+-.*");
@@ -175,6 +198,12 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
       describe(null, name(self), type, this);
       makeOpaque();
     } else {
+      frameworkClass = type;
+      conduct = artery ? Conduct.SILENT : Conduct.of(type);
+      if (conduct.keepsState() && get().startsWith("/system/sharding/")) {
+        // Sharding is transport, with whatever services it starts for itself.
+        conduct = Conduct.SILENT;
+      }
       return;
     }
     recorded = true;

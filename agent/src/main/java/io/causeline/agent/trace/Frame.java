@@ -15,7 +15,7 @@ public final class Frame extends Slot {
   enum Mode {
     /** No actor and no continuation: a send is a root. */
     THREAD,
-    /** The framework: what it originates has no past. */
+    /** The framework: what it makes has a past only as an answer. See {@link Answers}. */
     FRAMEWORK,
     /** An application actor. */
     ACTOR,
@@ -54,6 +54,9 @@ public final class Frame extends Slot {
 
   /** Whether this is the transport of an ask's reply, which completes a future. */
   boolean replying;
+
+  /** Whether one of the framework's actors has recorded the receive that it is answering. */
+  boolean answering;
 
   /** Whether the recorder's context was saved for this frame. */
   private boolean saved;
@@ -167,7 +170,7 @@ public final class Frame extends Slot {
   /** Sends a set-up or a completion. A relay's own futures do not carry the message it relays. */
   void sendBuiltIn(BuiltIn message, Carrier out) {
     if (mode == Mode.FRAMEWORK) {
-      out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
+      Answers.send(this, message, out);
     } else {
       send(message, false, out);
     }
@@ -179,6 +182,7 @@ public final class Frame extends Slot {
       activation.resume(stashed);
     } else if (mode == Mode.FRAMEWORK) {
       Stamps.copy(stashed, this);
+      answering = false;
     }
   }
 
@@ -238,7 +242,10 @@ public final class Frame extends Slot {
       activation.open();
     } else if (mode == Mode.STRAND && continuation != null) {
       continuation.open(this);
-    } else if (mode != Mode.THREAD || !applications) {
+    } else if (mode == Mode.FRAMEWORK) {
+      Answers.send(this, content, out);
+      return;
+    } else if (mode != Mode.THREAD || !(applications || Conduct.isRequest(content))) {
       out.causelineCarry(Stamp.NONE, mode == Mode.LOST ? 0 : Stamps.NO_PAST, content);
       return;
     }
@@ -258,6 +265,7 @@ public final class Frame extends Slot {
     zipped = null;
     resultFrom = null;
     replying = false;
+    answering = false;
     activation.clear();
   }
 }

@@ -88,6 +88,9 @@ public final class Messages {
           "persistence.AtLeastOnceDelivery$UnconfirmedWarning",
           "persistence.typed.internal.PublishedEventImpl");
 
+  private static final Set<String> SUPERVISION =
+      Set.of("dispatch.sysmsg.Failed", "dispatch.sysmsg.Recreate", "dispatch.sysmsg.Resume");
+
   /** What a wrapper may call the field that holds its content. */
   private static final List<String> CONTENT_FIELDS =
       List.of("message", "msg", "_message", "event", "status", "c", "value");
@@ -158,6 +161,17 @@ public final class Messages {
     String name = Framework.nameOf(message.getClass());
     return name.equals("persistence.JournalProtocol$WriteMessageRejected")
         || name.equals("persistence.JournalProtocol$WriteMessageFailure");
+  }
+
+  /** Whether this tells a parent of a failure, or a child of what its parent has decided. */
+  static boolean isSupervision(Object message) {
+    return SUPERVISION.contains(Framework.nameOf(message.getClass()));
+  }
+
+  /** Whether this tells an actor to repeat its unconfirmed deliveries. */
+  static boolean isRedelivery(Object message) {
+    return Framework.nameOf(message.getClass())
+        .equals("persistence.AtLeastOnceDelivery$Internal$RedeliveryTick$");
   }
 
   private static boolean isSuccess(Class<?> type) {

@@ -27,6 +27,12 @@ public final class Node {
     warn("this node is unchecked: " + reason);
   }
 
+  /** The same, where the hook that would notice an actor system may be one that is missing. */
+  public static void unhooked(String reason) {
+    blind(reason);
+    recorder.connect();
+  }
+
   /** Called in place of whatever a hook would have thrown. */
   public static void hookFailed(Throwable failure) {
     try {

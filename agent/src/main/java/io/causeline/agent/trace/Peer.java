@@ -29,6 +29,7 @@ public final class Peer {
   private final Set<Object> systems = Collections.newSetFromMap(new WeakHashMap<>());
 
   private boolean reported;
+  private boolean removedForGood;
 
   private Peer(long uid) {
     this.uid = uid;
@@ -66,10 +67,10 @@ public final class Peer {
   }
 
   /** Notes that a local system will take nothing more from this run of the peer. */
-  public static void quarantined(Object system, long uid) {
+  public static synchronized void quarantined(Object system, long uid) {
     Peer peer = BY_UID.get(uid);
-    if (peer != null) {
-      peer.end(system);
+    if (peer != null && peer.end(system)) {
+      peer.reportGone();
     }
   }
 
@@ -81,13 +82,27 @@ public final class Peer {
   public static synchronized void removed(Object system, long uid, boolean forGood) {
     Peer peer = BY_UID.get(uid);
     if (peer != null) {
+      peer.removedForGood |= forGood;
       if (peer.end(system)) {
         BY_UID.remove(uid);
-      }
-      if (forGood && peer.node > StampEntry.NO_NODE && peer.node != Node.recorder().nodeId()) {
-        Node.recorder().peerGone(peer.node);
+        peer.reportGone();
       }
     }
+  }
+
+  /** A node is a JVM, which may have other actor systems that are still in touch with this one. */
+  private void reportGone() {
+    if (removedForGood
+        && node > StampEntry.NO_NODE
+        && node != Node.recorder().nodeId()
+        && BY_UID.values().stream().noneMatch(other -> other.node == node && other.isPresent())) {
+      Node.recorder().peerGone(node);
+    }
+  }
+
+  private synchronized boolean isPresent() {
+    systems.removeIf(system -> (Boolean) Reflect.call(system, "whenTerminated", "isCompleted"));
+    return !systems.isEmpty();
   }
 
   private synchronized void introduce(Object system, String address) {
@@ -100,8 +115,9 @@ public final class Peer {
   /** Returns whether no association is left open. */
   private synchronized boolean end(Object system) {
     systems.remove(system);
+    boolean present = isPresent();
     report();
-    return systems.isEmpty();
+    return !present;
   }
 
   private synchronized void report() {

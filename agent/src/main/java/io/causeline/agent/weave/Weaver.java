@@ -130,7 +130,7 @@ public final class Weaver implements ClassFileTransformer {
       }
       return builder.make(pool).getBytes();
     } catch (Throwable failure) {
-      Node.blind(name + " could not be hooked: " + failure);
+      Node.unhooked(name + " could not be hooked: " + failure);
       return null;
     }
   }

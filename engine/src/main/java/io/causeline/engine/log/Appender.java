@@ -225,8 +225,11 @@ public final class Appender {
   }
 
   private void countEntity(NodeLog node, Vertex record) {
-    if (log.roles.get(record.role).nature() == Role.Nature.ENTITY) {
+    Role role = log.roles.get(record.role);
+    if (role.outlivesIncarnations()) {
       node.liveEntities += record.kind == RecordKind.START ? 1 : -1;
+    }
+    if (role.nature() == Role.Nature.ENTITY) {
       // An entity starts because a relay needs it, and relays order nothing.
       record.cause = record.kind == RecordKind.START ? Stamp.NONE : record.cause;
     }
@@ -249,6 +252,7 @@ public final class Appender {
               Keys.combine(
                   node.epochKindCodes.getLong(reader.roleIndex()),
                   Values.readCode(idReader.reset(batch, reader.idOffset())));
+          case PERSISTENT -> reader.identity();
           case THREAD -> Keys.code(record.id);
           case PLAIN, OPAQUE -> Keys.code(reader.firstRecord());
         };

@@ -124,8 +124,9 @@ public final class Graph {
     return log.shapes.get(record.shape);
   }
 
+  /** Whether the actor is a sharded entity, or a persistent actor, which is ordered like one. */
   public boolean isEntity(Vertex record) {
-    return role(record).nature() == Role.Nature.ENTITY;
+    return role(record).outlivesIncarnations();
   }
 
   /** Adds an excerpt's records, and links them forward among themselves. */

@@ -85,6 +85,7 @@ public final class Incarnations {
     for (long record = stop; log.load(record, at); record = at.previous) {
       if (at.kind == RecordKind.START) {
         into.add(record);
+        return;
       }
     }
   }

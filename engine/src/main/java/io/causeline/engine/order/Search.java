@@ -191,7 +191,9 @@ public final class Search {
     if (expanding.kind == RecordKind.START && graph.isEntity(expanding)) {
       // An earlier incarnation may lie in whatever was lost.
       pastIsWhole = false;
-      return offerHandOff(backward, visit);
+      if (offerHandOff(backward, visit)) {
+        return true;
+      }
     }
     return offer(backward, expanding.previous, visit)
         || (expanding.causeIndex != Stamp.OWN && offer(backward, expanding.cause, visit));

@@ -1,0 +1,110 @@
+package io.causeline.agent.trace;
+
+import io.causeline.agent.trace.Cell.Role;
+import io.causeline.agent.trace.Messages.Kind;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
+import io.causeline.wire.Stamp;
+
+/**
+ * Gives a past to what the framework's own actors send, besides the messages that they pass on.
+ *
+ * <p>A relay's answer comes from a strand that receives the request, so two requests stay
+ * unordered. A service is recorded as an actor, from the first message that has a past. Until then,
+ * nothing of the application's has reached it, and its gossip and its ticks leave no record.
+ */
+final class Answers {
+  private Answers() {}
+
+  /** Notes that the frame's actor has been handed a message. A service may need it much later. */
+  static void receive(Frame frame, Cell cell, Object envelope) {
+    if (cell.conduct == Conduct.SILENT || !hasPast(frame)) {
+      return;
+    }
+    if (cell.doesIo() && isFromStream(envelope)) {
+      // A stream's connection is the edge of the process: what comes in over it is a root.
+      frame.causelineCarry(Stamp.NONE, Stamps.NO_PAST, frame.payload);
+    } else if (cell.conduct.keepsState()) {
+      open(frame, cell);
+    }
+  }
+
+  /** Notes that the frame's actor is being set up. */
+  static void setUp(Frame frame, Cell cell) {
+    if (cell.conduct == Conduct.ERRAND && hasPast(frame)) {
+      open(frame, cell);
+    }
+  }
+
+  /** Stamps a message that the framework has made. */
+  static void send(Frame frame, Object message, Carrier out) {
+    Cell cell = frame.cell;
+    if (cell == null || !answers(frame, cell, message)) {
+      out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
+    } else if (!cell.conduct.keepsState() && !Stamp.isRecord(frame.record)) {
+      out.causelineCarry(Stamp.NONE, 0, message);
+    } else {
+      open(frame, cell);
+      Node.recorder().send(frame.context, message);
+      out.causelineCarry(frame.context.stampId(), frame.context.stampBits(), message);
+    }
+  }
+
+  private static boolean answers(Frame frame, Cell cell, Object message) {
+    if (cell.conduct == Conduct.SILENT || frame.relays == Frame.Relays.NOTHING) {
+      return false;
+    } else if (message == BuiltIn.TIMER && cell.role != Role.BACKOFF) {
+      // A timer that is armed again at each tick would keep one request's past alive for ever.
+      return false;
+    } else if (cell.conduct.keepsState()) {
+      return cell.started;
+    }
+    Object request = frame.payload;
+    return hasPast(frame)
+        && request != BuiltIn.SPAWN
+        && !(cell.doesSharding()
+            && request != null
+            && Messages.kindOf(request) == Kind.APPLICATION);
+  }
+
+  /** Records the receive from which the frame's answers come, unless that is done. */
+  private static void open(Frame frame, Cell cell) {
+    if (frame.answering) {
+      return;
+    }
+    frame.answering = true;
+    frame.saveContext();
+    cell.describeAsFrameworks();
+    Recorder recorder = Node.recorder();
+    Context context = frame.context;
+    if (!cell.conduct.keepsState()) {
+      recorder.strand(context, cell, BuiltIn.REQUEST, frame.record, frame.tick);
+      return;
+    }
+    cell.started = true;
+    Object request = frame.payload == null ? BuiltIn.REQUEST : frame.payload;
+    if (request == BuiltIn.SPAWN || Conduct.answersOnly(cell.frameworkClass, request)) {
+      // An errand's time-out belongs to the request for which it was spawned.
+      Carrier cause = hasPast(frame) || cell.conduct != Conduct.ERRAND ? frame : cell;
+      long record = Stamps.isBlank(cause) ? Stamp.UNKNOWN : cause.causelineRecord();
+      recorder.enter(context, cell, BuiltIn.REQUEST, record, cause.causelineTick());
+      recorder.mark(context);
+    } else if (hasPast(frame)) {
+      recorder.step(context, cell, BuiltIn.REQUEST, frame.record, frame.tick);
+    } else {
+      recorder.root(context, Activation.FRAMEWORK_THREAD, BuiltIn.REQUEST);
+      recorder.step(context, cell, BuiltIn.REQUEST, context.stampId(), context.stampBits());
+    }
+  }
+
+  private static boolean hasPast(Frame frame) {
+    return !Stamps.hasNoPast(frame.record, frame.tick);
+  }
+
+  private static boolean isFromStream(Object message) {
+    return message instanceof Parcel envelope
+        && Framework.nameOf(Reflect.call(envelope, "sender").getClass())
+            .equals("actor.FunctionRef");
+  }
+}

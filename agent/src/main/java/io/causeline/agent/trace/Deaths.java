@@ -1,0 +1,58 @@
+package io.causeline.agent.trace;
+
+import io.causeline.recorder.BuiltIn;
+import io.causeline.wire.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/** An actor's end, and the notices of it. */
+public final class Deaths {
+  private Deaths() {}
+
+  /**
+   * Records the end of the running actor, before its mailbox closes. A watch that finds it closed
+   * is answered with the stamp that this leaves on the cell.
+   */
+  public static void die(Cell cell) {
+    Frame frame = Frames.current().top();
+    if (frame.cell == cell) {
+      stop(frame);
+      frame.send(BuiltIn.DEATH_NOTICE, cell);
+    }
+  }
+
+  /**
+   * Stamps a notice that {@code dead} has ended.
+   *
+   * @param late whether dead letters give it, for a watch that came after the end
+   */
+  public static void notice(Carrier notice, Object dead, boolean late) {
+    Frame frame = Frames.current().top();
+    if (frame.cell != null && frame.cell.is(dead)) {
+      stop(frame);
+      frame.send(BuiltIn.DEATH_NOTICE, notice);
+    } else if (!late || (frame.isFrameworks() && frame.payload == BuiltIn.DEATH_NOTICE)) {
+      frame.send(BuiltIn.DEATH_NOTICE, notice);
+    } else if (cellOf(dead) instanceof Cell cell
+        && cell.causelinePayload() == BuiltIn.DEATH_NOTICE) {
+      Stamps.copy(cell, notice);
+    } else {
+      notice.causelineCarry(Stamp.NONE, 0, BuiltIn.DEATH_NOTICE);
+    }
+  }
+
+  private static void stop(Frame frame) {
+    Activation activation = frame.activation();
+    if (activation != null) {
+      activation.stop();
+    }
+  }
+
+  /** A reference that was resolved from a path after the end has no cell. */
+  private static @Nullable Object cellOf(Object reference) {
+    Object holder =
+        Framework.nameOf(reference.getClass()).equals("actor.LocalActorRef")
+            ? Reflect.call(reference, "underlying")
+            : reference;
+    return holder instanceof Holder held ? held.causelineHeld() : null;
+  }
+}

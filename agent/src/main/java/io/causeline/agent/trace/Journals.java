@@ -1,0 +1,74 @@
+package io.causeline.agent.trace;
+
+import io.causeline.wire.Keys;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Makes the actors that are spawned under one persistence id and journal into one actor. */
+public final class Journals {
+  private static final long THIS_JVM = ThreadLocalRandom.current().nextLong();
+
+  /** The persistent actors that are running, by identity. */
+  private static final Map<Long, Cell> LIVING = new ConcurrentHashMap<>();
+
+  /** By a hash, the identities under which two actors have run at once. A clash costs a gap. */
+  private static final boolean[] DOUBLED = new boolean[1 << 16];
+
+  private Journals() {}
+
+  /** Notes that the running actor is about to recover from this journal, which is an actor. */
+  public static void recoverEvents(Object system, Object journal, String persistenceId) {
+    Class<?> type = (Class<?>) Reflect.call(journal, "props", "actorClass");
+    recover(system, Reflect.call(journal, "path", "name"), type, journal, persistenceId);
+  }
+
+  /** Notes that the running actor is about to recover from this store of durable state. */
+  public static void recoverState(Object system, Object plugin, Object store, String id) {
+    recover(system, plugin, store.getClass(), store, id);
+  }
+
+  /** Notes that an actor has stopped. */
+  static void end(Cell cell) {
+    if (cell.identity != 0) {
+      LIVING.remove(cell.identity, cell);
+    }
+  }
+
+  private static void recover(
+      Object system, Object plugin, Class<?> type, Object store, String persistenceId) {
+    Frame frame = Frames.current().top();
+    Activation activation = frame.activation();
+    Cell cell = frame.cell;
+    if (activation == null
+        || cell == null
+        || cell.role != Cell.Role.APPLICATION
+        || cell.isEntity()) {
+      return;
+    }
+    long journal = Keys.code(Reflect.call(system, "name") + "/" + plugin + "/" + type.getName());
+    if (isInMemory(type)) {
+      journal = Keys.combine(THIS_JVM, System.identityHashCode(store));
+    }
+    long identity = Keys.combine(journal, Keys.code(persistenceId)) | 1;
+    int slot = (int) (identity >>> 48);
+    // Steps are counted, and incarnations ordered, only if each has the identity for all its life.
+    if (cell.identity == 0 && !cell.hasStepped()) {
+      if (LIVING.putIfAbsent(identity, cell) == null) {
+        activation.becomePersistent(identity);
+      } else {
+        DOUBLED[slot] = true;
+      }
+    }
+    if (cell.identity != identity || DOUBLED[slot]) {
+      // It may recover what some actor wrote that the monitors do not take for the same one.
+      activation.follow(new Slot());
+    }
+  }
+
+  private static boolean isInMemory(Class<?> store) {
+    String name = store.getName().toLowerCase(Locale.ROOT);
+    return name.contains("inmem") || name.contains("testkit");
+  }
+}
