@@ -11,7 +11,6 @@ public class Actor {
   long firstSeq = -1;
   long lastSeq = -1;
   long lastStep;
-  long definedAt;
   int lastRole;
 
   /** Forgets what one writer knew, before another takes over. */

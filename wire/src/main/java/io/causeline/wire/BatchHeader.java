@@ -3,36 +3,79 @@ package io.causeline.wire;
 import java.util.List;
 
 /**
- * The part of a batch that can be read alone. Times are microseconds of cluster time.
+ * What a batch says about itself. Times are microseconds of cluster time.
+ *
+ * <p>A batch belongs to the {@link #slice} in which it begins, so slices up to any time hold every
+ * record up to that time. Agents cut their batches where slices end, but nothing relies on that: a
+ * batch may hold later records, and may vouch for later slices.
  *
  * @param number the node's batches count from 0
- * @param startsEpoch this batch and those after it need no earlier batch to be read
+ * @param opensSlice no earlier batch of the node belongs to this one's slice
  * @param last the node has exited and recorded nothing more
- * @param latestEarlier no earlier batch has a later clock or watermark, which bounds what a reader
- *     that lacks those batches has missed
+ * @param abandonsEntities the node has exited with entities that never stopped
+ * @param since no record of this batch, or of a later one, has an earlier clock
  * @param watermark no later batch has a record with this clock or an earlier one
+ * @param latestEarlier the latest clock of any earlier batch's records, or 0
+ * @param latest the latest clock of this batch's records, or 0
  * @param planVersion every event since the last batch was read under this version or a later one
  */
 public record BatchHeader(
     int node,
     long number,
-    boolean startsEpoch,
+    boolean opensSlice,
     boolean last,
+    boolean abandonsEntities,
     long firstSeq,
     int records,
-    long latestEarlier,
+    long since,
     long watermark,
+    long latestEarlier,
+    long latest,
     int clockErrorMicros,
     int planVersion,
     List<Notice> notices) {
 
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   /** A writer finishes a batch well before this; a reader refuses a larger one. */
   public static final int BATCH_BYTES_MAX = 4 << 20;
 
-  /** The most that a node may take from one epoch's start to the next, while it has records. */
-  public static final long EPOCH_MICROS = 2_000_000;
+  public long slice() {
+    return Slices.of(since);
+  }
+
+  /** The node has no batch in the slices from this one up to, but without, this batch's own. */
+  public long firstSliceCovered() {
+    return number == 0 ? 0 : slice();
+  }
+
+  /** No later batch of the node belongs to this slice or an earlier one. */
+  public long lastSliceCovered() {
+    return last ? Long.MAX_VALUE : Slices.endedBy(watermark);
+  }
+
+  /** Whether readers of other slices than its own need to know of it. */
+  public boolean spansSlices() {
+    return firstSliceCovered() < slice() || lastSliceCovered() > slice();
+  }
+
+  public BatchHeader withClockError(int micros) {
+    return new BatchHeader(
+        node,
+        number,
+        opensSlice,
+        last,
+        abandonsEntities,
+        firstSeq,
+        records,
+        since,
+        watermark,
+        latestEarlier,
+        latest,
+        micros,
+        planVersion,
+        notices);
+  }
 
   public static BatchHeader read(byte[] batch) {
     return read(new ByteReader(batch));
@@ -47,35 +90,47 @@ public record BatchHeader(
       throw new WireException("batch format " + version + " is not " + FORMAT_VERSION);
     }
     int flags = in.int8();
+    long since = in.varint();
     BatchHeader header =
         new BatchHeader(
             in.count(),
             in.varint(),
             (flags & 1) != 0,
             (flags & 2) != 0,
+            (flags & 4) != 0,
             in.varint(),
             in.count(),
-            in.varint(),
-            in.varint(),
+            since,
+            since + in.signed(),
+            since + in.signed(),
+            since + in.signed(),
             in.count(),
             in.count(),
             in.list(Notice::read));
-    boolean seqFits = Stamp.seq(header.firstSeq) == header.firstSeq;
     if (header.node < 1
         || header.node > Stamp.NODE_MAX
         || header.number < 0
-        || !seqFits
-        || header.records > in.remaining()) {
+        || Stamp.seq(header.firstSeq) != header.firstSeq
+        || header.records > in.remaining()
+        || !isClock(since)
+        || !isClock(header.latestEarlier)
+        || !isClock(header.latest)
+        || !isClock(header.watermark + 1)) {
       throw new WireException("a batch's header is out of range");
     }
     return header;
   }
 
+  private static boolean isClock(long micros) {
+    return Stamp.clock(Stamp.tick(micros, 0)) == micros;
+  }
+
   void write(ByteWriter out) {
-    out.int8(FORMAT_VERSION).int8((startsEpoch ? 1 : 0) | (last ? 2 : 0));
-    out.varint(node).varint(number).varint(firstSeq).varint(records);
-    out.varint(latestEarlier).varint(watermark).varint(clockErrorMicros).varint(planVersion);
-    out.varint(notices.size());
+    out.int8(FORMAT_VERSION);
+    out.int8((opensSlice ? 1 : 0) | (last ? 2 : 0) | (abandonsEntities ? 4 : 0));
+    out.varint(since).varint(node).varint(number).varint(firstSeq).varint(records);
+    out.signed(watermark - since).signed(latestEarlier - since).signed(latest - since);
+    out.varint(clockErrorMicros).varint(planVersion).varint(notices.size());
     notices.forEach(notice -> Notice.write(notice, out));
   }
 }

@@ -1,21 +1,25 @@
 package io.causeline.wire;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cursor over one node's batches, given in order from the start of an epoch. It allocates nothing
- * for a record. The caller remembers who each record's actor is, and at which step it was.
+ * A cursor over the records of a batch. Every batch can be read alone. It allocates nothing for a
+ * record, and the caller remembers who each record's actor is, and at which step it was.
  */
 public final class BatchReader {
   private final ByteReader in = new ByteReader(new byte[0]);
-  private final List<Role> roles = new ArrayList<>();
-  private final List<Shape> shapes = new ArrayList<>();
-  private int[] fieldCounts = new int[16];
-  private long epochFirst;
+  private final Definitions<Role> roles = new Definitions<>(Role::read);
+  private final Definitions<Shape> shapes = new Definitions<>(Shape::read);
+
+  /** By a role's or shape's number in the batch, from 1: its number in this reader. */
+  private int[] rolesInBatch = new int[16];
+
+  private int[] shapesInBatch = {-1};
+  private int[] fieldCounts = new int[1];
+  private int roleCount;
+  private int shapeCount;
+  private long first;
   private long end;
   private long record;
   private int flags;
@@ -38,11 +42,9 @@ public final class BatchReader {
     record = Stamp.record(header.node(), header.firstSeq()) - 1;
     end = record + header.records();
     clock = 0;
-    if (header.startsEpoch()) {
-      epochFirst = record + 1;
-      roles.clear();
-      shapes.clear();
-    }
+    first = record + 1;
+    roleCount = 0;
+    shapeCount = 0;
     return header;
   }
 
@@ -64,41 +66,55 @@ public final class BatchReader {
           default -> back(in.varint(), 1);
         };
     readCause();
-    shapeIndex = readShape();
+    int shape = readShape();
+    shapeIndex = shapesInBatch[shape];
     valuesOffset = in.position();
-    for (int left = fieldCounts[shapeIndex + 1]; left > 0; left--) {
+    for (int left = fieldCounts[shape]; left > 0; left--) {
       Values.skip(in);
     }
     return true;
   }
 
   private int readShape() {
-    int known = shapes.size();
-    int index = define(shapes, Shape::read);
-    if (index == known) {
-      fieldCounts =
-          index + 1 < fieldCounts.length
-              ? fieldCounts
-              : Arrays.copyOf(fieldCounts, 2 * fieldCounts.length);
-      fieldCounts[index + 1] = shapes.get(index).fields().size();
+    int number = in.count();
+    if (number > shapeCount) {
+      requireNext(number, shapeCount++);
+      if (number == shapesInBatch.length) {
+        shapesInBatch = Arrays.copyOf(shapesInBatch, 2 * number);
+        fieldCounts = Arrays.copyOf(fieldCounts, 2 * number);
+      }
+      shapesInBatch[number] = shapes.read(in);
+      fieldCounts[number] = shapes.get(shapesInBatch[number]).fields().size();
     }
-    return index;
+    return number;
+  }
+
+  private int readRole() {
+    int number = in.count();
+    if (number == 0) {
+      throw new WireException("an actor has no role");
+    }
+    if (number > roleCount) {
+      requireNext(number, roleCount++);
+      if (number == rolesInBatch.length) {
+        rolesInBatch = Arrays.copyOf(rolesInBatch, 2 * number);
+      }
+      rolesInBatch[number] = roles.read(in);
+    }
+    return rolesInBatch[number];
   }
 
   private void readActor() {
     long distance = in.varint();
     if (distance != 0) {
       sameActorAs = back(distance, 1);
-      if (sameActorAs < epochFirst) {
-        throw new WireException("a record's actor is not defined in its epoch");
+      if (sameActorAs < first) {
+        throw new WireException("a record's actor is not defined in its batch");
       }
       return;
     }
     sameActorAs = Stamp.NONE;
-    roleIndex = define(roles, Role::read);
-    if (roleIndex < 0) {
-      throw new WireException("an actor has no role");
-    }
+    roleIndex = readRole();
     idOffset = in.position();
     Values.skip(in);
     idLength = in.position() - idOffset;
@@ -131,14 +147,10 @@ public final class BatchReader {
     return record - distance;
   }
 
-  private <T> int define(List<T> known, Function<ByteReader, T> read) {
-    int number = in.count();
-    if (number == known.size() + 1) {
-      known.add(read.apply(in));
-    } else if (number > known.size()) {
+  private static void requireNext(int number, int defined) {
+    if (number != defined + 1) {
       throw new WireException("a name is used before it is defined");
     }
-    return number - 1;
   }
 
   public long record() {
@@ -157,7 +169,7 @@ public final class BatchReader {
     return clock;
   }
 
-  /** The actor's last record in this epoch, or {@link Stamp#NONE} if this record defines it. */
+  /** The actor's last record in this batch, or {@link Stamp#NONE} if this record defines it. */
   public long sameActorAs() {
     return sameActorAs;
   }
@@ -167,7 +179,7 @@ public final class BatchReader {
     return roles.get(roleIndex);
   }
 
-  /** The role's number in this epoch, from 0. */
+  /** The role's number in this reader, from 0. */
   public int roleIndex() {
     return roleIndex;
   }
@@ -219,7 +231,7 @@ public final class BatchReader {
     return shapeIndex < 0 ? null : shapes.get(shapeIndex);
   }
 
-  /** The shape's number in this epoch, from 0; -1 if there is none. */
+  /** The shape's number in this reader, from 0; -1 if there is none. */
   public int shapeIndex() {
     return shapeIndex;
   }

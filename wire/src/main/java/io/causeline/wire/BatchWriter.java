@@ -3,6 +3,8 @@ package io.causeline.wire;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,22 +12,27 @@ import org.jspecify.annotations.Nullable;
  * {@link #begin}, {@link #cause}, {@link #message}, and one {@link #value} for each shape field.
  */
 public final class BatchWriter {
+  /** Roles and shapes of plans that have gone are forgotten when there are this many in all. */
+  private static final int DEFINITIONS_KEPT = 4096;
+
   private final int node;
   private final ByteWriter body = new ByteWriter();
   private final ByteWriter whole = new ByteWriter();
   private final IdentityHashMap<Role, Integer> roles = new IdentityHashMap<>();
   private final IdentityHashMap<Shape, Integer> shapes = new IdentityHashMap<>();
   private final List<Role> rolesInOrder = new ArrayList<>();
+  private final Map<Object, byte[]> definitions = new IdentityHashMap<>();
   private final List<Notice> notices = new ArrayList<>();
   private long number;
   private long nextSeq;
   private long batchFirstSeq;
-  private long epochFirstSeq;
-  private long epochWatermark;
-  private boolean startsEpoch = true;
+  private long since;
+  private long previousSlice = -1;
   private long lastClock;
+  private long earliest = Long.MAX_VALUE;
   private long latest;
   private long latestEarlier;
+  private long liveEntities;
 
   public BatchWriter(int node) {
     this.node = node;
@@ -56,11 +63,7 @@ public final class BatchWriter {
       boolean onStrand,
       long previous) {
     long seq = nextSeq++;
-    // After a pause an epoch is long, and the monitor may no longer have its first records.
-    boolean known =
-        actor.lastSeq >= epochFirstSeq
-            && clock - actor.definedAt <= BatchHeader.EPOCH_MICROS
-            && rolesInOrder.get(actor.lastRole) == role;
+    boolean known = actor.lastSeq >= batchFirstSeq && rolesInOrder.get(actor.lastRole) == role;
     boolean stepFollows = !known || step != actor.lastStep + (kind == RecordKind.STEP ? 1 : 0);
     int previousMode = previousMode(previous, known ? actor.lastSeq : -1);
     body.int8(
@@ -70,12 +73,15 @@ public final class BatchWriter {
             | previousMode);
     body.signed(clock - lastClock);
     lastClock = clock;
+    earliest = Math.min(earliest, clock);
     latest = Math.max(latest, clock);
+    if ((kind == RecordKind.START || kind == RecordKind.STOP) && role.outlivesIncarnations()) {
+      liveEntities += kind == RecordKind.START ? 1 : -1;
+    }
     if (known) {
       body.varint(seq - actor.lastSeq);
     } else {
       define(actor, role, id, seq);
-      actor.definedAt = clock;
     }
     if (stepFollows) {
       body.varint(step);
@@ -116,7 +122,7 @@ public final class BatchWriter {
       body.varint(index);
     } else if (shape != null) {
       shapes.put(shape, shapes.size() + 1);
-      shape.write(body.varint(shapes.size()));
+      body.varint(shapes.size()).blob(definition(shape, shape::write));
     }
     return this;
   }
@@ -136,18 +142,22 @@ public final class BatchWriter {
     notices.add(notice);
   }
 
-  /** Ends the batch, and the epoch if it is due. {@link BatchHeader} explains the arguments. */
+  /** Ends the batch. {@link BatchHeader} explains the arguments. */
   public byte[] finish(long watermark, int clockErrorMicros, int planVersion, boolean last) {
+    since = number == 0 ? Math.min(earliest, watermark + 1) : since;
     whole.clear();
     new BatchHeader(
             node,
             number++,
-            startsEpoch,
+            Slices.of(since) != previousSlice,
             last,
+            last && liveEntities != 0,
             batchFirstSeq,
             (int) (nextSeq - batchFirstSeq),
-            latestEarlier,
+            since,
             watermark,
+            latestEarlier,
+            latest,
             clockErrorMicros,
             planVersion,
             notices)
@@ -155,26 +165,30 @@ public final class BatchWriter {
     byte[] batch = whole.raw(body).toArray();
     body.clear();
     notices.clear();
-    batchFirstSeq = nextSeq;
-    lastClock = 0;
-    latest = Math.max(latest, watermark);
-    latestEarlier = latest;
-    // Epochs turn at the same times on all nodes, so that a monitor can skip ahead on all at once.
-    startsEpoch = false;
-    if (watermark / BatchHeader.EPOCH_MICROS != epochWatermark / BatchHeader.EPOCH_MICROS) {
-      startEpoch();
-    }
-    epochWatermark = watermark;
-    return batch;
-  }
-
-  /** Makes the next batch start an epoch. Call it only between batches. */
-  public void startEpoch() {
-    startsEpoch = true;
-    epochFirstSeq = nextSeq;
     roles.clear();
     rolesInOrder.clear();
     shapes.clear();
+    batchFirstSeq = nextSeq;
+    previousSlice = Slices.of(since);
+    since = Math.max(since, watermark + 1);
+    latestEarlier = Math.max(latestEarlier, latest);
+    latest = 0;
+    lastClock = 0;
+    return batch;
+  }
+
+  private byte[] definition(Object of, Consumer<ByteWriter> write) {
+    byte[] bytes = definitions.get(of);
+    if (bytes == null) {
+      ByteWriter out = new ByteWriter();
+      write.accept(out);
+      bytes = out.toArray();
+      if (definitions.size() == DEFINITIONS_KEPT) {
+        definitions.clear();
+      }
+      definitions.put(of, bytes);
+    }
+    return bytes;
   }
 
   private static int previousMode(long previous, long actorsLastSeq) {
@@ -194,7 +208,7 @@ public final class BatchWriter {
     if (index == null) {
       roles.put(role, actor.lastRole);
       rolesInOrder.add(role);
-      role.write(body);
+      body.blob(definition(role, role::write));
     }
     Values.write(body, id);
     if (actor.firstSeq < 0) {

@@ -2,6 +2,7 @@ package io.causeline.wire;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -25,6 +26,11 @@ public final class ByteReader {
     bytes = other;
     position = at;
     return this;
+  }
+
+  /** The whole array that is being read. */
+  public byte[] bytes() {
+    return bytes;
   }
 
   public int position() {
@@ -99,6 +105,15 @@ public final class ByteReader {
       throw new WireException("unknown choice " + index);
     }
     return choices[index];
+  }
+
+  /** Fills part of an array with what {@link ByteWriter#words} wrote. */
+  public void words(long[] into, int from, int count) {
+    skip(Math.multiplyExact(count, Long.BYTES));
+    ByteBuffer.wrap(bytes, position - count * Long.BYTES, count * Long.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .get(into, from, count);
   }
 
   public byte[] blob() {

@@ -1,5 +1,7 @@
 package io.causeline.wire;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -69,6 +71,17 @@ public final class ByteWriter {
 
   public ByteWriter raw(ByteWriter source) {
     return raw(source.bytes, 0, source.size);
+  }
+
+  /** Copies longs as they are, which is much quicker than writing each. */
+  public ByteWriter words(long[] source, int from, int count) {
+    reserve(count * Long.BYTES);
+    ByteBuffer.wrap(bytes, size, count * Long.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .put(source, from, count);
+    size += count * Long.BYTES;
+    return this;
   }
 
   public ByteWriter blob(byte[] source) {

@@ -9,19 +9,7 @@ public final class FinishedBatch {
     ByteReader in = new ByteReader(batch);
     BatchHeader old = BatchHeader.read(in);
     ByteWriter out = new ByteWriter(batch.length + Integer.BYTES);
-    new BatchHeader(
-            old.node(),
-            old.number(),
-            old.startsEpoch(),
-            old.last(),
-            old.firstSeq(),
-            old.records(),
-            old.latestEarlier(),
-            old.watermark(),
-            Math.max(old.clockErrorMicros(), micros),
-            old.planVersion(),
-            old.notices())
-        .write(out);
+    old.withClockError(Math.max(old.clockErrorMicros(), micros)).write(out);
     return out.raw(batch, in.position(), in.remaining()).toArray();
   }
 }

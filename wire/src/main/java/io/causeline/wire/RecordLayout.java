@@ -6,7 +6,7 @@ package io.causeline.wire;
  * <pre>
  * byte      kind (4 bits), on a strand, step follows, how to find the previous record (2 bits)
  * signed    clock, less the clock of the record before it in the batch
- * back      to the actor's last record in this epoch; or 0, then: role, id, and for an actor that
+ * back      to the actor's last record in this batch; or 0, then: role, id, and for an actor that
  *           is neither entity nor thread, back to its first record
  * [step]    unless it is that of the actor's last record, plus one for a STEP
  * [back]    to the previous record, unless the first byte tells
@@ -14,7 +14,7 @@ package io.causeline.wire;
  * shape     0 for none; then one value for each of its fields
  * </pre>
  *
- * Roles and shapes count from 1 in each epoch, and the first use of each is followed by its text.
+ * Roles and shapes count from 1 in each batch, and the first use of each is followed by its text.
  */
 final class RecordLayout {
   static final int KIND_MASK = 0x0F;

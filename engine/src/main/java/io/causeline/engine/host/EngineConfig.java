@@ -1,0 +1,34 @@
+package io.causeline.engine.host;
+
+import java.nio.LongBuffer;
+import java.util.concurrent.Executor;
+
+/** An engine's limits and resources. An engine reads them once, when it is made. */
+public final class EngineConfig {
+  /** Heap for slices that are kept decoded or indexed, and for their cells. */
+  public final long sliceBytes;
+
+  /** How far back a search may go. Older events keep an excerpt of the records around them. */
+  public long searchMicros = 120_000_000;
+
+  /** The most records that one search may visit. */
+  public int searchBudget = 400_000;
+
+  /** What one clause's reports may hold on one monitor. Further violations get a gap. */
+  public int chainEventsPerSecond = 100_000;
+
+  /** How many slices a key owner asks for ahead of the one that it needs. */
+  public int slicesAhead = 20;
+
+  public StateMemory stateMemory = LongBuffer::allocate;
+
+  /** How many tasks each half of the engine may give {@link #executor} at once. */
+  public int threads = 1;
+
+  /** It must start a task at once, however many are running. */
+  public Executor executor = Runnable::run;
+
+  public EngineConfig(long sliceBytes) {
+    this.sliceBytes = sliceBytes;
+  }
+}

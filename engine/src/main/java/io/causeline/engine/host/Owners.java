@@ -1,0 +1,15 @@
+package io.causeline.engine.host;
+
+/**
+ * Which monitor does what at one moment, by name. Monitors may disagree about it for a while, which
+ * costs time and never an answer.
+ */
+public interface Owners {
+  /** The live monitor that should link a slice. */
+  String ofSlice(long slice);
+
+  /** The monitor that should judge a partition's keys. */
+  String ofPartition(int partition);
+
+  boolean isLive(String monitor);
+}

@@ -1,0 +1,11 @@
+package io.causeline.engine.host;
+
+/**
+ * Carries the engine's messages between monitors, and from a monitor to itself. It never waits, and
+ * any thread may call it. A message may be lost or overtaken, but not changed.
+ */
+public interface Post {
+  void toSliceOwner(String monitor, byte[] message);
+
+  void toKeyOwner(String monitor, byte[] message);
+}

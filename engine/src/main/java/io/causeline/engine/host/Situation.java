@@ -1,0 +1,25 @@
+package io.causeline.engine.host;
+
+import io.causeline.report.NodeState;
+import io.causeline.report.OpenSince;
+import io.causeline.report.RuleCounts;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a monitor knows of the cluster at one moment. Times are microseconds of cluster time. A part
+ * that has not changed should be the same object as before.
+ *
+ * @param rosterTime every node that joined, and every rule that changed, by this time is here
+ * @param checkedThrough by partition, as the ledger has it
+ * @param counts by rule name, as the ledger has them
+ */
+public record Situation(
+    long now,
+    long rosterTime,
+    List<NodeState> roster,
+    RuleEdition rules,
+    List<Long> checkedThrough,
+    OpenSince openSince,
+    Map<String, RuleCounts> counts,
+    Owners owners) {}

@@ -1,0 +1,64 @@
+package io.causeline.engine.host;
+
+import io.causeline.wire.Slices;
+import java.util.List;
+
+/**
+ * The time limits that serve the promise of a report or a gap within ten seconds, in microseconds.
+ * Each step of a failure must be over before the next limit acts, so their order is asserted.
+ */
+public final class Timing {
+  public static final long PROMISE = 10_000_000;
+
+  /** The leader flags whatever is not checked by now. The rest is for storing and reading that. */
+  public static final long OVERDUE = PROMISE * 85 / 100;
+
+  /** A partition that is this late, and does not catch up, puts the time in between aside. */
+  public static final long OVERLOADED = PROMISE * 75 / 100;
+
+  /** A question that is not answered by now counts as a loss. */
+  public static final long ANSWER_AWAITED = PROMISE * 60 / 100;
+
+  /** A node that has sent nothing for this long is no longer waited for. */
+  public static final long NODE_SILENT = PROMISE / 2;
+
+  /** An agent finds another monitor, and sends again what was not confirmed, within this time. */
+  public static final long AGENT_RESENDS = PROMISE * 30 / 100;
+
+  /** A monitor that has not been heard for this long is taken for dead. */
+  public static final long MONITOR_SILENT = PROMISE * 12 / 100;
+
+  /** A request to another monitor is made again after this long. */
+  public static final long RETRY = PROMISE / 10;
+
+  /** A trigger waits this long for its event before its actor's steps are counted. */
+  public static final long STEPS_COUNTED_AFTER = 2 * Slices.MICROS;
+
+  /** A batch that states a larger error counts as lost, so that one clock cannot stall the rest. */
+  public static final long CLOCK_ERROR_MAX = PROMISE / 20;
+
+  /** A report takes in the matching events that turn up this long after it was settled. */
+  public static final long REPORT_GROWS = PROMISE;
+
+  static {
+    List<Long> limits =
+        List.of(
+            Slices.MICROS,
+            STEPS_COUNTED_AFTER,
+            CLOCK_ERROR_MAX,
+            RETRY,
+            MONITOR_SILENT,
+            AGENT_RESENDS,
+            NODE_SILENT,
+            ANSWER_AWAITED,
+            OVERLOADED,
+            OVERDUE,
+            PROMISE);
+    if (!limits.equals(limits.stream().sorted().distinct().toList())
+        || NODE_SILENT + 2 * CLOCK_ERROR_MAX + RETRY > OVERLOADED) {
+      throw new AssertionError("the time limits are out of order: " + limits);
+    }
+  }
+
+  private Timing() {}
+}
