@@ -17,6 +17,9 @@ record MemoryPlan(long heapBytes, long machineBytes) {
   private static final long BATCH_LOG_BYTES_MAX = 512 << 20;
   private static final long OTHER_HEAP_BYTES = 800 << 20;
 
+  /** What an overloaded monitor holds however short its step log: indexes, snapshots and Raft's. */
+  private static final long OTHER_HEAP_BYTES_LEAST = 128 << 20;
+
   /** Classes, compiled code, threads, sockets and the ledger's database. */
   private static final long OTHER_NATIVE_BYTES = 400 << 20;
 
@@ -31,7 +34,8 @@ record MemoryPlan(long heapBytes, long machineBytes) {
 
   /** On the heap: a share of a small one, and of a large one all that the rest can spare. */
   long stepLogBytes() {
-    return Math.max(ofHeap(0.4), ofHeap(0.75) - OTHER_HEAP_BYTES);
+    long share = Math.min(ofHeap(0.4), (heapBytes - OTHER_HEAP_BYTES_LEAST) / 2);
+    return Math.max(Math.max(ofHeap(0.1), share), ofHeap(0.75) - OTHER_HEAP_BYTES);
   }
 
   /** Off the heap. */

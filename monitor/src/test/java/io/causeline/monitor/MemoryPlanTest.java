@@ -14,6 +14,12 @@ class MemoryPlanTest {
   }
 
   @Test
+  void theSmallestHeapKeepsRoomForWhatOverloadAdds() {
+    assertThat(new MemoryPlan(GB / 4, 8 * GB).stepLogBytes()).isEqualTo(GB / 16);
+    assertThat(new MemoryPlan(GB, 8 * GB).stepLogBytes()).isEqualTo(4 * GB / 10);
+  }
+
+  @Test
   void aLargeHeapSendsStateToItsFileAndNotPastTheMachinesMemory() {
     MemoryPlan tight = new MemoryPlan(6 * GB, 8 * GB);
 

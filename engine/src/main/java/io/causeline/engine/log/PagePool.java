@@ -7,7 +7,13 @@ import java.util.Arrays;
 final class PagePool {
   private static final int SLAB_PAGES_MAX = 1 << Records.SLAB_BITS - Page.BITS;
 
+  /** A slab is never given back, so the last one must take the pool little past its budget. */
+  private static final int SLABS_IN_BUDGET = 16;
+
+  private static final int SLAB_PAGES_LEAST = 16;
+
   private final Records records;
+  private final int slabPagesMax;
   private final ArrayDeque<Page> free = new ArrayDeque<>();
   private int slabPages = 1;
   private long bytesInUse;
@@ -15,8 +21,12 @@ final class PagePool {
   @SuppressWarnings("VolatileArray") // Replaced whole, never changed in place.
   private volatile Page[][] bySlab = {{new Page(Records.NOWHERE)}};
 
-  PagePool(Records records) {
+  PagePool(Records records, long bytesMax) {
     this.records = records;
+    long pages = bytesMax / SLABS_IN_BUDGET / Page.RECORDS / Records.BYTES_EACH;
+    long bounded = Math.max(SLAB_PAGES_LEAST, Math.min(SLAB_PAGES_MAX, pages));
+    // With its header, an array of exactly a power of two would take one more region of the heap.
+    slabPagesMax = (int) Long.highestOneBit(bounded) - 1;
   }
 
   Page pageOf(int place) {
@@ -53,7 +63,7 @@ final class PagePool {
     Page[][] more = Arrays.copyOf(bySlab, bySlab.length + 1);
     more[more.length - 1] = pages;
     bySlab = more;
-    slabPages = Math.min(SLAB_PAGES_MAX, 2 * slabPages);
+    slabPages = Math.min(slabPagesMax, 2 * slabPages + 1);
   }
 
   synchronized void grew(long bytes) {
@@ -63,6 +73,12 @@ final class PagePool {
   synchronized void give(Page page) {
     bytesInUse -= page.bytes();
     free.push(page);
+  }
+
+  /** What the slabs take, whether their pages are in use or free. */
+  long slabBytes() {
+    long pages = Arrays.stream(bySlab).mapToLong(slab -> slab.length).sum();
+    return pages * Page.RECORDS * Records.BYTES_EACH;
   }
 
   synchronized long bytesInUse() {

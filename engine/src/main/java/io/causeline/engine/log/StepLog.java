@@ -26,7 +26,7 @@ public final class StepLog {
   public final Names<Role> roles = new Names<>(Role.THREAD);
   public final Names<Shape> shapes = new Names<>(Shape.builtIn("none"));
   final Records records = new Records();
-  final PagePool pool = new PagePool(records);
+  final PagePool pool;
 
   private final long bytesMax;
   private final long microsMax;
@@ -37,6 +37,7 @@ public final class StepLog {
   private long latestClock;
 
   public StepLog(long bytesMax, long microsMax) {
+    pool = new PagePool(records, bytesMax);
     this.bytesMax = bytesMax;
     this.microsMax = microsMax;
   }
