@@ -3,6 +3,7 @@ package io.causeline.agent;
 import io.causeline.agent.hooks.AllHooks;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.weave.Weaver;
+import io.causeline.recorder.Modules;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.Sender;
 import java.io.IOException;
@@ -25,6 +26,7 @@ public final class Installer {
       Node.warn("the agent is attached twice; only the first -javaagent argument counts");
       return;
     }
+    Modules.openWith(instrumentation);
     Sender sender = Sender.start();
     open(sender, options);
     installed = true;

@@ -11,13 +11,18 @@ import picocli.CommandLine.Parameters;
 @Command(name = "apply", description = "Install a rule file in place of the cluster's present one.")
 final class RulesApplyCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
+  @Mixin ClasspathOption classpath;
 
   @Parameters(paramLabel = "FILE", description = "The rule file. A bad one changes nothing.")
   Path file;
 
   @Override
   public Integer call() throws IOException, RuleException {
-    CheckedRules.read(file).install(cluster.client());
+    CheckedRules rules = CheckedRules.read(file);
+    classpath
+        .check(file, rules.text())
+        .forEach(doubt -> System.err.println("warning: " + Text.safe(doubt.toString())));
+    rules.install(cluster.client());
     return Exit.OK;
   }
 }

@@ -1,6 +1,5 @@
 package io.causeline.cli;
 
-import io.causeline.rules.ClasspathCheck;
 import io.causeline.rules.Explanation;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
@@ -8,8 +7,8 @@ import io.causeline.rules.RuleSet;
 import io.causeline.rules.SourceText;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -23,21 +22,13 @@ final class RulesCheckCommand implements Callable<Integer> {
       description = "Show what agents capture, how clauses are keyed, and when state is dropped.")
   boolean explain;
 
-  @Option(
-      names = {"--classpath", "-cp"},
-      paramLabel = "PATH",
-      description = "Check classes and fields against the application's jars and folders.")
-  @Nullable String classpath;
+  @Mixin ClasspathOption classpath;
 
   @Override
   public Integer call() throws RuleException {
     String text = SourceText.read(file);
     RuleSet rules = RuleCompiler.compile(file.toString(), text);
-    if (classpath != null) {
-      for (RuleException.Problem doubt : ClasspathCheck.check(file.toString(), text, classpath)) {
-        Out.line("warning: " + doubt);
-      }
-    }
+    classpath.check(file, text).forEach(doubt -> Out.line("warning: " + doubt));
     if (explain) {
       Explanation.plan(rules).forEach(Out::line);
       Out.line("");

@@ -23,6 +23,7 @@ class RuleCommandsTest {
           rules check $D/a.rules --explain            | 0 | ''
           rules check $D/typo.rules                   | 2 | typo.rules:1:1: unexpected 'rul'
           rules check $D/a.rules --classpath target/classes | 2 | a.rules:1:23: no class is named 'Ping'
+          rules apply $D/a.rules --classpath target/classes --dir $D | 2 | no class is named 'Ping'
           rules test $D/a.rules                       | 0 | ''
           rules test $D/a.tests                       | 0 | ''
           rules test $D/a.rules $D/wrong.tests        | 1 | ''

@@ -186,9 +186,12 @@ final class Catalog {
     return new Reading(role, isWatched, shape, fields, hashed);
   }
 
-  /** An enum constant with a body has a class of its own, which has no name. */
+  /** Enum constants and specialized classes have classes of their own, which no source names. */
   private static String nameOf(Class<?> type) {
     Class<?> parent = type.getSuperclass();
-    return TypeNames.simpleName((parent != null && parent.isEnum() ? parent : type).getName());
+    boolean made =
+        parent != null
+            && (parent.isEnum() || Constants.isEnumCase(type) || type.getName().endsWith("$sp"));
+    return TypeNames.simpleName((made && parent != null ? parent : type).getName());
   }
 }

@@ -1,6 +1,8 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.FieldNames;
 import io.causeline.wire.Values;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one field, such as {@code order.customer.id()}, from messages of one class. */
 final class FieldPath {
@@ -10,10 +12,12 @@ final class FieldPath {
   /** The later parts are looked up in the class that each value turns out to have. */
   private final ClassTable<Member>[] later;
 
+  private final Contents contents = new Contents();
+
   @SuppressWarnings("unchecked")
   FieldPath(Class<?> messageClass, String path) {
     parts = path.split("\\.");
-    first = Member.find(messageClass, parts[0]);
+    first = Members.find(messageClass, parts[0]);
     later = (ClassTable<Member>[]) new ClassTable<?>[parts.length];
     for (int part = 1; part < parts.length; part++) {
       later[part] = new ClassTable<>();
@@ -34,16 +38,49 @@ final class FieldPath {
           into.putObject(slot, Values.UNREADABLE);
           return;
         }
+        owner = holder(part, owner);
+        if (owner == null) {
+          into.putObject(slot, null);
+          return;
+        }
         member = member(part, owner.getClass());
       }
-      member.read(owner, into, slot);
+      if (member.isPrimitive()) {
+        member.readPrimitive(owner, into, slot);
+      } else {
+        into.putObject(slot, contents.plain(member.object(owner)));
+      }
     } catch (Throwable thrownByTheApplication) {
       into.putObject(slot, Values.UNREADABLE);
     }
   }
 
+  /** A part that a wrapper lacks is its content's. Null if the wrapper is empty. */
+  private @Nullable Object holder(int part, Object value) throws Throwable {
+    Object holder = value;
+    for (int depth = 0; depth < Contents.DEPTH_MAX && holder != null; depth++) {
+      if (member(part, holder.getClass()) != Member.ABSENT) {
+        break;
+      }
+      Member content = contents.contentOf(holder.getClass());
+      if (content == Member.ABSENT) {
+        break;
+      }
+      holder = content.object(holder);
+    }
+    return holder;
+  }
+
   private Member member(int part, Class<?> type) {
     Member known = later[part].get(type);
-    return known != null ? known : later[part].put(type, Member.find(type, parts[part]));
+    return known != null ? known : later[part].put(type, find(type, parts[part]));
+  }
+
+  private Member find(Class<?> type, String part) {
+    boolean erased =
+        part.equals(FieldNames.CONTENT)
+            && Modules.isJdk(type)
+            && contents.contentOf(type) == Member.ABSENT;
+    return erased ? Member.SELF : Members.find(type, part);
   }
 }

@@ -6,9 +6,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
-import java.lang.reflect.Modifier;
-import java.util.Locale;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One part of a field's path, {@code name} or {@code name()}, as found in one class. */
@@ -16,7 +13,11 @@ abstract class Member {
   /** What a class that lacks the name has. */
   static final Member ABSENT = new Unreadable();
 
-  private static final Pattern UNDERSCORE_AND_LETTER = Pattern.compile("_(.)");
+  /** What a class has whose field cannot be reached. */
+  static final Member UNREADABLE = new Unreadable();
+
+  /** The owner itself. */
+  static final Member SELF = new Self();
 
   /** The {@link ValueSlots} tag of what this member holds. */
   private final byte tag;
@@ -40,82 +41,26 @@ abstract class Member {
     throw new IllegalStateException("not a boolean");
   }
 
-  final void read(Object owner, ValueSlots into, int slot) throws Throwable {
+  final boolean isPrimitive() {
+    return tag != ValueSlots.OBJECT;
+  }
+
+  final void readPrimitive(Object owner, ValueSlots into, int slot) throws Throwable {
     switch (tag) {
       case ValueSlots.WHOLE, ValueSlots.CHAR -> into.putPrimitive(slot, tag, whole(owner));
       case ValueSlots.DOUBLE, ValueSlots.FLOAT ->
           into.putPrimitive(slot, tag, Double.doubleToRawLongBits(real(owner)));
-      case ValueSlots.BOOLEAN -> into.putPrimitive(slot, tag, truth(owner) ? 1 : 0);
-      default -> into.putObject(slot, object(owner));
+      default -> into.putPrimitive(slot, tag, truth(owner) ? 1 : 0);
     }
   }
 
-  static Member find(Class<?> type, String part) {
-    try {
-      if (part.endsWith("()")) {
-        return method(type, part.substring(0, part.length() - 2));
-      }
-      Member field = field(type, part);
-      if (field != null) {
-        return field;
-      }
-      return part.equals("name") && Enum.class.isAssignableFrom(type)
-          ? new EnumName()
-          : protobufField(type, part);
-    } catch (ReflectiveOperationException | RuntimeException | LinkageError closedOrBroken) {
-      return new Unreadable();
-    }
+  static Member of(Field field) {
+    Modules.open(field.getDeclaringClass());
+    return field.trySetAccessible() ? new OfField(field) : UNREADABLE;
   }
 
-  private static @Nullable Member field(Class<?> type, String name) {
-    for (Class<?> at = type; at != null && at != Enum.class; at = at.getSuperclass()) {
-      for (Field field : at.getDeclaredFields()) {
-        // Scala prefixes a private field that an inner class uses with its owner's name.
-        boolean named = field.getName().equals(name) || field.getName().endsWith("$$" + name);
-        // A Scala object keeps its values in static fields.
-        if (named && (!Modifier.isStatic(field.getModifiers()) || at.getName().endsWith("$"))) {
-          field.setAccessible(true);
-          return new OfField(field);
-        }
-      }
-    }
-    return null;
-  }
-
-  /**
-   * Protobuf stores {@code ship_id} as {@code shipId_}: text sometimes as bytes, an enum as its
-   * number, an unset message as null. Only its generated getter gives the value that users mean.
-   */
-  private static Member protobufField(Class<?> type, String name) throws IllegalAccessException {
-    String camel = UNDERSCORE_AND_LETTER.matcher(name).replaceAll(at -> capital(at.group(1)));
-    Member stored = field(type, camel + "_");
-    if (stored == null) {
-      return ABSENT;
-    }
-    Class<?> parent = type.getSuperclass();
-    boolean generated = parent != null && parent.getName().contains(".protobuf");
-    return generated ? method(type, "get" + capital(camel)) : stored;
-  }
-
-  private static String capital(String word) {
-    return word.substring(0, 1).toUpperCase(Locale.ROOT) + word.substring(1);
-  }
-
-  /** Tries every supertype, since a class that is closed may have an interface that is open. */
-  private static Member method(Class<?> type, String name) throws IllegalAccessException {
-    for (Class<?> at : Supertypes.of(type)) {
-      for (Method method : at.getDeclaredMethods()) {
-        if (method.getName().equals(name)
-            && method.getParameterCount() == 0
-            && method.getReturnType() != void.class
-            && !method.isBridge()
-            && !Modifier.isStatic(method.getModifiers())
-            && method.trySetAccessible()) {
-          return new OfMethod(method);
-        }
-      }
-    }
-    return ABSENT;
+  static Member of(Method method) throws IllegalAccessException {
+    return new OfMethod(method);
   }
 
   private static byte tagOf(Class<?> type) {
@@ -162,6 +107,7 @@ abstract class Member {
 
   private static final class OfMethod extends Member {
     private final MethodHandle handle;
+    private final MethodHandle boxing;
 
     OfMethod(Method method) throws IllegalAccessException {
       super(method.getReturnType());
@@ -172,15 +118,14 @@ abstract class Member {
             case ValueSlots.BOOLEAN -> boolean.class;
             default -> Object.class;
           };
-      handle =
-          MethodHandles.lookup()
-              .unreflect(method)
-              .asType(MethodType.methodType(widened, Object.class));
+      MethodHandle direct = MethodHandles.lookup().unreflect(method);
+      handle = direct.asType(MethodType.methodType(widened, Object.class));
+      boxing = direct.asType(MethodType.methodType(Object.class, Object.class));
     }
 
     @Override
     @Nullable Object object(Object owner) throws Throwable {
-      return (Object) handle.invokeExact(owner);
+      return (Object) boxing.invokeExact(owner);
     }
 
     @Override
@@ -199,14 +144,21 @@ abstract class Member {
     }
   }
 
-  private static final class EnumName extends Member {
-    EnumName() {
-      super(String.class);
+  /** A member whose value has to be worked out from what is stored. */
+  abstract static class Derived extends Member {
+    Derived() {
+      super(Object.class);
+    }
+  }
+
+  private static final class Self extends Member {
+    Self() {
+      super(Object.class);
     }
 
     @Override
     Object object(Object owner) {
-      return ((Enum<?>) owner).name();
+      return owner;
     }
   }
 

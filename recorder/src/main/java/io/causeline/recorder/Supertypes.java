@@ -25,6 +25,16 @@ final class Supertypes {
     return false;
   }
 
+  /** Libraries are known by name, since the agent cannot see the application's copy of them. */
+  static @Nullable Class<?> named(Class<?> type, String binaryName) {
+    for (Class<?> ancestor : of(type)) {
+      if (ancestor.getName().equals(binaryName)) {
+        return ancestor;
+      }
+    }
+    return null;
+  }
+
   private static void collect(@Nullable Class<?> type, Set<Class<?>> found) {
     if (type != null && found.add(type)) {
       collect(type.getSuperclass(), found);

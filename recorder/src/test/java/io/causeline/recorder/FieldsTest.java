@@ -7,7 +7,10 @@ import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Values;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +64,31 @@ class FieldsTest {
   }
 
   @Test
+  void aWholeNumberOfAnySizeEqualsItsOwnText() {
+    KeyedHash hash = new KeyedHash(new byte[] {1});
+    for (String digits :
+        List.of(
+            "-9223372036854775808",
+            "9223372036854775808",
+            "1" + "0".repeat(20),
+            "7".repeat(300),
+            "1" + "0".repeat(300))) {
+      BigInteger number = new BigInteger(digits);
+      assertThat(read(new Order(digits, Optional.empty(), List.of()), "customer"))
+          .containsExactly(Values.normalize(number));
+      assertThat(hash.of(digits)).isEqualTo(hash.of(number));
+    }
+    assertThat(Values.normalize("018446744073709551615")).isEqualTo("018446744073709551615");
+  }
+
+  @Test
+  void aLongNumericIdKeepsTheCodeOfItsText() {
+    String id = "18446744073709551610";
+    assertThat(Keys.code(Values.normalize(id))).isEqualTo(Keys.code(id));
+    assertThat(Values.normalize(id)).hasToString(id);
+  }
+
+  @Test
   void readsInheritedPrivateFieldsAndOnlyTheMethodsNamed() {
     assertThat(read(new Derived(), "id total() total broken() shipment_id shipmentId"))
         .containsExactly(42L, 7L, UNREADABLE, UNREADABLE, 9L, 9L);
@@ -70,7 +98,7 @@ class FieldsTest {
   void followsAPathThroughWhateverClassesItFinds() {
     Order order = new Order(new Customer("a@b"), Optional.of("x"), List.of("p", "q"));
     assertThat(read(order, "customer.email customer.phone customer note note.get() items.size()"))
-        .containsExactly("a@b", UNREADABLE, UNREADABLE, UNREADABLE, "x", 2L);
+        .containsExactly("a@b", UNREADABLE, UNREADABLE, "x", "x", 2L);
     assertThat(read(new Order(null, Optional.empty(), List.of()), "customer customer.email"))
         .containsExactly(null, UNREADABLE);
   }

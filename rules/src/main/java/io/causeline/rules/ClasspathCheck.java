@@ -1,31 +1,52 @@
 package io.causeline.rules;
 
 import io.causeline.rules.RuleException.Problem;
+import io.causeline.rules.classes.ClassIndex;
+import io.causeline.rules.classes.Fields;
+import io.causeline.rules.classes.Fields.Reach;
+import io.causeline.rules.classes.Holds;
+import io.causeline.rules.classes.Kinds;
+import io.causeline.rules.classes.MessageTypes;
 import io.causeline.rules.syntax.RulesParser;
 import io.causeline.rules.syntax.RulesParser.ActorContext;
+import io.causeline.rules.syntax.RulesParser.FieldContext;
 import io.causeline.rules.syntax.RulesParser.FieldPathContext;
 import io.causeline.rules.syntax.RulesParser.FileContext;
 import io.causeline.rules.syntax.RulesParser.KindDeclarationContext;
 import io.causeline.rules.syntax.RulesParser.MessageContext;
+import io.causeline.rules.syntax.RulesParser.NegatedContext;
+import io.causeline.rules.syntax.RulesParser.PatternContext;
+import io.causeline.rules.syntax.RulesParser.RuleBlockContext;
+import io.causeline.rules.syntax.RulesParser.SumContext;
 import io.causeline.wire.TypeNames;
 import io.github.classgraph.ClassInfo;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 
-/** Checks the classes and fields that a rule file names against the application's own classes. */
+/**
+ * Checks a rule file against the application's own classes. It refuses a pattern that could never
+ * match, because such a pattern makes every negated clause hold and every other one fail.
+ */
 public final class ClasspathCheck {
   private final Source source;
   private final ClassIndex classes;
+  private final Fields fields;
+  private final MessageTypes messages;
   private final List<Problem> warnings = new ArrayList<>();
 
   private ClasspathCheck(Source source, ClassIndex classes) {
     this.source = source;
     this.classes = classes;
+    fields = new Fields(classes);
+    messages = new MessageTypes(classes);
   }
 
   /**
@@ -35,20 +56,24 @@ public final class ClasspathCheck {
    */
   public static List<Problem> check(String fileName, String text, String classpath)
       throws RuleException {
-    Source source = new Source(fileName, text);
-    FileContext file = source.parse();
     try (ClassIndex classes = new ClassIndex(classpath)) {
       if (classes.simpleNames().isEmpty()) {
         throw new RuleException(fileName, 1, 1, "there are no classes in " + classpath);
       }
-      ClasspathCheck check = new ClasspathCheck(source, classes);
-      check.kinds(file);
-      for (ParseTree message : Trees.findAllRuleNodes(file, RulesParser.RULE_message)) {
-        check.message((MessageContext) message);
-      }
-      source.failOnProblems();
-      return check.warnings;
+      return check(fileName, text, classes);
     }
+  }
+
+  static List<Problem> check(String fileName, String text, ClassIndex classes)
+      throws RuleException {
+    Source source = new Source(fileName, text);
+    FileContext file = source.parse();
+    ClasspathCheck check = new ClasspathCheck(source, classes);
+    check.kinds(file);
+    file.show().forEach(show -> show.fieldPath().forEach(check::shown));
+    file.ruleBlock().forEach(check::rule);
+    source.failOnProblems();
+    return check.warnings;
   }
 
   private void kinds(FileContext file) {
@@ -60,42 +85,131 @@ public final class ClasspathCheck {
         requireClass(declaration, PatternCompiler.typeName(Literals.text(written)));
       }
     }
+    Kinds kinds = new Kinds(classes);
     for (ParseTree node : Trees.findAllRuleNodes(file, RulesParser.RULE_actor)) {
       ActorContext actor = (ActorContext) node;
-      String kind = actor.kind() == null ? null : Literals.text(actor.kind().getText());
-      if (kind != null && seen.add(kind) && !classes.simpleNames().contains(kind)) {
-        String hint = Spelling.hint(kind, classes.simpleNames());
-        warn(actor, "no class is named '" + kind + "', so it must be an entity type" + hint);
+      if (actor.kind() == null || !seen.add(actor.kind().getText())) {
+        continue;
+      }
+      String kind = Literals.text(actor.kind().getText());
+      boolean quoted = actor.kind().STRING() != null;
+      Optional<String> obstacle =
+          quoted && seen.contains(kind) ? Optional.empty() : kinds.obstacle(kind);
+      if (obstacle.isPresent()) {
+        boolean unknown = !classes.simpleNames().contains(kind);
+        String cause = obstacle.get() + (unknown ? Spelling.hint(kind, kinds.candidates()) : "");
+        if (quoted) {
+          warn(actor, cause);
+        } else {
+          source.problem(actor, cause + " (if it is an entity type made at run time, quote it)");
+        }
       }
     }
   }
 
-  private void message(MessageContext message) {
-    String type = PatternCompiler.typeName(message.type().getText());
-    requireClass(message, type);
-    List<ClassInfo> instances = classes.instancesOf(type);
-    if (!instances.isEmpty()) {
-      message.field().forEach(field -> field(field.fieldPath(), instances));
+  private void shown(FieldPathContext field) {
+    Reach reach = fields.readAnywhere(parts(field));
+    if (reach.holds() == null) {
+      source.problem(field, reach.obstacle());
     }
   }
 
-  private void field(FieldPathContext field, List<ClassInfo> instances) {
-    List<String> path = field.segment().stream().map(ParseTree::getText).toList();
-    List<ClassInfo> lacking =
-        instances.stream().filter(type -> classes.obstacle(type, path).isPresent()).toList();
-    if (lacking.isEmpty()) {
-      return;
+  /** What the variables of {@code when} hold is known to the clauses too. */
+  private void rule(RuleBlockContext rule) {
+    Map<String, Holds> ofTrigger = new HashMap<>();
+    for (ParseTree pattern : Trees.findAllRuleNodes(rule.when(), RulesParser.RULE_pattern)) {
+      pattern((PatternContext) pattern, Map.of())
+          .forEach((variable, holds) -> ofTrigger.merge(variable, holds, Holds::or));
     }
-    String cause = classes.obstacle(lacking.get(0), path).orElseThrow();
-    if (lacking.size() == instances.size()) {
-      source.problem(field, cause);
-    } else {
-      warn(field, lacking.get(0).getName() + " matches too, and would be unchecked: " + cause);
+    for (ParseTree part : rule.children) {
+      if (part != rule.when()) {
+        Trees.findAllRuleNodes(part, RulesParser.RULE_pattern)
+            .forEach(pattern -> pattern((PatternContext) pattern, ofTrigger));
+      }
     }
+  }
+
+  private Map<String, Holds> pattern(PatternContext pattern, Map<String, Holds> earlier) {
+    Map<String, Holds> variables = new HashMap<>(earlier);
+    if (pattern.message() != null) {
+      List<ClassInfo> instances = instances(pattern.message());
+      for (FieldContext field : pattern.message().field()) {
+        Holds holds = field(field.fieldPath(), instances).holds();
+        if (holds != null && field.term().name() != null) {
+          variables.put(field.term().getText(), holds);
+        } else if (holds != null) {
+          literal(field.term(), field.fieldPath().getText(), holds);
+        }
+      }
+    }
+    for (ParseTree node : Trees.findAllRuleNodes(pattern, RulesParser.RULE_negated)) {
+      NegatedContext test = (NegatedContext) node;
+      if (test.operator != null && test.operator.getText().matches("[=!]=")) {
+        comparison(test.sum(0), test.sum(1), variables);
+        comparison(test.sum(1), test.sum(0), variables);
+      }
+    }
+    return variables;
+  }
+
+  private void comparison(SumContext variable, SumContext other, Map<String, Holds> variables) {
+    Holds holds = variables.get(variable.getText());
+    if (holds != null
+        && other.getStart() == other.getStop()
+        && other.product(0).signed(0).literal() != null) {
+      literal(other, variable.getText(), holds);
+    }
+  }
+
+  private void literal(ParserRuleContext literal, String holder, Holds holds) {
+    String written = literal.getText();
+    if (!holds.admits().test(Literals.value(written))) {
+      String hint = Spelling.hint(Literals.text(written), holds.constants());
+      source.problem(
+          literal, "'" + holder + "' never equals " + written + ": it is " + holds.what() + hint);
+    }
+  }
+
+  private List<ClassInfo> instances(MessageContext message) {
+    String type = PatternCompiler.typeName(message.type().getText());
+    requireClass(message, type);
+    boolean ofJdk = ClassIndex.inJdk("java.lang." + type) != null && messages.isNotOwn(type);
+    List<ClassInfo> instances = ofJdk ? List.of() : classes.instancesOf(type);
+    if (!instances.isEmpty()) {
+      messages.obstacle(type).ifPresent(cause -> source.problem(message, cause));
+      if (messages.isInternal(type)) {
+        String found = PatternCompiler.typeName(instances.get(0).getName());
+        warn(message, "'" + type + "' is no class of the application's; it matches " + found);
+      }
+    }
+    return instances;
+  }
+
+  private Reach field(FieldPathContext field, List<ClassInfo> instances) {
+    List<Reach> reaches = instances.stream().map(type -> fields.read(type, parts(field))).toList();
+    Reach any = Reach.ofAny(reaches);
+    if (any.holds() == null) {
+      source.problem(field, any.obstacle());
+      return any;
+    }
+    for (int i = 0; i < reaches.size(); i++) {
+      if (reaches.get(i).holds() == null) {
+        String cause = " matches too, and would be unchecked: " + reaches.get(i).obstacle();
+        warn(field, instances.get(i).getName() + cause);
+        break;
+      }
+    }
+    return any;
+  }
+
+  private static List<String> parts(FieldPathContext field) {
+    return field.segment().stream().map(ParseTree::getText).toList();
   }
 
   private void requireClass(ParserRuleContext at, String type) {
-    if (classes.named(type).isEmpty() && !inJavaLang(type)) {
+    // Classic actors send plain strings and numbers, and Object names every message.
+    boolean inJdk = ClassIndex.inJdk(type.contains(".") ? type : "java.lang." + type) != null;
+    if (classes.named(type).isEmpty() && !inJdk) {
       String simple = TypeNames.simpleName(type);
       List<ClassInfo> elsewhere = classes.named(simple);
       String hint =
@@ -104,12 +218,6 @@ public final class ClasspathCheck {
               : "; did you mean '" + PatternCompiler.typeName(elsewhere.get(0).getName()) + "'?";
       source.problem(at, "no class is named '" + type + "'" + hint);
     }
-  }
-
-  /** Classic actors send plain strings and numbers, and {@code Object} names every message. */
-  private static boolean inJavaLang(String type) {
-    String name = type.contains(".") ? type : "java.lang." + type;
-    return Class.forName(Object.class.getModule(), name) != null;
   }
 
   private void warn(ParserRuleContext at, String cause) {

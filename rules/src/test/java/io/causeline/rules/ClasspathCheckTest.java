@@ -29,7 +29,8 @@ class ClasspathCheckTest {
   static final class Dock {}
 
   private static List<RuleException.Problem> check(String pattern) throws RuleException {
-    String text = "rule r {\nwhen " + pattern + " must be preceded by any starts }";
+    String text =
+        "actor Dock = class Dock rule r {\nwhen " + pattern + " must be preceded by any starts }";
     return ClasspathCheck.check("test.rules", text, "target/test-classes");
   }
 
@@ -68,7 +69,7 @@ class ClasspathCheckTest {
 
   @Test
   void warnsOfWhatOnlyARunCanSettle() throws RuleException {
-    assertThat(check("Dok sends Command(reason: r)"))
+    assertThat(check("\"Dok\" sends Command(reason: r)"))
         .extracting(RuleException.Problem::cause)
         .satisfiesExactly(
             kind -> assertThat(kind).contains("entity type", "did you mean 'Dock'?"),

@@ -25,7 +25,7 @@ public final class Keys {
       return UNREADABLE;
     }
     String text = String.valueOf(value);
-    long hash = value instanceof String ? 1 : 2;
+    long hash = value instanceof String || Values.isDigits(value) ? 1 : 2;
     for (int i = 0; i < text.length(); i++) {
       hash = (Long.rotateLeft(hash, 23) ^ text.charAt(i)) * 0x9E3779B97F4A7C15L + i;
     }

@@ -2,6 +2,9 @@ package io.causeline.wire;
 
 /** Says which classes a type name in a rule stands for. */
 public final class TypeNames {
+  /** How Scala spells a failed reply, which has no class of its own. */
+  public static final String FAILED_REPLY = "StatusReply.Error";
+
   private TypeNames() {}
 
   /**
@@ -10,7 +13,15 @@ public final class TypeNames {
    */
   public static boolean matches(String written, String binaryName) {
     String dotted = dotted(binaryName);
+    if (isFailedReply(binaryName) && written.endsWith(FAILED_REPLY)) {
+      dotted += ".Error";
+    }
     return dotted.equals(written) || dotted.endsWith("." + written);
+  }
+
+  /** A successful {@code StatusReply} is unwrapped, so one that rules see has failed. */
+  public static boolean isFailedReply(String binaryName) {
+    return binaryName.endsWith(".pattern.StatusReply");
   }
 
   public static String simpleName(String binaryName) {

@@ -2,12 +2,16 @@ package io.causeline.wire;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Field values and actor ids in their normal form, in which equal values are {@code equals}: Long,
- * BigDecimal (never a long), String (never a long's digits), Boolean, null or {@link #UNREADABLE}.
+ * BigDecimal (never a long), String (never a whole number's digits), Boolean, null or {@link
+ * #UNREADABLE}.
  */
 public final class Values {
   /** A field that is absent, threw, or holds something that is no plain value. */
@@ -17,6 +21,7 @@ public final class Values {
   public static final int TEXT_MAX = 256;
 
   private static final int DIGITS_MAX = 400;
+  private static final int DIGITS_OF_ANY_LONG = 18;
   private static final int NULL = 1;
   private static final int FALSE = 3;
   private static final int TRUE = 5;
@@ -48,10 +53,19 @@ public final class Values {
       return ofDecimal((BigDecimal) raw);
     } else if (raw.getClass() == BigInteger.class) {
       return ofDecimal(new BigDecimal((BigInteger) raw));
-    } else if (raw instanceof Character || raw instanceof UUID) {
+    } else if (raw instanceof Character || raw instanceof UUID || raw instanceof LocalDate) {
       return ofText(raw.toString());
+    } else if (raw instanceof Instant time) {
+      return ofMillis(time.getEpochSecond(), time.getNano());
+    } else if (raw instanceof Duration length) {
+      return ofMillis(length.getSeconds(), length.getNano());
     }
     return UNREADABLE;
+  }
+
+  /** Times are milliseconds, as most numeric timestamps are, so that the two join and compare. */
+  private static Object ofMillis(long seconds, int nanos) {
+    return ofDecimal(BigDecimal.valueOf(seconds, -3).add(BigDecimal.valueOf(nanos, 6)));
   }
 
   private static Object ofDecimal(BigDecimal raw) {
@@ -59,31 +73,44 @@ public final class Values {
       return UNREADABLE;
     }
     BigDecimal number = raw.stripTrailingZeros();
-    if (number.scale() <= 0 && number.toBigInteger().bitLength() < Long.SIZE) {
-      return number.longValue();
+    if (number.scale() > 0 || number.precision() - number.scale() > TEXT_MAX) {
+      return number;
     }
-    return number;
+    BigInteger whole = number.toBigInteger();
+    return whole.bitLength() < Long.SIZE ? (Object) whole.longValue() : new BigDecimal(whole);
+  }
+
+  /**
+   * Whether this is a whole number beyond 64 bits that is spelt out in full. Such a number is sent
+   * and hashed as its digits, because it is most often an id that the application keeps as text.
+   */
+  static boolean isDigits(@Nullable Object value) {
+    return value instanceof BigDecimal number && number.scale() == 0;
   }
 
   private static Object ofText(String text) {
-    if (text.length() > TEXT_MAX) {
+    Object value = numberOrText(text);
+    if (value instanceof String && text.length() > TEXT_MAX) {
       int end = text.offsetByCodePoints(0, TEXT_MAX / 4);
       return text.substring(0, end) + "…" + Long.toHexString(Keys.code(text));
     }
-    if (looksWhole(text)) {
-      try {
-        return Long.parseLong(text);
-      } catch (NumberFormatException tooLarge) {
-        return text;
-      }
+    return value;
+  }
+
+  private static Object numberOrText(String text) {
+    if (!looksWhole(text)) {
+      return text;
+    } else if (text.length() <= DIGITS_OF_ANY_LONG) {
+      return Long.parseLong(text);
     }
-    return text;
+    Object number = ofDecimal(new BigDecimal(text).stripTrailingZeros());
+    return number == UNREADABLE ? text : number;
   }
 
   /** "007" and "+7" stay text: they are not the way that the number is written. */
   private static boolean looksWhole(String text) {
     int first = text.startsWith("-") ? 1 : 0;
-    if (text.length() == first || text.length() - first > 19) {
+    if (text.length() == first || text.length() - first > 2 * DIGITS_MAX) {
       return false;
     }
     for (int i = first; i < text.length(); i++) {
@@ -110,8 +137,8 @@ public final class Values {
       out.varint(NULL);
     } else if (value instanceof Long whole) {
       write(out, whole.longValue());
-    } else if (value instanceof String text) {
-      out.varint(TEXT).text(text);
+    } else if (value instanceof String || isDigits(value)) {
+      out.varint(TEXT).text(value.toString());
     } else if (value instanceof Boolean truth) {
       out.varint(truth ? TRUE : FALSE);
     } else if (value instanceof BigDecimal number) {
@@ -132,7 +159,7 @@ public final class Values {
       case TRUE -> true;
       case WIDE -> in.int64();
       case DECIMAL -> decimal(in.text());
-      case TEXT -> in.text();
+      case TEXT -> numberOrText(in.text());
       default -> UNREADABLE;
     };
   }

@@ -1,0 +1,188 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.FieldNames;
+import io.causeline.wire.Values;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the fields of generated protobuf messages as their schema means them. Java's generator
+ * stores text sometimes as bytes, an enum as its number and an unset message as null, so its
+ * getters are called. Only the schema says which numbers are unsigned, and what is in a oneof.
+ */
+final class ProtobufFields {
+  private static final List<String> UNSIGNED = List.of("UINT32", "UINT64", "FIXED32", "FIXED64");
+
+  private ProtobufFields() {}
+
+  /** {@link Member#ABSENT} unless the class is generated and has this field. */
+  static Member find(Class<?> type, String name) throws ReflectiveOperationException {
+    Class<?> parent = type.getSuperclass();
+    boolean scala = Supertypes.named(type, "scalapb.GeneratedMessage") != null;
+    boolean java = parent != null && parent.getName().matches(".*\\.protobuf.*\\.Generated\\w+");
+    if (name.endsWith("_") || !(scala || java)) {
+      return Member.ABSENT;
+    }
+    Object field = parent != null && parent.getName().endsWith("Lite") ? null : schema(type, name);
+    if (field == null) {
+      // The lite runtime has no schema, so a negative number there may be an unsigned one.
+      boolean has = java && stored(type, name) != Member.ABSENT;
+      Member getter = has ? getter(type, name) : Member.ABSENT;
+      return getter == Member.ABSENT ? getter : new Unsigned(getter, false);
+    }
+    Member member = scala ? ofScala(type, field) : ofJava(type, field);
+    boolean unsigned = UNSIGNED.contains(call(field, "getType").toString());
+    return unsigned && member != Member.ABSENT ? new Unsigned(member, true) : member;
+  }
+
+  /** The field {@code shipId_}, for the name {@code ship_id} or {@code shipId}. */
+  static Member stored(Class<?> type, String name) {
+    return field(type, name, "_");
+  }
+
+  private static @Nullable Object schema(Class<?> type, String name)
+      throws ReflectiveOperationException {
+    Class<?> companion = Members.companion(type);
+    Modules.open(type);
+    Object message =
+        companion == null
+            ? type.getMethod("getDescriptor").invoke(null)
+            : call(companion.getField("MODULE$").get(null), "javaDescriptor");
+    for (Object field : (List<?>) call(message, "getFields")) {
+      if (FieldNames.loosely(nameOf(field)).equals(FieldNames.loosely(name))) {
+        return field;
+      }
+    }
+    return null;
+  }
+
+  private static Member ofJava(Class<?> type, Object field) throws ReflectiveOperationException {
+    Member getter = getter(type, nameOf(field));
+    Object oneof = oneofOf(field);
+    Member chosen = oneof == null ? Member.ABSENT : stored(type, nameOf(oneof) + "Case");
+    return chosen == Member.ABSENT
+        ? getter
+        : new JavaChoice(chosen, call(field, "getNumber"), getter);
+  }
+
+  private static Member ofScala(Class<?> type, Object field) throws ReflectiveOperationException {
+    Member own = field(type, nameOf(field), "");
+    Object oneof = oneofOf(field);
+    return own != Member.ABSENT || oneof == null
+        ? own
+        : new ScalaChoice(field(type, nameOf(oneof), ""), call(field, "getNumber"));
+  }
+
+  private static Member field(Class<?> type, String name, String ending) {
+    for (Class<?> at = type; at != null && !Modules.isJdk(at); at = at.getSuperclass()) {
+      for (Field field : at.getDeclaredFields()) {
+        if (field.getName().endsWith(ending)
+            && !Modifier.isStatic(field.getModifiers())
+            && FieldNames.loosely(field.getName()).equals(FieldNames.loosely(name))) {
+          return Member.of(field);
+        }
+      }
+    }
+    return Member.ABSENT;
+  }
+
+  private static Member getter(Class<?> type, String name) throws IllegalAccessException {
+    for (Method method : type.getDeclaredMethods()) {
+      if (FieldNames.loosely(method.getName()).equals(FieldNames.loosely("get" + name))) {
+        return Members.method(type, method.getName());
+      }
+    }
+    return Member.ABSENT;
+  }
+
+  private static @Nullable Object oneofOf(Object field) throws ReflectiveOperationException {
+    return field.getClass().getMethod("getContainingOneof").invoke(field);
+  }
+
+  private static String nameOf(Object descriptor) throws ReflectiveOperationException {
+    return (String) call(descriptor, "getName");
+  }
+
+  private static Object call(Object target, String method) throws ReflectiveOperationException {
+    return Objects.requireNonNull(target.getClass().getMethod(method).invoke(target));
+  }
+
+  /** The getter of a oneof's member that is not the chosen one would give a default. */
+  private static final class JavaChoice extends Member.Derived {
+    private final Member chosen;
+    private final Object number;
+    private final Member getter;
+
+    JavaChoice(Member chosen, Object number, Member getter) {
+      this.chosen = chosen;
+      this.number = number;
+      this.getter = getter;
+    }
+
+    @Override
+    @Nullable Object object(Object owner) throws Throwable {
+      return number.equals(chosen.object(owner)) ? getter.object(owner) : Optional.empty();
+    }
+  }
+
+  /** ScalaPB keeps a oneof in one field, as a generated case that has a number and a value. */
+  private static final class ScalaChoice extends Member.Derived {
+    private record Case(Member number, Member value) {}
+
+    private final Member oneof;
+    private final Object number;
+    private final ClassTable<Case> cases = new ClassTable<>();
+
+    ScalaChoice(Member oneof, Object number) {
+      this.oneof = oneof;
+      this.number = number;
+    }
+
+    @Override
+    @Nullable Object object(Object owner) throws Throwable {
+      Object chosen = Objects.requireNonNull(oneof.object(owner));
+      Class<?> type = chosen.getClass();
+      Case known = cases.get(type);
+      if (known == null) {
+        known =
+            cases.put(type, new Case(Members.find(type, "number()"), Members.field(type, "value")));
+      }
+      Object found = known.number().object(chosen);
+      if (found == Values.UNREADABLE) {
+        return found;
+      }
+      return number.equals(((Number) Objects.requireNonNull(found)).intValue())
+          ? known.value().object(chosen)
+          : Optional.empty();
+    }
+  }
+
+  private static final class Unsigned extends Member.Derived {
+    private final Member signed;
+    private final boolean certain;
+    private final Contents contents = new Contents();
+
+    Unsigned(Member signed, boolean certain) {
+      this.signed = signed;
+      this.certain = certain;
+    }
+
+    @Override
+    @Nullable Object object(Object owner) throws Throwable {
+      Object stored = signed.object(owner);
+      Object value = contents.plain(stored);
+      if (value instanceof Integer small && small < 0) {
+        return certain ? (Object) Integer.toUnsignedLong(small) : Values.UNREADABLE;
+      } else if (value instanceof Long large && large < 0) {
+        return certain ? new BigInteger(Long.toUnsignedString(large)) : Values.UNREADABLE;
+      }
+      return stored;
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.causeline.rules.classes;
+
+import io.causeline.wire.TypeNames;
+import io.github.classgraph.ClassGraph;
+import io.github.classgraph.ClassInfo;
+import io.github.classgraph.ScanResult;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.tree.ClassNode;
+
+/** An application's classes, read from their files. None is loaded, so none of its code runs. */
+public final class ClassIndex implements AutoCloseable {
+  private final ScanResult scan;
+  private final List<ClassInfo> all;
+  private final Map<String, List<ClassInfo>> bySimpleName;
+  private final Map<ClassInfo, Code> code = new HashMap<>();
+
+  public ClassIndex(String classpath) {
+    scan =
+        new ClassGraph()
+            .overrideClasspath(classpath)
+            .enableFieldInfo()
+            .enableMethodInfo()
+            .ignoreClassVisibility()
+            .ignoreFieldVisibility()
+            .ignoreMethodVisibility()
+            .scan();
+    all = List.copyOf(scan.getAllClasses());
+    bySimpleName = all().collect(Collectors.groupingBy(ClassIndex::simpleName));
+  }
+
+  public Stream<ClassInfo> all() {
+    return all.stream();
+  }
+
+  public Set<String> simpleNames() {
+    return bySimpleName.keySet();
+  }
+
+  /** The classes that a rule could mean by this name. The application's own hide a library's. */
+  public List<ClassInfo> named(String written) {
+    String lookUp = written.endsWith(TypeNames.FAILED_REPLY) ? "StatusReply" : written;
+    List<ClassInfo> named =
+        bySimpleName.getOrDefault(TypeNames.simpleName(lookUp), List.of()).stream()
+            .filter(type -> TypeNames.matches(written, type.getName()))
+            .toList();
+    return named.stream().anyMatch(ClassIndex::isApplication)
+        ? named.stream().filter(ClassIndex::isApplication).toList()
+        : named;
+  }
+
+  /** The classes whose instances this name matches, or else the abstract ones that it names. */
+  public List<ClassInfo> instancesOf(String written) {
+    List<ClassInfo> named = named(written);
+    List<ClassInfo> concrete = named.stream().flatMap(this::concrete).distinct().toList();
+    return concrete.isEmpty() ? named : concrete;
+  }
+
+  Stream<ClassInfo> concrete(ClassInfo type) {
+    List<ClassInfo> family = new ArrayList<>(List.of(type));
+    family.addAll(type.isInterface() ? type.getClassesImplementing() : type.getSubclasses());
+    return family.stream().filter(it -> !it.isAbstract() && !it.isInterface() && !isCompanion(it));
+  }
+
+  /** Null if the class is not on the classpath. */
+  @Nullable ClassInfo find(String binaryName) {
+    ClassInfo type = scan.getClassInfo(binaryName);
+    return type == null || type.isExternalClass() ? null : type;
+  }
+
+  @Nullable ClassInfo companion(ClassInfo type) {
+    return find(type.getName() + "$");
+  }
+
+  Code code(ClassInfo type) {
+    return code.computeIfAbsent(type, ClassIndex::read);
+  }
+
+  @Override
+  public void close() {
+    scan.close();
+  }
+
+  /** Null unless the JDK has this class. */
+  public static @Nullable Class<?> inJdk(String binaryName) {
+    try {
+      return Class.forName(binaryName, false, ClassLoader.getPlatformClassLoader());
+    } catch (ClassNotFoundException notTheJdks) {
+      return null;
+    }
+  }
+
+  static String simpleName(ClassInfo type) {
+    return TypeNames.simpleName(type.getName());
+  }
+
+  static boolean isApplication(ClassInfo type) {
+    return belowRoot(type.getName()).isEmpty() && !type.getName().startsWith("scala.");
+  }
+
+  /** The name below Pekko's or Akka's root package; empty if the class is not theirs. */
+  static String belowRoot(String binaryName) {
+    for (String root : List.of("org.apache.pekko.", "akka.")) {
+      if (binaryName.startsWith(root)) {
+        return binaryName.substring(root.length());
+      }
+    }
+    return "";
+  }
+
+  /** The class and its ancestors, which are known by name even if they are not on the classpath. */
+  static Stream<String> supertypes(ClassInfo type) {
+    return Stream.of(List.of(type), type.getSuperclasses(), type.getInterfaces())
+        .flatMap(List::stream)
+        .map(ClassInfo::getName);
+  }
+
+  /** A Scala class's companion shares its name, and is not the message. */
+  private boolean isCompanion(ClassInfo type) {
+    String name = type.getName();
+    ClassInfo twin = name.endsWith("$") ? find(name.substring(0, name.length() - 1)) : null;
+    return twin != null && (twin.isInterface() || !twin.getDeclaredConstructorInfo().isEmpty());
+  }
+
+  private static Code read(ClassInfo type) {
+    try {
+      byte[] file = type.getResource().load();
+      // Only calls and constants are wanted, so a newer Java's class is read as this one's.
+      file[7] = (byte) Math.min(file[7], Code.CLASS_VERSION);
+      ClassNode node = new ClassNode();
+      new ClassReader(file).accept(node, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
+      return Code.of(node);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
