@@ -28,6 +28,7 @@ final class ReadRoutes {
   static final int PAGE_MOST = 500;
   private static final int WAIT_MILLIS_MOST = 20_000;
   private static final int FOLLOWERS_MOST = 100;
+  private static final List<String> NOT_CAUGHT_UP = List.of("starting", "catching up");
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
   private static final ObjectMapper WITHOUT_CHAINS =
       Json.MAPPER.copy().addMixIn(Report.class, NoChain.class);
@@ -47,6 +48,7 @@ final class ReadRoutes {
   void addTo(RoutesConfig routes) {
     routes.get("/api/v1/status", http -> http.json(backend.status()));
     routes.get("/api/v1/ready", http -> awaitCurrent());
+    routes.get("/api/v1/steady", http -> requireSteady());
     routes.get("/api/v1/changes", this::changes);
     routes.get("/api/v1/changes/reports", turns.inTurn(this::reportChanges));
     routes.get("/api/v1/stream", this::stream);
@@ -68,6 +70,25 @@ final class ReadRoutes {
   /** Any read of the archive waits until this monitor is current, or says why it is not. */
   private void awaitCurrent() {
     archive().gap("");
+  }
+
+  /** A monitor is current well before it holds its partitions, and another may stop only then. */
+  private void requireSteady() {
+    awaitCurrent();
+    Status status = backend.status();
+    if (status.problem() != null) {
+      throw Refusal.unavailable(status.problem());
+    }
+    for (Status.Monitor monitor : status.monitors()) {
+      if (monitor.name().equals(status.monitor()) && NOT_CAUGHT_UP.contains(monitor.state())) {
+        throw Refusal.unavailable("this monitor is " + monitor.state());
+      }
+    }
+    // While a monitor is down it is itself not ready, and the others need not be so as well.
+    if (status.monitors().stream().allMatch(Status.Monitor::up)
+        && String.valueOf(status.warning()).contains(Status.STOP_NO_MONITOR)) {
+      throw Refusal.unavailable(String.valueOf(status.warning()));
+    }
   }
 
   private void reports(Context http) {

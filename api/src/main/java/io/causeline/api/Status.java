@@ -32,6 +32,9 @@ public record Status(
     List<Node> nodes,
     List<Switch> off) {
 
+  /** Ends the warning that some partition has too few copies. */
+  public static final String STOP_NO_MONITOR = "stop no further monitor";
+
   /**
    * How a rule has fared.
    *

@@ -304,6 +304,15 @@ class ApiTest {
   }
 
   @Test
+  void aMonitorIsReadyBeforeItIsSteady() throws IOException {
+    monitor.state = "catching up";
+    assertThat(ask("GET /api/v1/ready", "")).contains(" 200 ");
+    assertThat(ask("GET /api/v1/steady", "")).contains(" 503 ", "catching up");
+    monitor.state = "checking";
+    assertThat(ask("GET /api/v1/steady", "")).contains(" 200 ");
+  }
+
+  @Test
   void aBugIsAnsweredAsJsonWithoutItsDetails() throws IOException {
     Handler buggy =
         http -> {

@@ -25,6 +25,8 @@ final class TestMonitor implements Backend, AutoCloseable {
   static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
+  volatile String state = "checking";
+
   private final Member self;
   private final Ledger ledger;
 
@@ -60,7 +62,7 @@ final class TestMonitor implements Backend, AutoCloseable {
             "paid", Samples.START, new RuleCounts(10, 7, 2, 1, List.of(), List.of()), List.of());
     var monitor =
         new Status.Monitor(
-            self.name(), true, true, true, "checking", Map.of("lagMs", 250, "recordsTotal", 9));
+            self.name(), true, true, true, state, Map.of("lagMs", 250, "recordsTotal", 9));
     return new Status(
         self.name(),
         Samples.START.plusSeconds(2),

@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       DownCommand.class,
       AgentFlagCommand.class,
       RulesCommand.class,
+      GateCommand.class,
       ReportsCommand.class,
       GapsCommand.class,
       StatusCommand.class,

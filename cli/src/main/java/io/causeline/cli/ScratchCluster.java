@@ -5,20 +5,28 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** The cluster of a demo or a benchmark, which ends with the command and leaves nothing behind. */
+/**
+ * The cluster of a demo, a gate or a benchmark, which ends with the command and leaves nothing
+ * behind.
+ */
 final class ScratchCluster {
   static final int MONITORS = 5;
 
   private ScratchCluster() {}
 
-  /** Lays it out. At exit, {@code beforeEnd} runs, and then every child process is killed. */
+  /** Lays out five monitors. */
   static LocalCluster create(String name, int port, long heapMib, boolean tls, Runnable beforeEnd)
       throws IOException {
+    var layout =
+        new LocalCluster.Layout(LocalCluster.FORMAT, MONITORS, port, heapMib, tls, List.of());
+    return create(name, layout, beforeEnd);
+  }
+
+  /** At exit, {@code beforeEnd} runs, and then every process that this one started is killed. */
+  static LocalCluster create(String name, LocalCluster.Layout layout, Runnable beforeEnd)
+      throws IOException {
     Path dir = Files.createTempDirectory("causeline-" + name);
-    LocalCluster cluster =
-        LocalCluster.save(
-            dir,
-            new LocalCluster.Layout(LocalCluster.FORMAT, MONITORS, port, heapMib, tls, List.of()));
+    LocalCluster cluster = LocalCluster.save(dir, layout);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(
@@ -31,7 +39,7 @@ final class ScratchCluster {
 
   private static void remove(LocalCluster cluster) {
     try {
-      Processes.kill(ProcessHandle.current().children().toList());
+      Processes.kill(ProcessHandle.current().descendants().toList());
       cluster.delete();
     } catch (IOException | InterruptedException e) {
       System.err.println("could not remove " + cluster.dir() + ": " + e.getMessage());

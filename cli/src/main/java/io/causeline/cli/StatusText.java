@@ -17,6 +17,8 @@ final class StatusText {
   /** With more nodes than this, only those that need attention are listed. */
   private static final int NODES_LISTED_MOST = 20;
 
+  private static final int CLOCK_SECONDS_MOST = 5;
+
   private final Status status;
   private final List<String> lines = new ArrayList<>();
 
@@ -47,6 +49,12 @@ final class StatusText {
     }
     if (status.warning() != null) {
       say("Warning: " + status.warning());
+    }
+    long secondsBehind = Duration.between(status.now(), Instant.now()).toSeconds();
+    if (Math.abs(secondsBehind) > CLOCK_SECONDS_MOST) {
+      say(
+          "Warning: cluster time, which dates the reports, is %d s %s this machine's clock. If this clock is right, stop all monitors and start them again"
+              .formatted(Math.abs(secondsBehind), secondsBehind > 0 ? "behind" : "ahead of"));
     }
     Instant through = status.checkedThrough();
     say(

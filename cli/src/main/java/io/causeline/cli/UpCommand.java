@@ -91,7 +91,12 @@ final class UpCommand implements Callable<Integer> {
     }
     int first = Ports.choose(port, ports);
     return new LocalCluster.Layout(
-        LocalCluster.FORMAT, count, first, heapMib(usualHeapMib(count)), tls, webhooks(List.of()));
+        LocalCluster.FORMAT,
+        count,
+        first,
+        heapMibOr(usualHeapMib(count)),
+        tls,
+        webhooks(List.of()));
   }
 
   private LocalCluster.Layout changedLayout() throws IOException {
@@ -109,7 +114,7 @@ final class UpCommand implements Callable<Integer> {
             old.format(),
             old.monitors(),
             old.port(),
-            heapMib(old.heapMib()),
+            heapMibOr(old.heapMib()),
             old.tls(),
             webhooks(old.webhooks()));
     if (!changed.equals(old) && cluster.isRunning()) {
@@ -126,8 +131,12 @@ final class UpCommand implements Callable<Integer> {
     return webhooks == null ? otherwise : webhooks.stream().map(ApiConfig::webhook).toList();
   }
 
-  private long heapMib(long otherwise) {
-    long mib = heapBytes == null ? otherwise : heapBytes >> 20;
+  private long heapMibOr(long otherwise) {
+    return heapBytes == null ? otherwise : heapMib(heapBytes);
+  }
+
+  static long heapMib(long bytes) {
+    long mib = bytes >> 20;
     if (mib < HEAP_MIB_LEAST) {
       throw Refusal.badInput("--memory must be at least " + HEAP_MIB_LEAST + "m");
     }

@@ -92,8 +92,8 @@ final class StatusPage {
             .count();
     return lacking == 0
         ? null
-        : "%d of %d partitions have fewer than %d current copies: stop no further monitor"
-            .formatted(lacking, Keys.PARTITIONS, wanted);
+        : "%d of %d partitions have fewer than %d current copies: %s"
+            .formatted(lacking, Keys.PARTITIONS, wanted, Status.STOP_NO_MONITOR);
   }
 
   private Status.Rule rule(RuleSet.Installed installed, View view) {

@@ -1,0 +1,109 @@
+package io.causeline.cli;
+
+import io.causeline.api.ApiClient;
+import io.causeline.api.Refusal;
+import io.causeline.api.Status;
+import io.causeline.ledger.Search;
+import io.causeline.monitor.MonitorAddress;
+import io.causeline.rules.RuleException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "gate",
+    description =
+        "Run a command with the agent in each of its JVMs, and fail unless every rule was triggered and held.")
+final class GateCommand implements Callable<Integer> {
+  private static final int SHOWN_MOST = 10;
+
+  @Option(names = "--rules", paramLabel = "FILE", required = true, description = "What to check.")
+  Path rules;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "The longest wait for verdicts after the command has ended. Default: 60.")
+  int waitSeconds = 60;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "The first of the monitor's 4 ports. Default: any free ones.")
+  @Nullable Integer port;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = Size.class,
+      description = "The monitor's heap. Default: 1g.")
+  long heapBytes = 1L << 30;
+
+  @Parameters(paramLabel = "COMMAND", arity = "1..*", description = "What to run, after --.")
+  List<String> command;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, RuleException {
+    if (waitSeconds < 1) {
+      throw Refusal.badInput("--wait must be at least 1");
+    }
+    CheckedRules checked = CheckedRules.read(rules);
+    var layout =
+        new LocalCluster.Layout(
+            LocalCluster.FORMAT,
+            1,
+            Ports.choose(port, MonitorAddress.PORTS),
+            UpCommand.heapMib(heapBytes),
+            false,
+            List.of());
+    LocalCluster cluster = ScratchCluster.create("gate", layout, () -> {});
+    cluster.start(List.of());
+    ApiClient client = cluster.client();
+    client.applyRules(rules.toString(), checked.text());
+    Instant installed = client.status().now();
+    await(client, status -> GateResult.isCheckedThrough(status, installed));
+
+    int exit = run(cluster.agentFlag());
+    Instant ended = client.status().now();
+    Status status = await(client, latest -> GateResult.isFinal(latest, ended));
+
+    Search all = new Search(null, null, null, null, null, null);
+    client.search(all, SHOWN_MOST, report -> Out.paragraph(ReportText.of(report)));
+    client.gaps().stream().limit(SHOWN_MOST).forEach(gap -> Out.paragraph(ReportText.of(gap)));
+    Out.paragraph(StatusText.of(status));
+    List<String> failures = GateResult.failures(exit, status, ended);
+    failures.forEach(failure -> Out.line("FAILED: " + failure));
+    if (failures.isEmpty()) {
+      Out.line("PASSED: every rule was triggered and held");
+    }
+    return failures.isEmpty() ? Exit.OK : Exit.FAILED;
+  }
+
+  /** Every JVM reads this variable, so the agent also reaches those that a build tool forks. */
+  private int run(AgentFlag agent) throws IOException, InterruptedException {
+    ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
+    builder
+        .environment()
+        .merge("JAVA_TOOL_OPTIONS", "\"" + agent + "\"", (own, flag) -> own + " " + flag);
+    return builder.start().waitFor();
+  }
+
+  /** The first status that fits, or the last when the time is up. */
+  private Status await(ApiClient client, Predicate<Status> done) throws InterruptedException {
+    long deadline = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
+    Status status = client.status();
+    while (!done.test(status) && System.nanoTime() < deadline) {
+      Thread.sleep(100);
+      status = client.status();
+    }
+    return status;
+  }
+}

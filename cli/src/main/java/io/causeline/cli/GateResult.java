@@ -1,0 +1,59 @@
+package io.causeline.cli;
+
+import io.causeline.api.Status;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Judges a run from the cluster's status. Whatever is not known to have held is a failure. */
+final class GateResult {
+  private GateResult() {}
+
+  /** Whether more waiting could change nothing. */
+  static boolean isFinal(Status status, Instant ended) {
+    return isCheckedThrough(status, ended)
+        && status.nodes().stream().noneMatch(GateResult::isLive)
+        && status.rules().stream().allMatch(rule -> rule.counts().open() <= 0);
+  }
+
+  static boolean isCheckedThrough(Status status, Instant time) {
+    return status.checkedThrough() != null && !status.checkedThrough().isBefore(time);
+  }
+
+  static List<String> failures(int exit, Status status, Instant ended) {
+    List<String> failures = new ArrayList<>();
+    if (exit != 0) {
+      failures.add("the command exited with " + exit);
+    }
+    if (status.nodes().isEmpty()) {
+      failures.add("no JVM with an actor system connected");
+    }
+    if (status.reports() > 0) {
+      failures.add(Text.count(status.reports(), "violation"));
+    }
+    if (status.gaps() > 0) {
+      failures.add(Text.count(status.gaps(), "gap"));
+    }
+    if (!isCheckedThrough(status, ended)) {
+      failures.add("checking had not finished; raise --wait");
+    }
+    status.nodes().stream()
+        .filter(GateResult::isLive)
+        .forEach(node -> failures.add("node " + node.name() + " outlived the command"));
+    for (Status.Rule rule : status.rules()) {
+      long open = rule.counts().open();
+      if (rule.counts().triggers() == 0) {
+        failures.add("rule " + rule.name() + " was never triggered");
+      } else if (open > 0) {
+        failures.add(
+            "rule " + rule.name() + " has no verdict yet for " + Text.count(open, "trigger"));
+      }
+      rule.counts().errors().forEach(error -> failures.add("rule " + rule.name() + ": " + error));
+    }
+    return failures;
+  }
+
+  private static boolean isLive(Status.Node node) {
+    return node.state().equals("live");
+  }
+}

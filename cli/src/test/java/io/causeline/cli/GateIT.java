@@ -1,0 +1,76 @@
+package io.causeline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class GateIT {
+  private static final String APPLICATION =
+      """
+      import org.apache.pekko.actor.*;
+
+      public class Shop {
+        public record Pay(int order) {}
+        public record Ship(int order) {}
+
+        public static class Till extends AbstractActor {
+          public Receive createReceive() {
+            return receiveBuilder()
+                .match(Pay.class, pay -> self().tell(new Ship(pay.order()), self()))
+                .match(Ship.class, ship -> context().system().terminate())
+                .build();
+          }
+        }
+
+        public static void main(String[] arguments) {
+          var plain = com.typesafe.config.ConfigFactory.defaultReference();
+          var system = ActorSystem.create("shop", plain);
+          system.actorOf(Props.create(Till.class, Till::new)).tell(new Pay(7), ActorRef.noSender());
+        }
+      }
+      """;
+
+  private static final String HOLDS =
+      """
+      rule paid {
+        when Till sends Ship(order: o) must be caused by Till receives Pay(order: o)
+      }
+      """;
+
+  @TempDir Path dir;
+
+  @Test
+  void passesWhenEveryRuleWasTriggeredAndHeld() throws Exception {
+    assertThat(gate(HOLDS).succeeded()).contains("PASSED");
+  }
+
+  @Test
+  void failsOnAViolationAndOnARuleThatNeverTriggered() throws Exception {
+    Packaged.Result result =
+        gate(
+            HOLDS.replace("must be caused", "must not be caused")
+                + HOLDS.replace("paid", "idle").replace("Ship", "Refund"));
+
+    assertThat(result.exit()).isEqualTo(Exit.FAILED);
+    assertThat(result.out().lines().filter(line -> line.startsWith("FAILED")))
+        .containsExactly("FAILED: 1 violation", "FAILED: rule idle was never triggered");
+    assertThat(result.out()).contains("<== trigger");
+  }
+
+  private Packaged.Result gate(String rules) throws Exception {
+    return Packaged.run(
+        "gate",
+        "--rules",
+        Files.writeString(dir.resolve("shop.rules"), rules),
+        "--",
+        Home.java(),
+        "-cp",
+        "target/causeline/demo/causeline-dispatch.jar",
+        Files.writeString(dir.resolve("Shop.java"), APPLICATION));
+  }
+}
