@@ -84,6 +84,10 @@ final class FakeMonitor implements AutoCloseable {
     return session(name).transcript();
   }
 
+  int nodeCount() {
+    return nodes.size();
+  }
+
   int node(String name) {
     return session(name).node();
   }

@@ -57,6 +57,14 @@ class OwningUpIT {
     }
   }
 
+  @Test
+  void aJvmWithNoActorSystemIsNoNode() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS)) {
+      assertThat(App.run(List.of(App.agent(monitor, "tool")), "ToolApp").errors()).isEmpty();
+      assertThat(monitor.nodeCount()).isZero();
+    }
+  }
+
   private void assertUnchecked(String reason, String... settings) throws Exception {
     String classPath = patches + File.pathSeparator + App.classPath();
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS);

@@ -163,6 +163,31 @@ class RollingIT {
     }
   }
 
+  @Test
+  void aMonitoredPeerIsGoneOnlyOnceNoneOfItsSystemsIsLeft() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      App stays = member("a", "0", List.of(App.agent(monitor, "a")), App.classPath());
+      App twins = member("b", "0", List.of(App.agent(monitor, "b")), App.classPath());
+      String port = stays.ask("await 0");
+      stays.ask("join " + port);
+      twins.ask("join " + port);
+      twins.ask("twin join " + port);
+      awaitMembers(3, stays, twins);
+      twins.ask("leave");
+      awaitMembers(2, stays);
+      long oneLeft = monitor.now();
+      twins.ask("twin leave");
+      awaitMembers(1, stays);
+      twins.finish();
+      stays.finish();
+
+      assertThat(monitor.records().notices())
+          .filteredOn(Notice.Gone.class::isInstance)
+          .singleElement()
+          .matches(gone -> ((Notice.Gone) gone).clock() > oneLeft);
+    }
+  }
+
   /** A monitored member that forgets a quarantine after 2 s. */
   private App forgetfulMember(FakeMonitor monitor) throws IOException {
     List<String> options = new ArrayList<>(List.of(App.agent(monitor, "a")));

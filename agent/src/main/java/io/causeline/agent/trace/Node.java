@@ -38,6 +38,8 @@ public final class Node {
     try {
       String reason = "a hook failed with " + failure.getClass().getName();
       recorder.loss(reason);
+      // The hook that failed may be the one that notices an actor system.
+      recorder.connect();
       Frames.current().top().lose();
       if (warn(reason)) {
         failure.printStackTrace();
