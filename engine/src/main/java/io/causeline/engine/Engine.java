@@ -109,10 +109,12 @@ public final class Engine {
   /**
    * Starts to hold a partition, standing by. The engine brings the snapshot up to date from its own
    * step log; whatever neither of them has is a loss.
+   *
+   * @return false if the snapshot is of another format or damaged, and so counts as lost
    */
-  public void adopt(int partition, byte @Nullable [] snapshot, long checkedThrough) {
+  public boolean adopt(int partition, byte @Nullable [] snapshot, long checkedThrough) {
     ingestion.hasJoined();
-    matcher.adopt(partition, snapshot, checkedThrough);
+    return matcher.adopt(partition, snapshot, checkedThrough);
   }
 
   /** Adopts every partition and acts for it, for an engine that works alone. */

@@ -6,6 +6,7 @@ import io.causeline.engine.log.NodeLog;
 import io.causeline.engine.log.StepLog;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.FleetGaps;
+import io.causeline.engine.loss.IdChanges;
 import io.causeline.engine.match.Matcher;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Notice;
@@ -129,6 +130,11 @@ final class Ingestion {
       reading.holes.clear();
       reading.abandoned.forEach(coverage::abandonEntities);
       reading.abandoned.clear();
+      coverage.idChanges.addAll(reading.idChanges);
+      reading.idChanges = new IdChanges();
+      reading.stepsWithoutId.forEach(
+          (kind, clocks) -> coverage.noteStepsWithoutId(kind, clocks.getMin(), clocks.getMax()));
+      reading.stepsWithoutId.clear();
       LongArrayList broken = reading.brokenLinks;
       if (broken.size() > BROKEN_LINKS_APART) {
         broken.unstableSort(null);

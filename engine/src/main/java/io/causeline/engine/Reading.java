@@ -6,6 +6,7 @@ import io.causeline.engine.log.Graph;
 import io.causeline.engine.log.NodeLog;
 import io.causeline.engine.log.StepLog;
 import io.causeline.engine.log.Vertex;
+import io.causeline.engine.loss.IdChanges;
 import io.causeline.engine.match.Router;
 import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
@@ -14,7 +15,10 @@ import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -31,6 +35,8 @@ final class Reading implements Appender.Trouble {
   final List<Hole> holes = new ArrayList<>();
   final LongArrayList brokenLinks = new LongArrayList();
   final LongArrayList abandoned = new LongArrayList();
+  IdChanges idChanges = new IdChanges();
+  final Map<String, LongSummaryStatistics> stepsWithoutId = new HashMap<>();
   long messages;
 
   private final Graph graph;
@@ -64,6 +70,12 @@ final class Reading implements Appender.Trouble {
       messages++;
       for (String kind : steppedKinds(record)) {
         Role role = graph.role(record);
+        if (!role.idComparable()) {
+          stepsWithoutId
+              .computeIfAbsent(kind, unused -> new LongSummaryStatistics())
+              .accept(record.clock);
+          continue;
+        }
         boolean entity = role.nature() == Role.Nature.ENTITY && kind.equals(role.kind());
         long address =
             entity ? record.actor : Appender.address(kind, Keys.code(graph.actorId(record.id)));
@@ -71,6 +83,9 @@ final class Reading implements Appender.Trouble {
       }
     } else if ((record.kind == RecordKind.START || record.kind == RecordKind.STOP)
         && graph.isEntity(record)) {
+      if (graph.role(record).nature() == Role.Nature.ENTITY) {
+        idChanges.noteStartOrStop(graph.role(record), record.clock);
+      }
       addPair(
           lifecycles[index.stripe(record.actor)],
           record.actor,

@@ -205,6 +205,11 @@ final class Scene {
       unsent.clear();
     }
 
+    void losesItsHashKey() {
+      agent.dropHashKey();
+      takePlan();
+    }
+
     void takePlan() {
       agent.use(plan, false);
     }

@@ -5,7 +5,6 @@ import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.chain;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
@@ -15,10 +14,10 @@ import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
-import io.causeline.wire.WireException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,33 +28,42 @@ class SnapshotTest {
   private final Scene scene = new Scene(PAID + CONFIRMED);
   private final Entity dock = scene.east.start("Dock", 1);
 
+  private final Instant released;
+
   SnapshotTest() throws RuleException {
     Sent ack = scene.west.start("Payment", 7).wakes().sends(new Ack(7));
     dock.receives(ack).sends(new Release(7));
+    released = scene.now();
     scene.pass(ofMinutes(10));
   }
 
-  /** For a new format, keep the file that this test writes beside those of earlier formats. */
   @Test
-  void todaysSnapshotOpens() throws IOException {
-    byte[] snapshot = scene.engine.export(PARTITION);
-    Files.write(Path.of("target/today.snapshot"), snapshot);
-    assertCarriesOnFrom(snapshot);
+  void todaysSnapshotOpens() {
+    assertCarriesOnFrom(scene.engine.export(PARTITION));
   }
 
   @Test
-  void aStoredSnapshotOfFormat1Opens() throws IOException {
-    assertCarriesOnFrom(Files.readAllBytes(Path.of("src/test/resources/format-1.snapshot")));
+  void aSnapshotOfAnEarlierFormatIsLostUnderAGap() throws IOException {
+    assertLostUnderAGap(Files.readAllBytes(Path.of("src/test/resources/format-1.snapshot")));
   }
 
   @Test
-  void aSnapshotOfAnUnknownFormatIsRefused() {
+  void aSnapshotOfALaterFormatIsLostUnderAGap() {
     byte[] snapshot = scene.engine.export(PARTITION);
     snapshot[0] = 99;
+    assertLostUnderAGap(snapshot);
+  }
 
-    assertThatThrownBy(() -> scene.engine.adopt(PARTITION, snapshot, 0))
-        .isInstanceOf(WireException.class)
-        .hasMessageContaining("format");
+  private void assertLostUnderAGap(byte[] snapshot) {
+    scene.engine.adopt(PARTITION, snapshot, Times.micros(scene.now()));
+    scene.engine.act(PARTITION);
+    dock.wakes().sends(new Release(7));
+    Instant releasedAgain = scene.now();
+    scene.pass(ofMinutes(1));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.isUnderGap("confirmed", 7, released)).isTrue();
+    assertThat(scene.isUnderGap("paid", 7, releasedAgain)).isTrue();
   }
 
   private void assertCarriesOnFrom(byte[] snapshot) {

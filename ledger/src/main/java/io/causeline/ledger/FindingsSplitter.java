@@ -96,22 +96,8 @@ final class FindingsSplitter {
         report.links().stream()
             .filter(l -> ids.contains(l.from()) && ids.contains(l.to()))
             .toList();
-    return new Report(
-        report.id(),
-        report.rule(),
-        report.clause(),
-        report.clauseText(),
-        report.summary(),
-        report.bindings(),
-        report.trigger(),
-        report.matches().stream().filter(ids::contains).toList(),
-        report.missing(),
-        false,
-        report.assumes(),
-        report.settledAt(),
-        null,
-        events,
-        links);
+    return report.withChain(
+        false, report.matches().stream().filter(ids::contains).toList(), events, links);
   }
 
   private static <T> List<T> rest(List<T> list, int from) {

@@ -31,6 +31,8 @@ final class Catalog {
   /** With no rules, nobody has said which ids are secret, and nothing needs any of them. */
   private final boolean noRules;
 
+  private final long idScheme;
+
   private final Map<BuiltIn, Shape> builtIns = new EnumMap<>(BuiltIn.class);
   private final Map<RoleKey, RoleReader> roles = new ConcurrentHashMap<>();
   private final ClassTable<Reading> plain = new ClassTable<>();
@@ -64,6 +66,7 @@ final class Catalog {
 
   Catalog(CapturePlan plan, KeyedHash hash) {
     this.hash = hash;
+    idScheme = plan.hashedKinds().isEmpty() ? 0 : plan.idScheme(hash.keyPrint());
     this.plan = plan;
     noRules =
         plan.captures().isEmpty()
@@ -141,7 +144,7 @@ final class Catalog {
     }
     boolean nameless = noRules && key.nature() != Role.Nature.OPAQUE;
     Role.Nature nature = nameless ? Role.Nature.PLAIN : key.nature();
-    return new Role(ownKind, List.copyOf(kinds), className, nature, plan.version());
+    return new Role(ownKind, List.copyOf(kinds), className, nature, plan.version(), idScheme, true);
   }
 
   Shape shapeOf(BuiltIn builtIn) {

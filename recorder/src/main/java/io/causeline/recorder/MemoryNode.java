@@ -12,7 +12,7 @@ public final class MemoryNode {
       "for tests, and no secret".getBytes(StandardCharsets.UTF_8);
 
   private final Scribe scribe = new Scribe();
-  private final KeyedHash hash = new KeyedHash(HASH_KEY);
+  private KeyedHash hash = new KeyedHash(HASH_KEY);
   private final ClusterClock clock;
   private final Encoder encoder;
   private final Recorder recorder;
@@ -61,6 +61,11 @@ public final class MemoryNode {
 
   public synchronized void use(CapturePlan plan, boolean off) {
     encoder.use(plan, hash, off);
+  }
+
+  /** From the next {@link #use} on, it sends nothing that the plan hashes. */
+  public synchronized void dropHashKey() {
+    hash = KeyedHash.NONE;
   }
 
   /** Does what a monitor's answer does: it ends the growth of the clock's error by drift. */

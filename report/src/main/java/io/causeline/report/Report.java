@@ -1,5 +1,6 @@
 package io.causeline.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,9 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param trigger the id of one of {@code events}
  * @param matches the events that match the clause's pattern: unordered, late or forbidden
  * @param missing the pattern that no event matched, if that is what broke the clause
- * @param complete false if the chain stops short of a root
- * @param assumes "history" if the verdict relies on the rule's history statement
+ * @param complete false if the chain, as first stored, stops short of a root
+ * @param assumes the first of {@code assumptions}
  * @param acknowledgedAt null until the ledger has stored the report
+ * @param assumptions what the verdict takes on trust: {@link #HISTORY}, {@link #NO_OUTSIDE_ORDER}
+ * @param neverMatched true if no event has matched {@code missing} since the rule was installed
+ * @param ruleText the rule as it was written then; null in a report of release 0.1.0
  */
 public record Report(
     String id,
@@ -35,27 +39,82 @@ public record Report(
     Instant settledAt,
     @Nullable Instant acknowledgedAt,
     List<Event> events,
-    List<Link> links) {
+    List<Link> links,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> assumptions,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean neverMatched,
+    @Nullable String ruleText) {
+
+  /** The rule's history statement is true. */
+  public static final String HISTORY = "history";
+
+  /** Nothing that is not recorded, such as a database, put the two events in order. */
+  public static final String NO_OUTSIDE_ORDER = "no outside order";
+
+  public Report {
+    // A stored report of release 0.1.0 has only assumes.
+    if (assumptions == null || assumptions.isEmpty()) {
+      assumptions = assumes == null ? List.of() : List.of(assumes);
+    }
+  }
+
+  /** A report with no rule text and at most one assumption. */
+  public Report(
+      String id,
+      String rule,
+      int clause,
+      String clauseText,
+      String summary,
+      Map<String, Object> bindings,
+      String trigger,
+      List<String> matches,
+      @Nullable String missing,
+      boolean complete,
+      @Nullable String assumes,
+      Instant settledAt,
+      @Nullable Instant acknowledgedAt,
+      List<Event> events,
+      List<Link> links) {
+    this(
+        id,
+        rule,
+        clause,
+        clauseText,
+        summary,
+        bindings,
+        trigger,
+        matches,
+        missing,
+        complete,
+        assumes,
+        settledAt,
+        acknowledgedAt,
+        events,
+        links,
+        List.of(),
+        false,
+        null);
+  }
 
   public Report acknowledged(Instant at) {
     return with(at, complete, matches, events, links);
   }
 
-  /** Adds what a later copy of this report knows. No event or link that is already here changes. */
+  /** Adds the events, links and matches that a later copy knows. Nothing else changes. */
   public Report grownBy(Report later) {
     Map<String, Event> allEvents = new LinkedHashMap<>();
     events.forEach(event -> allEvents.put(event.id(), event));
     later.events.forEach(event -> allEvents.putIfAbsent(event.id(), event));
-    return with(
-        acknowledgedAt,
-        complete
-            && (later.complete
-                || matches.containsAll(
-                    later.matches)), // The other event of a concurrent pair may have reported it as
-        // its own.
-        union(matches, later.matches).stream().filter(match -> !match.equals(trigger)).toList(),
-        List.copyOf(allEvents.values()),
-        union(links, later.links));
+    // The other event of a concurrent pair may have made the later copy, with this one as its
+    // match.
+    List<String> allMatches =
+        union(matches, later.matches).stream().filter(match -> !match.equals(trigger)).toList();
+    return withChain(
+        complete, allMatches, List.copyOf(allEvents.values()), union(links, later.links));
+  }
+
+  public Report withChain(
+      boolean whole, List<String> newMatches, List<Event> newEvents, List<Link> newLinks) {
+    return with(acknowledgedAt, whole, newMatches, newEvents, newLinks);
   }
 
   static <T> List<T> union(List<T> first, List<T> second) {
@@ -85,6 +144,9 @@ public record Report(
         settledAt,
         at,
         newEvents,
-        newLinks);
+        newLinks,
+        assumptions,
+        neverMatched,
+        ruleText);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param matched the text of each of the rule's patterns that has matched an event
  * @param errors problems that only the running system shows, such as a field that a class lacks
+ * @param assumed those of {@code violated} whose report takes something on trust
  */
 public record RuleCounts(
     long triggers,
@@ -14,8 +15,20 @@ public record RuleCounts(
     long violated,
     long unchecked,
     List<String> matched,
-    List<String> errors) {
+    List<String> errors,
+    long assumed) {
   public static final RuleCounts NONE = new RuleCounts(0, 0, 0, 0, List.of(), List.of());
+
+  /** Counts in which no report takes anything on trust. */
+  public RuleCounts(
+      long triggers,
+      long held,
+      long violated,
+      long unchecked,
+      List<String> matched,
+      List<String> errors) {
+    this(triggers, held, violated, unchecked, matched, errors, 0);
+  }
 
   /** Triggers that have no verdict yet. */
   public long open() {
@@ -29,6 +42,7 @@ public record RuleCounts(
         violated + more.violated,
         unchecked + more.unchecked,
         Report.union(matched, more.matched),
-        Report.union(errors, more.errors));
+        Report.union(errors, more.errors),
+        assumed + more.assumed);
   }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param when the sequence of events; the last is the trigger
  * @param whenTokens the {@code when} without comments or spacing, for report ids
  * @param fingerprint changes when the rule's tokens, or a declaration that it uses, change
+ * @param text the rule as its author laid it out, with the comments inside it
  */
 public record Rule(
     String name,
@@ -21,7 +22,8 @@ public record Rule(
     List<Selector> when,
     String whenTokens,
     List<Clause> clauses,
-    String fingerprint) {
+    String fingerprint,
+    String text) {
   public Rule {
     variables = List.copyOf(variables);
     when = List.copyOf(when);

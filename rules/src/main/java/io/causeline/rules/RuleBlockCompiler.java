@@ -69,6 +69,7 @@ final class RuleBlockCompiler {
             when,
             source.tokens(syntax.when()),
             clauses,
+            "",
             "");
     List<ActorPattern> through = clauses.stream().flatMap(c -> c.through().stream()).toList();
     String fingerprint = digest(source.tokens(syntax) + declarations(rule.patterns(), through));
@@ -80,7 +81,8 @@ final class RuleBlockCompiler {
         when,
         rule.whenTokens(),
         clauses,
-        fingerprint);
+        fingerprint,
+        source.verbatim(syntax));
   }
 
   private void when(RuleBlockContext syntax) {

@@ -11,6 +11,7 @@ import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.misc.Interval;
 
 /** One rule file while it is compiled: its tokens, and the problems found so far. */
 final class Source {
@@ -89,5 +90,11 @@ final class Source {
       end = token.getStopIndex() + 1;
     }
     return text.toString();
+  }
+
+  String verbatim(ParserRuleContext part) {
+    return part.getStart()
+        .getInputStream()
+        .getText(Interval.of(part.getStart().getStartIndex(), part.getStop().getStopIndex()));
   }
 }

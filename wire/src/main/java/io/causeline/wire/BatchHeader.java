@@ -26,7 +26,7 @@ public record BatchHeader(
     int planVersion,
     List<Notice> notices) {
 
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   /** A writer finishes a batch well before this; a reader refuses a larger one. */
   public static final int BATCH_BYTES_MAX = 4 << 20;

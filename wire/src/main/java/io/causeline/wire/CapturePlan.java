@@ -51,6 +51,21 @@ public record CapturePlan(
   public record Capture(
       EventKind event, @Nullable String actorKind, @Nullable String type, List<String> fields) {}
 
+  /** See {@link Role#idScheme}. {@code keyPrint} tells hash keys apart. */
+  public long idScheme(long keyPrint) {
+    long scheme = 0;
+    // Sums keep the order of the declarations from mattering.
+    for (String hashed : hashedKinds) {
+      scheme += Keys.combine(keyPrint, Keys.code(hashed));
+    }
+    for (Kind kind : kinds) {
+      if (hashedKinds.contains(kind.name())) {
+        scheme += Keys.combine(kind.by().ordinal(), Keys.code(kind.pattern()));
+      }
+    }
+    return scheme;
+  }
+
   public byte[] encode() {
     ByteWriter out = new ByteWriter();
     out.varint(version).texts(shown).texts(hashedFields).texts(hashedKinds).varint(kinds.size());

@@ -8,9 +8,28 @@ import java.util.List;
  *
  * @param kind the entity type, else the class's simple name
  * @param kinds every kind that a rule could call it by, {@code kind} included
+ * @param idScheme equal for roles whose plans turn each actor's id into the same value; 0 if no id
+ *     is hashed
+ * @param idComparable false if no pattern can tell whether it names such an actor's id
  */
 public record Role(
-    String kind, List<String> kinds, String className, Nature nature, int planVersion) {
+    String kind,
+    List<String> kinds,
+    String className,
+    Nature nature,
+    int planVersion,
+    long idScheme,
+    boolean idComparable) {
+
+  /** For a plan that hashes no id. */
+  public Role(String kind, List<String> kinds, String className, Nature nature, int planVersion) {
+    this(kind, kinds, className, nature, planVersion, 0, true);
+  }
+
+  /** The role of those among these actors whose id was not sent. */
+  public Role withoutId() {
+    return new Role(kind, kinds, className, nature, planVersion, idScheme, false);
+  }
 
   /**
    * For roots, dead letters and continuations that no actor set up. The id is the thread's name.
@@ -36,9 +55,17 @@ public record Role(
 
   public void write(ByteWriter out) {
     out.text(kind).texts(kinds).text(className).varint(nature.ordinal()).varint(planVersion);
+    out.varint(idScheme).int8(idComparable ? 1 : 0);
   }
 
   public static Role read(ByteReader in) {
-    return new Role(in.text(), in.texts(), in.text(), in.oneOf(Nature.values()), in.count());
+    return new Role(
+        in.text(),
+        in.texts(),
+        in.text(),
+        in.oneOf(Nature.values()),
+        in.count(),
+        in.varint(),
+        in.int8() != 0);
   }
 }

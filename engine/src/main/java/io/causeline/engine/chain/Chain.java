@@ -121,12 +121,12 @@ public final class Chain {
         complete = false;
         return;
       }
-      if (at.kind != RecordKind.SEND && isEvent(at)) {
+      if (at.causesWhatFollows() && isEvent(at)) {
         link(event(record), effect, Link.Kind.SAME_ACTOR);
         queue.enqueue(record);
         return;
       }
-      record = at.cause;
+      record = at.kind == RecordKind.WAIT ? at.previous : at.cause;
     }
   }
 
@@ -214,7 +214,9 @@ public final class Chain {
         id,
         kind,
         node == null ? "node-" + Stamp.node(record.id) : node.name,
-        thread ? null : role.kind() + "/" + on.actorId(),
+        thread
+            ? null
+            : role.kind() + "/" + (on.actorId() == Values.UNREADABLE ? "?" : on.actorId()),
         thread ? null : role.className(),
         thread ? String.valueOf(on.actorId()) : null,
         thread ? null : record.step,

@@ -245,13 +245,16 @@ public final class Appender {
       node.epochRoles.add(log.roles.numberOf(role));
       node.epochKindCodes.add(Keys.code(role.kind()));
     }
-    record.role = node.epochRoles.getInt(reader.roleIndex());
+    long idCode = Values.readCode(idReader.reset(batch, reader.idOffset()));
+    boolean hasId = idCode != Keys.UNREADABLE;
+    record.role =
+        hasId ? node.epochRoles.getInt(reader.roleIndex()) : log.roles.numberOf(role.withoutId());
     record.actor =
         switch (role.nature()) {
           case ENTITY ->
-              Keys.combine(
-                  node.epochKindCodes.getLong(reader.roleIndex()),
-                  Values.readCode(idReader.reset(batch, reader.idOffset())));
+              hasId
+                  ? Keys.combine(node.epochKindCodes.getLong(reader.roleIndex()), idCode)
+                  : Keys.code(record.id);
           case PERSISTENT -> reader.identity();
           case THREAD -> Keys.code(record.id);
           case PLAIN, OPAQUE -> Keys.code(reader.firstRecord());

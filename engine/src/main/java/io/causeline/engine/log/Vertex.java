@@ -54,4 +54,14 @@ public final class Vertex {
     shape = other.shape;
     kept = other.kept;
   }
+
+  /** Whether this is a read of a future's result or a stream's element, within a step or strand. */
+  public boolean readsResult() {
+    return kind == RecordKind.JOIN || kind == RecordKind.WAIT;
+  }
+
+  /** False for a record that later sends name only because it was the latest. */
+  public boolean causesWhatFollows() {
+    return kind != RecordKind.SEND && kind != RecordKind.ROOT && kind != RecordKind.WAIT;
+  }
 }

@@ -1,11 +1,17 @@
 package io.causeline.engine.loss;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashMap;
+import java.util.Map;
 
 /** What the engine has seen of the run, and so what its silence about an event is worth. */
 public final class Coverage {
   public final ClockErrors clocks = new ClockErrors();
   public final NodeGaps nodeGaps = new NodeGaps();
+  public final IdChanges idChanges = new IdChanges();
+
+  /** By kind, when an actor took a step that no step window can tell from its own actor's. */
+  private final Map<String, Intervals> stepsWithoutId = new HashMap<>();
 
   /** Where an event that a rule names may be missing. */
   final Intervals lostEvents = new Intervals();
@@ -46,9 +52,26 @@ public final class Coverage {
     return lostLinks.overlaps(from, to) ? Doubt.LOST : events(from, to);
   }
 
-  /** Whether an entity may have moved on in this time with no record of its stop. */
+  /**
+   * Whether an entity may have moved on in this time with no record of its stop, or under another
+   * id.
+   */
   public boolean hidesHandOff(long from, long to) {
-    return abandonedEntities.overlaps(from, to - 1);
+    return abandonedEntities.overlaps(from, to - 1) || idsHideHandOff(from, to);
+  }
+
+  public boolean idsHideHandOff(long from, long to) {
+    long skew = clocks.skewSince(Math.min(from, to));
+    return from - skew <= to && idChanges.hideHandOff(from - skew, to + skew);
+  }
+
+  public void noteStepsWithoutId(String kind, long from, long to) {
+    add(stepsWithoutId.computeIfAbsent(kind, unused -> new Intervals()), from, to);
+  }
+
+  public boolean hasStepsWithoutId(String kind, long from, long to) {
+    Intervals steps = stepsWithoutId.isEmpty() ? null : stepsWithoutId.get(kind);
+    return steps != null && steps.overlaps(from, to);
   }
 
   public void noteCloseHandOff(long clock) {

@@ -8,6 +8,7 @@ import io.causeline.rules.Pattern;
 import io.causeline.rules.Rule;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,11 @@ final class Check {
 
   boolean hasSteps() {
     return clause.withinSteps() != Clause.NONE;
+  }
+
+  /** The kind of the actor whose steps are counted. */
+  String steppedKind() {
+    return Objects.requireNonNull(namedActors.get(0).kind());
   }
 
   /** Whether the key's last event ends the window. */

@@ -16,7 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the events of a key that surely, and that possibly, make a clause's relation true. */
@@ -189,7 +189,7 @@ final class Counter {
     }
     long earlier = clause.relation().backward() ? record : trial.record;
     long later = clause.relation().backward() ? trial.record : record;
-    Predicate<Vertex> through =
+    Function<Vertex, Answer> through =
         clause.through().isEmpty()
             ? null
             : on -> Route.isAmong(graph, on, clause.through(), bindings);

@@ -6,6 +6,7 @@ import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.match.Ruling.Cause;
 import io.causeline.engine.match.Ruling.Verdict;
 import io.causeline.engine.order.Answer;
+import io.causeline.engine.order.Obstacle;
 import io.causeline.engine.state.Cells;
 import io.causeline.engine.state.KeyedCells;
 import io.causeline.rules.Clause;
@@ -46,7 +47,11 @@ final class Judge {
   void judge(Trial trial, long state, Ruling ruling) {
     orders.takeObstacle();
     decide(trial, state, ruling);
-    ruling.blame(orders.takeObstacle());
+    Obstacle obstacle = orders.takeObstacle();
+    boolean idAbsent =
+        trial.check.hasSteps()
+            && coverage.hasStepsWithoutId(trial.check.steppedKind(), trial.clock, trial.to);
+    ruling.blame(idAbsent ? Obstacle.ID : obstacle);
   }
 
   private void decide(Trial trial, long state, Ruling ruling) {
@@ -108,7 +113,9 @@ final class Judge {
       return view.unseen(check, check.target, from, to);
     }
     if (check.hasSteps()) {
-      return coverage.links(clock, to);
+      return coverage.hasStepsWithoutId(check.steppedKind(), clock, to)
+          ? Doubt.LOST
+          : coverage.links(clock, to);
     }
     Slot until = check.closesWithHistory() ? check.historyUntil : null;
     return until == null ? Doubt.NONE : view.unseen(check, until, clock - skew, to);

@@ -14,6 +14,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
 import io.causeline.wire.Keys;
+import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -196,16 +197,16 @@ public final class Matcher {
         0, coverage.complete() - SLACK - coverage.clocks.skewSince(coverage.complete()));
   }
 
-  public void adopt(int number, byte @Nullable [] snapshot, long checkedThrough) {
+  public boolean adopt(int number, byte @Nullable [] snapshot, long checkedThrough) {
     release(number);
     Partition partition = partitions[number];
     Int2LongMap watermarks;
     try {
       watermarks =
           snapshot == null ? new Int2LongOpenHashMap() : snapshots.read(snapshot, partition);
-    } catch (RuntimeException unreadable) {
-      release(number);
-      throw unreadable;
+    } catch (WireException unreadable) {
+      adopt(number, null, checkedThrough);
+      return false;
     }
     adoptions.add(partition, watermarks);
     partition.held = true;
@@ -216,6 +217,7 @@ public final class Matcher {
         Math.min(watermarks.values().longStream().min().orElse(0), partition.retiredThrough);
     holes.stream().filter(hole -> hole.to() > takenThrough).forEach(partition::cover);
     standBy(number, checkedThrough);
+    return true;
   }
 
   public void release(int number) {

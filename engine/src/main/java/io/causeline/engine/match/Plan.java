@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +51,7 @@ final class Plan {
       for (Check check : bySerial.computeIfAbsent(rule.serial(), unused -> compile(rule))) {
         checks.add(check);
         if (check.hasSteps()) {
-          steppedKinds.add(Objects.requireNonNull(check.namedActors.get(0).kind()));
+          steppedKinds.add(check.steppedKind());
         }
       }
       History history = rule.rule().history();

@@ -40,7 +40,7 @@ final class Route {
     this.slot = slot;
     this.pattern = pattern;
     this.shape = shape;
-    idIsHidden = !Collections.disjoint(role.kinds(), pattern.actor().hiddenBy());
+    idIsHidden = pattern.actor().id() != null && hidesId(role, pattern.actor());
     positions =
         pattern.fields().stream().mapToInt(field -> shape.fields().indexOf(field.path())).toArray();
     terms = pattern.fields().stream().map(FieldPattern::term).toArray(Term[]::new);
@@ -125,22 +125,40 @@ final class Route {
       }
     }
     if (idIsHidden) {
-      return "`" + pattern.text() + "` needs a plain id, but met an actor whose id is hashed";
+      return "`"
+          + pattern.text()
+          + "` needs a plain id, but met an actor whose id is hashed or absent";
     }
     return "the id or condition of `" + pattern.text() + "` could not be evaluated";
   }
 
+  private static boolean hidesId(Role role, ActorPattern actor) {
+    return !role.idComparable() || !Collections.disjoint(role.kinds(), actor.hiddenBy());
+  }
+
   /** Whether a record is of one of these actors. */
-  static boolean isAmong(
+  static Answer isAmong(
       Graph graph, Vertex record, List<ActorPattern> actors, @Nullable Object[] bindings) {
+    Role role = graph.role(record);
+    Answer among = Answer.NO;
     for (ActorPattern actor : actors) {
-      if (actor.kind() == null || graph.role(record).kinds().contains(actor.kind())) {
-        if (actor.id() == null
-            || Objects.equals(valueOf(actor.id(), bindings), graph.actorId(record.id))) {
-          return true;
-        }
+      if (among != Answer.YES && (actor.kind() == null || role.kinds().contains(actor.kind()))) {
+        Term id = actor.id();
+        among =
+            among.or(
+                id == null
+                    ? Answer.YES
+                    : same(
+                        valueOf(id, bindings),
+                        hidesId(role, actor) ? Values.UNREADABLE : graph.actorId(record.id)));
       }
     }
-    return false;
+    return among;
+  }
+
+  private static Answer same(@Nullable Object wanted, @Nullable Object id) {
+    return wanted == UNBOUND || id == Values.UNREADABLE
+        ? Answer.UNKNOWN
+        : Answer.of(Objects.equals(wanted, id));
   }
 }

@@ -26,6 +26,7 @@ final class Ruling {
     SEARCH("the search for the order of two events ran over its budget"),
     EXPIRED("the path between two events, if there is one, has left the step log"),
     HAND_OFF("an entity moved within the clocks' error, or lived twice at once"),
+    ID("an actor's id has expired, is absent, or is hashed in two ways"),
     CLOCK("an event lies within the clocks' error of a deadline"),
     VALUE("a value or condition could not be evaluated"),
     HISTORY("the trigger lies outside its key's known history"),
@@ -100,6 +101,7 @@ final class Ruling {
             case BUDGET -> Cause.SEARCH;
             case EXPIRY -> Cause.EXPIRED;
             case HAND_OFF -> Cause.HAND_OFF;
+            case ID -> Cause.ID;
           };
     }
   }

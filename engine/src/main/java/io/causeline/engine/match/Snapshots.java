@@ -24,7 +24,7 @@ import java.util.List;
  * record that each node had reached, so the taker can carry on from its own step log.
  */
 final class Snapshots {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private final Plan plan;
   private final StepLog log;

@@ -56,7 +56,7 @@ final class StepWindow {
   static long address(Check check, @Nullable Object[] bindings) {
     ActorPattern actor = check.namedActors.get(0);
     Object id = Route.valueOf(Objects.requireNonNull(actor.id()), bindings);
-    return Appender.address(Objects.requireNonNull(actor.kind()), Keys.code(id));
+    return Appender.address(check.steppedKind(), Keys.code(id));
   }
 
   long work() {
@@ -139,6 +139,7 @@ final class StepWindow {
   private boolean isUncountable(Trial trial, long state, long until) {
     LatestSteps latest = latest(trial.address);
     return latest.isShared(trial.address, trial.clock)
+        || coverage.hasStepsWithoutId(trial.check.steppedKind(), trial.clock, until)
         || (coverage.mayCrossCloseHandOff(trial.clock, until)
             && handOffs.movedUnordered(latest.of(trial.address), trial.clock, until))
         || (trial.interrupted && hasExpired(Math.max(trial.clock, Stamp.clock(state))));

@@ -74,7 +74,7 @@ final class Ways {
                   on ->
                       !on.onStrand
                           && on.clock <= ruling.closesAt
-                          && Route.isAmong(graph, on, actor, trial.bindings()));
+                          && Route.isAmong(graph, on, actor, trial.bindings()) == Answer.YES);
       cutShort |= orders.effects().wasCutShort();
     }
     if (path.isEmpty()) {

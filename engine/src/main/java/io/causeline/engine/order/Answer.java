@@ -14,6 +14,10 @@ public enum Answer {
     return this == NO || other == NO ? NO : this == YES ? other : UNKNOWN;
   }
 
+  public Answer or(Answer other) {
+    return not().and(other.not()).not();
+  }
+
   public Answer not() {
     return this == UNKNOWN ? UNKNOWN : of(this == NO);
   }

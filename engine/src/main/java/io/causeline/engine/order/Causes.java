@@ -5,9 +5,10 @@ import io.causeline.engine.log.Vertex;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +22,9 @@ public final class Causes {
   private final Vertex from = new Vertex();
   private final Vertex record = new Vertex();
   private final Vertex parent = new Vertex();
-  private long ownActor;
-  private @Nullable Predicate<Vertex> allowed;
+  private final IntArrayList overruns = new IntArrayList();
+  private final Passage passage;
+  private boolean idInDoubt;
   private boolean whole;
   private int found;
   private long work;
@@ -31,6 +33,7 @@ public final class Causes {
   public Causes(Graph graph, int budget) {
     this.graph = graph;
     this.budget = budget;
+    passage = new Passage(graph);
   }
 
   public long work() {
@@ -47,18 +50,20 @@ public final class Causes {
   }
 
   /** Whether {@code a} causes {@code b}, by way of allowed actors and their own two. */
-  public Answer causes(long a, long b, @Nullable Predicate<Vertex> through) {
+  public Answer causes(long a, long b, @Nullable Function<Vertex, Answer> through) {
     if (!graph.load(a, from) || !graph.load(b, record)) {
       return Answer.UNKNOWN;
     }
-    allowed = through;
-    ownActor = record.actor;
+    passage.between(from, record, through);
     walk(budget);
     if (found != Side.NO_VISIT || whole) {
       return Answer.of(found != Side.NO_VISIT);
     }
     boolean expired = from.clock <= graph.log().horizon();
-    obstacle = walk.size() > budget ? Obstacle.BUDGET : expired ? Obstacle.EXPIRY : Obstacle.NONE;
+    obstacle =
+        walk.size() > budget
+            ? Obstacle.BUDGET
+            : idInDoubt ? Obstacle.ID : expired ? Obstacle.EXPIRY : Obstacle.NONE;
     return Answer.UNKNOWN;
   }
 
@@ -74,7 +79,7 @@ public final class Causes {
     if (graph.load(id, record)) {
       from.id = Stamp.NONE;
       from.clock = 0;
-      allowed = null;
+      passage.between(from, record, null);
       walk(limit);
       for (int visit = 0; visit < walk.size(); visit++) {
         into.add(walk.record(visit));
@@ -84,23 +89,43 @@ public final class Causes {
 
   private void walk(int limit) {
     whole = true;
+    idInDoubt = false;
     found = Side.NO_VISIT;
     walk.clear();
+    overruns.clear();
     walk.add(record, Side.NO_VISIT);
+    expandAll(limit);
+    if (found == Side.NO_VISIT) {
+      // What set up a task that overran may or may not cause its later sends, so it is tried last.
+      for (int at = 0; at < overruns.size() && found == Side.NO_VISIT; at++) {
+        graph.load(walk.record(overruns.getInt(at)), record);
+        follow(record.cause, false, overruns.getInt(at));
+        expandAll(limit);
+      }
+      whole &= found == Side.NO_VISIT;
+      found = Side.NO_VISIT;
+    }
+    work += walk.size();
+  }
+
+  private void expandAll(int limit) {
     while (found == Side.NO_VISIT && !walk.isExhausted()) {
       if (walk.size() > limit) {
         whole = false;
-        break;
+        return;
       }
       int visit = walk.takeNext();
       graph.load(walk.record(visit), record);
-      follow(record.cause, record.receivesMessage() && record.causeIndex == 0, visit);
-      // The set-up causes what a continuation sends, but not what it receives.
-      if (record.kind == RecordKind.JOIN && visit != 0) {
+      if (record.kind == RecordKind.OVERRUN) {
+        overruns.add(visit);
+      } else if (record.kind != RecordKind.WAIT || visit == 0) {
+        follow(record.cause, record.receivesMessage() && record.causeIndex == 0, visit);
+      }
+      // What came before a read causes what is sent after it, but not the read itself.
+      if (record.readsResult() && visit != 0) {
         follow(record.previous, false, visit);
       }
     }
-    work += walk.size();
   }
 
   /** A send causes only its own receives. What else hangs on it passes through to its step. */
@@ -120,7 +145,7 @@ public final class Causes {
     }
     if (parent.kind == RecordKind.STEP && graph.role(parent).nature() == Role.Nature.OPAQUE) {
       whole = false;
-    } else if (cause == from.id && (asItsReceive || parent.kind != RecordKind.SEND)) {
+    } else if (cause == from.id && (asItsReceive || parent.causesWhatFollows())) {
       found = visit;
     } else if (walk.visitOf(cause) == Side.NO_VISIT && isAllowed(parent)) {
       walk.add(parent, visit);
@@ -128,6 +153,9 @@ public final class Causes {
   }
 
   private boolean isAllowed(Vertex on) {
-    return allowed == null || on.actor == from.actor || on.actor == ownActor || allowed.test(on);
+    Answer admitted = passage.admits(on);
+    idInDoubt |= admitted == Answer.UNKNOWN;
+    whole &= admitted != Answer.UNKNOWN;
+    return admitted == Answer.YES;
   }
 }

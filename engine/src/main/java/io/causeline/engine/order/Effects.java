@@ -64,7 +64,7 @@ public final class Effects {
       }
       if (reached.size() < limit
           && graph.load(record.next, effect)
-          && (effect.causeIndex == Stamp.OWN || effect.onStrand)) {
+          && (effect.causeIndex == Stamp.OWN || effect.onStrand || effect.readsResult())) {
         add(effect.id, at);
       }
       if (lookAhead > 0 && reached.size() < limit) {

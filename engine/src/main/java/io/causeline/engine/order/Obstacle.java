@@ -7,5 +7,7 @@ public enum Obstacle {
   /** The earlier event is older than the step log. */
   EXPIRY,
   /** The clocks cannot order two incarnations of an entity. */
-  HAND_OFF
+  HAND_OFF,
+  /** An actor's id has expired, is absent, or is hashed in two ways. */
+  ID
 }

@@ -8,7 +8,7 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +40,8 @@ public final class Search {
   private final Vertex offered = new Vertex();
   private final Vertex opposite = new Vertex();
 
-  private @Nullable Predicate<Vertex> allowed;
+  private final Passage passage;
+  private boolean idInDoubt;
   private boolean pastIsWhole;
   private boolean edgeInDoubt;
   private int forwardEnd;
@@ -54,6 +55,7 @@ public final class Search {
     this.handOffs = handOffs;
     this.coverage = coverage;
     this.budget = budget;
+    passage = new Passage(graph);
   }
 
   /** How many records all searches so far have visited. */
@@ -71,7 +73,7 @@ public final class Search {
   }
 
   /** Whether {@code a} happened before {@code b}, by way of allowed actors and their own two. */
-  public Answer before(long a, long b, @Nullable Predicate<Vertex> through) {
+  public Answer before(long a, long b, @Nullable Function<Vertex, Answer> through) {
     if (Stamp.node(a) == Stamp.node(b) && a >= b) {
       return Answer.NO;
     }
@@ -80,7 +82,7 @@ public final class Search {
           graph.log().isExpired(a) || graph.log().isExpired(b) ? Obstacle.EXPIRY : Obstacle.NONE);
     }
     if (from.clock > to.clock) {
-      return no();
+      return coverage.idsHideHandOff(from.clock, to.clock) ? unknown(Obstacle.ID) : no();
     }
     begin(through);
     Answer answer =
@@ -101,8 +103,9 @@ public final class Search {
     return path;
   }
 
-  private void begin(@Nullable Predicate<Vertex> through) {
-    allowed = through;
+  private void begin(@Nullable Function<Vertex, Answer> through) {
+    passage.between(from, to, through);
+    idInDoubt = false;
     pastIsWhole = true;
     edgeInDoubt = false;
     forward.clear();
@@ -130,7 +133,12 @@ public final class Search {
             && coverage.links(from.clock, to.clock) == Doubt.NONE
             && !coverage.hidesHandOff(from.clock, to.clock);
     int share = nothingLost ? 1 : inLog ? SHARE_WHEN_IN_DOUBT : SHARE_WHEN_EXPIRED;
-    Obstacle missing = inLog ? Obstacle.NONE : Obstacle.EXPIRY;
+    Obstacle missing =
+        !inLog
+            ? Obstacle.EXPIRY
+            : !nothingLost && coverage.idsHideHandOff(from.clock, to.clock)
+                ? Obstacle.ID
+                : Obstacle.NONE;
     int limit = Math.max(budget / share, Math.min(budget, 1000));
     while (!backward.isExhausted()) {
       boolean crossed = forward.isExhausted() || forward.nextClock() > backward.nextClock();
@@ -145,7 +153,7 @@ public final class Search {
       }
     }
     if ((nothingLost || pastIsWhole) && !edgeInDoubt) {
-      return no();
+      return idInDoubt ? unknown(Obstacle.ID) : no();
     }
     return unknown(nothingLost ? Obstacle.HAND_OFF : missing);
   }
@@ -228,10 +236,9 @@ public final class Search {
         || side.visitOf(offered.id) != Side.NO_VISIT) {
       return false;
     }
-    if (allowed != null
-        && offered.actor != from.actor
-        && offered.actor != to.actor
-        && !allowed.test(offered)) {
+    Answer admitted = passage.admits(offered);
+    if (admitted != Answer.YES) {
+      idInDoubt |= admitted == Answer.UNKNOWN;
       return false;
     }
     offeredVisit = side.add(offered, parent);

@@ -2,6 +2,8 @@ package io.causeline.monitor.check;
 
 import io.causeline.engine.Engine;
 import io.causeline.ledger.View;
+import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.peer.Counters.Count;
 import io.causeline.monitor.peer.PeerMessage;
 import io.causeline.monitor.peer.PeerMessage.SnapshotPart;
 import io.causeline.monitor.peer.PeerMessage.SnapshotWanted;
@@ -22,6 +24,7 @@ final class Partitions {
 
   private final String self;
   private final Engine engine;
+  private final Counters counters;
   private final Checkpoints checkpoints;
   private final Checkpointer checkpointer;
   private final Holdings holdings;
@@ -40,6 +43,7 @@ final class Partitions {
   Partitions(Surroundings around, Engine engine, Checkpoints checkpoints) {
     self = around.peers().self();
     this.engine = engine;
+    counters = around.counters();
     this.checkpoints = checkpoints;
     checkpointer = new Checkpointer(engine, checkpoints);
     holdings = new Holdings(self);
@@ -191,7 +195,11 @@ final class Partitions {
   }
 
   private void adopt(int partition, byte @Nullable [] snapshot, View view) {
-    engine.adopt(partition, snapshot, view.checkedThrough().get(partition));
+    if (!engine.adopt(partition, snapshot, view.checkedThrough().get(partition))) {
+      counters.warn(
+          Count.DISK_ERRORS,
+          "a copy of partition " + partition + " is of another release or damaged, and is dropped");
+    }
     held |= 1L << partition;
   }
 
