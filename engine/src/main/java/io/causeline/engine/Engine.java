@@ -9,6 +9,7 @@ import io.causeline.engine.match.Matcher;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
+import io.causeline.report.RuleCounts;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -142,6 +143,11 @@ public final class Engine {
   /** Takes what the ledger has stored of all monitors' findings. It keeps new gaps narrow. */
   public void stored(OpenSince openSince) {
     matcher.stored(openSince);
+  }
+
+  /** Takes the ledger's counts, which name the patterns that matched before this engine began. */
+  public void stored(Map<String, RuleCounts> counts) {
+    matcher.stored(counts);
   }
 
   /** Judges everything in a partition that was settled after the last {@link #standBy} time. */

@@ -57,7 +57,8 @@ class LongLookBackTest {
       passed = scene.west.start("Relay", hop).receives(passed).sends("on");
     }
     scene.pass(ofSeconds(30));
-    scene.east.start("Dock", 1).receives(passed).sends(new Release(7));
+    Sent release = scene.east.start("Dock", 1).receives(passed).sends(new Release(7));
+    scene.west.start("Truck", 1).receives(release);
     scene.pass(ofHours(1).plusMinutes(1));
 
     assertThat(scene.gaps()).isEmpty();

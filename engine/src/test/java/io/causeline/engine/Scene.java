@@ -41,6 +41,9 @@ final class Scene {
   /** As for a monitor that dies before the ledger has them. */
   boolean findingsAreLost;
 
+  /** As for an engine that is too busy reading. */
+  boolean judgesNothing;
+
   private final List<Node> nodes;
   private final Context context = new Context();
   private List<InstalledRule> installed = List.of();
@@ -124,6 +127,9 @@ final class Scene {
     }
     engine.roster(nodes.stream().map(node -> node.state).toList(), now);
     engine.ingest(batches);
+    if (judgesNothing) {
+      return;
+    }
     Findings findings = engine.advance();
     if (!findingsAreLost) {
       store(findings);

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class Chain {
   private final Set<Link> links = new LinkedHashSet<>();
   private final LongOpenHashSet explained = new LongOpenHashSet();
   private boolean complete = true;
+  private boolean lacksEvents;
 
   private record Placed(Event event, long record, int index) {}
 
@@ -48,6 +50,11 @@ public final class Chain {
 
   public boolean isComplete() {
     return complete;
+  }
+
+  /** Whether an event that was asked for has gone from the step log and from all excerpts. */
+  public boolean lacksEvents() {
+    return lacksEvents;
   }
 
   public boolean isFull() {
@@ -60,12 +67,15 @@ public final class Chain {
   }
 
   public List<Event> events() {
+    return inOrder().stream().map(Placed::event).toList();
+  }
+
+  private List<Placed> inOrder() {
     return events.values().stream()
         .sorted(
             Comparator.<Placed, Instant>comparing(placed -> placed.event().time())
                 .thenComparingLong(Placed::record)
                 .thenComparingInt(Placed::index))
-        .map(Placed::event)
         .toList();
   }
 
@@ -77,6 +87,7 @@ public final class Chain {
   public @Nullable Event event(long record) {
     Fact fact = graph.fact(record);
     require(fact != null);
+    lacksEvents |= fact == null;
     return fact == null ? null : place(fact, 0, kindOf(fact.vertex()), fact);
   }
 
@@ -109,6 +120,48 @@ public final class Chain {
         addHead(at.cause, send, queue);
       }
     }
+  }
+
+  /**
+   * Shows how a match stands to the trigger: whether its causes are cut short, and the fork, if the
+   * two chains pass through one actor. Call it when both events' causes have been added.
+   */
+  public void relate(long match, Chain triggersCauses) {
+    Chain own = new Chain(graph);
+    own.addCauses(match);
+    Event shown = event(match);
+    if (shown != null && !own.complete) {
+      events.put(shown.id(), new Placed(shown.cutShort(), match, 0));
+    }
+    String matchId = shown == null ? null : shown.id();
+List<Placed> later = triggersCauses.inOrder();
+    List<Placed> earlier = own.inOrder();
+    for (int at = earlier.size() - 1; at >= 0; at--) {
+      Placed fork = earlier.get(at);
+      if (triggersCauses.events.containsKey(fork.event().id())) {
+        return;
+      }
+      for (Placed step : later) {
+        if (precedesOnActor(fork, step) && events.containsKey(fork.event().id())) {
+          // A match that is itself before the trigger has no fork.
+link(fork.event().id().equals(matchId) ? null : fork.event(), step.event(), Link.Kind.SAME_ACTOR); return;
+        }
+      }
+    }
+  }
+
+  private boolean precedesOnActor(Placed earlier, Placed later) {
+    boolean mayPrecede =
+        Stamp.node(earlier.record()) == Stamp.node(later.record())
+            && earlier.record() < later.record()
+            && Objects.equals(earlier.event().actor(), later.event().actor());
+    Vertex one = mayPrecede ? graph.vertex(earlier.record()) : null;
+    Vertex other = one == null ? null : graph.vertex(later.record());
+    return one != null
+        && other != null
+        && one.actor == other.actor
+        && !one.onStrand
+        && !other.onStrand;
   }
 
   /** Links an event to the receive that began its step or strand, if it has one. */
@@ -176,6 +229,7 @@ public final class Chain {
     Fact sender = graph.fact(receive.cause);
     Fact message = graph.fact(receive.id);
     require(sender != null && message != null);
+    lacksEvents |= sender == null || message == null;
     return sender == null || message == null
         ? null
         : place(sender, receive.causeIndex, Event.Kind.SEND, message);

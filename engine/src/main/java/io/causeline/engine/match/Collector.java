@@ -56,6 +56,7 @@ final class Collector {
 
   private void noteMatch(Route route) {
     Slot slot = route.slot;
+    slot.hasMatched = true;
     plan.rules().stream()
         .filter(rule -> slot.rules.contains(rule.rule().name()))
         .forEach(
@@ -97,7 +98,8 @@ final class Collector {
               output.take(check, Count.VIOLATED),
               output.take(check, Count.UNCHECKED),
               List.of(),
-              List.of());
+              List.of(),
+              output.take(check, Count.ASSUMED));
       if (!more.equals(RuleCounts.NONE)) {
         add(check.rule.name(), more);
       }

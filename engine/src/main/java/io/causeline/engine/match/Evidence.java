@@ -12,7 +12,9 @@ import io.causeline.report.Event;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.rules.Clause;
+import io.causeline.rules.Relation;
 import io.causeline.wire.Keys;
+import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -78,14 +80,14 @@ final class Evidence {
     return trial.check.clause.negated() ? ruling.counted : matching(trial, ruling.settledAt);
   }
 
-  /** Null if the trigger's own record is gone. */
+  /** Null if the trigger is gone, or a forbidden event or the path to it. */
   @Nullable Report report(
       String id, Trial trial, Ruling ruling, LongArrayList matches, long settledAt) {
     Check check = trial.check;
     Clause clause = check.clause;
     Chain chain = new Chain(graph);
     Event trigger = chain.event(trial.record);
-    if (trigger == null) {
+    if (trigger == null || (clause.negated() && !canShow(matches, ruling))) {
       return null;
     }
     chain.addCauses(trial.record);
@@ -103,17 +105,22 @@ final class Evidence {
       chain.require(ways.isWhole(way, trial, ruling));
     }
     List<Event> matched = new ArrayList<>();
+    LongArrayList shown = new LongArrayList();
     for (long match : matches) {
       Event event = !clause.negated() && chain.isFull() ? null : chain.event(match);
       chain.require(event != null);
       if (event != null) {
         matched.add(event);
+        shown.add(match);
         chain.addCauses(match);
       }
     }
-    boolean onHistory =
-        check.closesWithHistory()
-            || (!clause.negated() && check.rule.history() != null && clause.relation().backward());
+    if (!matched.isEmpty()) {
+      Chain triggersCauses = new Chain(graph);
+      triggersCauses.addCauses(trial.record);
+      shown.forEach((long match) -> chain.relate(match, triggersCauses));
+    }
+    List<String> assumptions = assumptions(trial, ruling, matches);
     return new Report(
         id,
         check.rule.name(),
@@ -126,11 +133,62 @@ final class Evidence {
         matched.stream().map(Event::id).toList(),
         clause.negated() ? null : clause.target().text(),
         chain.isComplete(),
-        onHistory ? "history" : null,
+        assumptions.isEmpty() ? null : assumptions.get(0),
         Times.instant(settledAt),
         null,
         chain.events(),
-        chain.links());
+        chain.links(),
+        assumptions,
+        !clause.negated() && !check.target.hasMatched,
+        check.rule.text());
+  }
+
+  private boolean canShow(LongArrayList forbidden, Ruling ruling) {
+    Chain proof = new Chain(graph);
+    forbidden.forEach((long match) -> proof.event(match));
+    ruling.paths.forEach(proof::addPath);
+    return !forbidden.isEmpty() && !proof.lacksEvents();
+  }
+
+  private List<String> assumptions(Trial trial, Ruling ruling, LongArrayList matches) {
+    Clause clause = trial.check.clause;
+    Relation relation = clause.relation();
+    List<String> assumptions = new ArrayList<>();
+    if (trial.check.closesWithHistory()
+        || (!clause.negated() && trial.check.rule.history() != null && relation.backward())) {
+      assumptions.add(Report.HISTORY);
+    }
+    boolean restsOnNoOrder = !clause.negated() || relation == Relation.CONCURRENT_WITH;
+    if (restsOnNoOrder
+        && matches
+            .longStream()
+            .filter(match -> clause.negated() || !ruling.counted.contains(match))
+            .anyMatch(
+                match ->
+                    (!relation.forward() && mayBeOrderedOutside(match, trial.record))
+                        || (!relation.backward() && mayBeOrderedOutside(trial.record, match)))) {
+      assumptions.add(Report.NO_OUTSIDE_ORDER);
+    }
+    return assumptions;
+  }
+
+  /**
+   * Whether no order is seen, but the second event has a root that the first could have prompted.
+   */
+  private boolean mayBeOrderedOutside(long first, long second) {
+    LongArrayList causes = new LongArrayList();
+    orders.causes().collect(second, Chain.EVENTS_MAX, causes);
+    long after = clockOf(first);
+    return causes
+            .longStream()
+            .mapToObj(graph::vertex)
+            .anyMatch(
+                cause ->
+                    cause != null
+                        && cause.kind == RecordKind.ROOT
+                        && cause.cause == Stamp.NONE
+                        && cause.clock > after)
+        && orders.search().before(first, second, null) != Answer.YES;
   }
 
   private void addOrder(Chain chain, long earlier, long later) {

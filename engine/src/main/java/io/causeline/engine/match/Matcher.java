@@ -13,6 +13,7 @@ import io.causeline.engine.state.KeyedCells;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
+import io.causeline.report.RuleCounts;
 import io.causeline.wire.Keys;
 import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -246,6 +247,17 @@ public final class Matcher {
 
   public void stored(OpenSince openSince) {
     plan.openSince = openSince;
+  }
+
+  public void stored(Map<String, RuleCounts> counts) {
+    for (Check check : plan.checks()) {
+      Slot target = check.target;
+      List<String> matched = counts.getOrDefault(check.rule.name(), RuleCounts.NONE).matched();
+      target.hasMatched =
+          target.hasMatched
+              || target.selector.alternatives().stream()
+                  .anyMatch(pattern -> matched.contains(pattern.text()));
+    }
   }
 
   public boolean ready(int number) {

@@ -15,7 +15,8 @@ final class Output {
     TRIGGERS,
     HELD,
     VIOLATED,
-    UNCHECKED
+    UNCHECKED,
+    ASSUMED
   }
 
   /** {@code key} is null where the trigger's values are unknown or say nothing. */

@@ -10,6 +10,7 @@ import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,6 +46,11 @@ final class Partition {
 
   /** For each node, the records that an adopted snapshot has already taken in. */
   final Int2LongOpenHashMap takenBefore = new Int2LongOpenHashMap();
+
+  /**
+   * The triggers, each with its check, that are not yet counted and whose report has assumptions.
+   */
+  final LongOpenHashSet assumed = new LongOpenHashSet();
 
   boolean held;
   boolean acting;

@@ -9,6 +9,7 @@ import io.causeline.engine.state.Cells;
 import io.causeline.engine.state.KeyedCells;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
+import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -242,6 +243,9 @@ final class Prosecutor {
       boolean endless = check.closesWithHistory() && cells.is(cell, Cells.LATE);
       return endless ? giveUpOnLate(check, cell) : due;
     }
+    boolean assumed =
+        cells.is(cell, Cells.BROKEN)
+            && view.partition.assumed.remove(Keys.combine(cells.record(cell), check.index));
     if (!view.partition.acting) {
       boolean clean = !violated && keptUntil == 0;
       long keptFor = check.clause.negated() ? 0 : Partition.STANDBY_LAG;
@@ -251,6 +255,9 @@ final class Prosecutor {
         && !cells.is(cell, Cells.FLAGGED | Cells.SETTLED)
         && settledAt > view.partition.coveredByOthers) {
       output.count(check, violated || cells.is(cell, Cells.BROKEN) ? Count.VIOLATED : Count.HELD);
+      if (assumed) {
+        output.count(check, Count.ASSUMED);
+      }
     }
     if (keptUntil <= coverage.complete()) {
       return DONE;

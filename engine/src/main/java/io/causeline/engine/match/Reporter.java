@@ -5,6 +5,7 @@ import io.causeline.engine.match.Ruling.Cause;
 import io.causeline.engine.state.Cells;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
+import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -80,9 +81,9 @@ final class Reporter {
     }
     partition.said(id, content);
     if (report == null) {
-      flagger.flag(trial, Cause.LOSS, null);
+      flagger.flag(trial, Cause.EVIDENCE, null);
     } else {
-      say(trial.check, report);
+      say(trial, report);
     }
     return WAITS_FOR_NOTHING;
   }
@@ -95,11 +96,15 @@ final class Reporter {
       return settledAt;
     }
     view.partition.said(partial.id(), TO_BE_SAID_AGAIN);
-    say(trial.check, partial);
+    say(trial, partial);
     return Long.MAX_VALUE;
   }
 
-  private void say(Check check, Report report) {
+  private void say(Trial trial, Report report) {
+    Check check = trial.check;
+    if (!report.assumptions().isEmpty()) {
+      view.partition.assumed.add(Keys.combine(trial.record, check.index));
+    }
     check.chainBudget.spend(
         Math.max(EVENTS_CHARGED_MIN, report.events().size()) / check.shares, coverage.frontier());
     output.reports.add(report);

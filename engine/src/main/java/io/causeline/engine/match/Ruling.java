@@ -27,6 +27,7 @@ final class Ruling {
     EXPIRED("the path between two events, if there is one, has left the step log"),
     HAND_OFF("an entity moved within the clocks' error, or lived twice at once"),
     ID("an actor's id has expired, is absent, or is hashed in two ways"),
+    EVIDENCE("the events that would show a violation have left the step log"),
     CLOCK("an event lies within the clocks' error of a deadline"),
     VALUE("a value or condition could not be evaluated"),
     HISTORY("the trigger lies outside its key's known history"),

@@ -52,6 +52,9 @@ final class Slot {
   int since;
   boolean retired;
 
+  /** Whether this engine, or by the ledger's word another, has seen an event match. */
+  boolean hasMatched;
+
   Slot(int id, String name, Part part, Selector selector, Filing filing, long lookBack) {
     this.id = id;
     this.name = name;

@@ -5,9 +5,11 @@ import io.causeline.engine.log.Graph;
 import io.causeline.engine.log.Vertex;
 import io.causeline.engine.order.Answer;
 import io.causeline.rules.ActorPattern;
+import io.causeline.rules.Pattern;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Finds the way from a trigger to the actor that owes it an event. */
@@ -17,11 +19,13 @@ final class Ways {
   private final Orders orders;
   private final Graph graph;
   private final StepWindow stepWindow;
+  private boolean meetsUnknownId;
 
   /**
    * The path to the actor, and the steps that it took.
    *
-   * @param cutShort there may be a path, but the trigger has too many nearer effects
+   * @param cutShort there may be a path, but the trigger has too many nearer effects, or an id is
+   *     unknown
    */
   record Way(LongArrayList path, LongArrayList steps, boolean cutShort) {
     Way(LongArrayList path, LongArrayList steps) {
@@ -36,10 +40,7 @@ final class Ways {
   }
 
   Way of(Trial trial, Ruling ruling, int lookAhead) {
-    List<ActorPattern> actors = trial.check.namedActors;
-    if (actors.isEmpty()) {
-      return new Way(new LongArrayList(), new LongArrayList());
-    }
+    List<ActorPattern> actors = owing(trial);
     LongArrayList steps = new LongArrayList();
     if (trial.check.hasSteps()) {
       long address = StepWindow.address(trial.check, trial.bindings());
@@ -63,7 +64,8 @@ final class Ways {
     LongArrayList path = new LongArrayList();
     boolean cutShort = false;
     for (int at = 0; at < actors.size() && path.isEmpty(); at++) {
-      List<ActorPattern> actor = List.of(actors.get(at));
+      ActorPattern actor = actors.get(at);
+      meetsUnknownId = false;
       path =
           orders
               .effects()
@@ -71,11 +73,8 @@ final class Ways {
                   trial.record,
                   4 * Chain.EVENTS_MAX,
                   lookAhead,
-                  on ->
-                      !on.onStrand
-                          && on.clock <= ruling.closesAt
-                          && Route.isAmong(graph, on, actor, trial.bindings()) == Answer.YES);
-      cutShort |= orders.effects().wasCutShort();
+                  on -> !on.onStrand && on.clock <= ruling.closesAt && isOf(on, actor, trial));
+      cutShort |= meetsUnknownId || orders.effects().wasCutShort();
     }
     if (path.isEmpty()) {
       return new Way(path, steps, cutShort);
@@ -93,6 +92,30 @@ final class Ways {
     steps.removeAll(following);
     following.addAll(steps);
     return new Way(path, following);
+  }
+
+  /** The actors that could give the event, those that the trigger's values single out first. */
+  private static List<ActorPattern> owing(Trial trial) {
+    return trial.check.clause.target().alternatives().stream()
+        .map(Pattern::actor)
+        .map(
+            actor ->
+                actor.id() != null && Route.valueOf(actor.id(), trial.bindings()) == Route.UNBOUND
+                    ? new ActorPattern(actor.kind(), null, List.of())
+                    : actor)
+        .distinct()
+        .sorted(Comparator.comparing(actor -> actor.id() == null))
+        .toList();
+  }
+
+  /**
+   * Where any of many actors would do, the way goes on to the first step that the trigger caused.
+   */
+  private boolean isOf(Vertex record, ActorPattern actor, Trial trial) {
+    Answer among = Route.isAmong(graph, record, List.of(actor), trial.bindings());
+    meetsUnknownId |= among == Answer.UNKNOWN;
+    return among == Answer.YES
+        && (actor.id() != null || (record.kind == RecordKind.STEP && record.id != trial.record));
   }
 
   private LongArrayList stepsFrom(long first, long trigger, int limit, long until) {
@@ -115,8 +138,6 @@ final class Ways {
           && (ruling.steps == 0 || !way.path().isEmpty());
     }
     // A path that came about after the trigger's excerpt was made may have expired since.
-    return !way.path().isEmpty()
-        || trial.check.namedActors.isEmpty()
-        || !(way.cutShort() || stepWindow.hasExpired(trial.clock));
+    return !way.path().isEmpty() || !(way.cutShort() || stepWindow.hasExpired(trial.clock));
   }
 }

@@ -215,7 +215,11 @@ final class ChainDuties {
       recorded--;
     }
     boolean expired = run.time(recorded) < asOf - KEPT_MICROS + desk.tolerance();
-    if (report.complete() || !(expired || isFull() || mayBeLost.test(run.time(event)))) {
+    // A report stays complete when it grows by a match whose causes are cut short.
+    boolean claimsAll =
+        report.complete()
+            && report.events().stream().noneMatch(io.causeline.report.Event::causesCutShort);
+    if (claimsAll || !(expired || isFull() || mayBeLost.test(run.time(event)))) {
       lack(event, what);
     }
   }

@@ -16,20 +16,9 @@ public final class Compactor {
 
   /** An equal report, which shares its events and links with those that came before. */
   public Report compact(Report report) {
-    return new Report(
-        report.id(),
-        report.rule(),
-        report.clause(),
-        report.clauseText(),
-        report.summary(),
-        report.bindings(),
-        report.trigger(),
-        report.matches(),
-        report.missing(),
+    return report.withChain(
         report.complete(),
-        report.assumes(),
-        report.settledAt(),
-        report.acknowledgedAt(),
+        report.matches(),
         report.events().stream().map(this::shared).toList(),
         report.links().stream().map(this::shared).toList());
   }

@@ -159,6 +159,7 @@ final class Partitions {
   /** Tells the partitions that stand by how far others have checked them. */
   void standBy(View view) {
     engine.stored(view.openSince());
+    engine.stored(view.counts());
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       if (Standing.has(held & ~acting, partition)) {
         engine.standBy(partition, view.checkedThrough().get(partition));

@@ -1,0 +1,152 @@
+package io.causeline.engine;
+
+import static io.causeline.engine.Freight.PAID;
+import static io.causeline.engine.Freight.chain;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Confirm;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.report.Event;
+import io.causeline.report.Link;
+import io.causeline.report.Report;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.Stamp;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a report says beside its verdict. */
+class ReportContentTest {
+  private static Report onlyReport(Scene scene) {
+    scene.pass(ofSeconds(3));
+    assertThat(scene.reports()).hasSize(1);
+    return scene.reports().get(0);
+  }
+
+  private static String idOf(Report report, String event) {
+    return report.events().get(chain(report).indexOf(event)).id();
+  }
+
+  @Test
+  void aReportKeepsItsRulesText() throws RuleException {
+    Scene scene = new Scene("show shipment\n" + PAID);
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+
+    assertThat(onlyReport(scene).ruleText()).isEqualTo(PAID.strip());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReportSaysWhetherItsMissingPatternHasEverMatched(boolean matched) throws RuleException {
+    Scene scene = new Scene(matched ? PAID : PAID.replace("Ack", "Akc"));
+    scene.west.start("Payment", 6).wakes().sends(new Ack(6));
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+
+    assertThat(onlyReport(scene).neverMatched()).isEqualTo(!matched);
+  }
+
+  @Test
+  void aRootLaterThanTheMatchAssumesNoOutsideOrder() throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.west.start("Payment", 7).wakes().sends(new Ack(7));
+    scene.pass(ofSeconds(1));
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+
+    assertThat(onlyReport(scene).assumptions()).containsExactly("no outside order");
+    assertThat(onlyReport(scene).assumes()).isEqualTo("no outside order");
+    assertThat(scene.counts("paid").assumed()).isEqualTo(1);
+  }
+
+  @Test
+  void aRootEarlierThanTheMatchAssumesNothing() throws RuleException {
+    Scene scene = new Scene(PAID);
+    Sent arrival = scene.fromOutside("arrive");
+    scene.pass(ofSeconds(1));
+    scene.west.start("Payment", 7).wakes().sends(new Ack(7));
+    scene.east.start("Dock", 1).receives(arrival).sends(new Release(7));
+
+    assertThat(onlyReport(scene).assumptions()).isEmpty();
+    assertThat(scene.counts("paid").assumed()).isZero();
+  }
+
+  @Test
+  void aRaceShowsWhereOneActorLetItsTwoHalvesPart() throws RuleException {
+    Scene scene = new Scene(PAID);
+    Entity shipment = scene.east.start("Shipment", 7);
+    Sent capture = shipment.receives(scene.fromOutside(1)).sends("capture");
+    Sent request = shipment.receives(scene.fromOutside(2L)).sends("request");
+    scene.west.start("Payment", 7).receives(capture).sends(new Ack(7));
+    scene.east.start("Dock", 1).receives(request).sends(new Release(7));
+    Report report = onlyReport(scene);
+
+    assertThat(report.links())
+        .contains(
+            new Link(
+                idOf(report, "Shipment/7 SEND String"),
+                idOf(report, "Shipment/7 RECEIVE Long"),
+                Link.Kind.SAME_ACTOR));
+  }
+
+  @Test
+  void anAddedMatchIsMarkedItselfAndTheReportStaysComplete() throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    assertThat(onlyReport(scene).complete()).isTrue();
+    scene.west.start("Payment", 7).receives(new Sent("unstamped", Stamp.NONE, 0)).sends(new Ack(7));
+    Report grown = onlyReport(scene);
+
+    assertThat(grown.complete()).isTrue();
+    assertThat(grown.events())
+        .filteredOn(Event::causesCutShort)
+        .extracting(Event::id)
+        .hasSize(1)
+        .isEqualTo(grown.matches());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Truck", "Truck(t)", "any"})
+  void theChainOfAMissingEffectReachesAnActorThatHasNoId(String actor) throws RuleException {
+    Scene scene =
+        new Scene(
+            "rule r { when Dock sends Release(shipment: s) must cause "
+                + actor
+                + " sends Confirm(shipment: s) within 1s }");
+    scene
+        .west
+        .start("Truck", 3)
+        .receives(scene.east.start("Dock", 1).wakes().sends(new Release(7)));
+
+    assertThat(chain(onlyReport(scene))).endsWith("Dock/1 SEND Release", "Truck/3 RECEIVE Release");
+  }
+
+  @Test
+  void aForbiddenEventThatCannotBeShownLeavesAGapAndNoReport() throws RuleException {
+    // There is room for two of the three pages, so the one with the truck's id goes unjudged.
+    Scene scene =
+        new Scene(
+            new EngineConfig(100_000),
+            "rule r { when Dock sends Release(shipment: s) must not be caused by Truck sends Confirm(shipment: s) }");
+    scene.pass(ofMillis(200));
+    scene.judgesNothing = true;
+    Entity truck = scene.west.start("Truck", 3);
+    Sent tick = scene.fromOutside("tick");
+    for (int step = 0; step < 511; step++) {
+      truck.receives(tick);
+    }
+    scene.pass(ofMillis(150));
+    Sent confirm = truck.wakes().sends(new Confirm(7));
+    scene.east.start("Dock", 1).receives(confirm).sends(new Release(7));
+    var released = scene.now();
+    scene.pass(ofSeconds(1));
+    scene.judgesNothing = false;
+    scene.pass(ofSeconds(3));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.isUnderGap("r", 7, released)).isTrue();
+  }
+}
