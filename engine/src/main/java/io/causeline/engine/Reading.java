@@ -83,9 +83,7 @@ final class Reading implements Appender.Trouble {
       }
     } else if ((record.kind == RecordKind.START || record.kind == RecordKind.STOP)
         && graph.isEntity(record)) {
-      if (graph.role(record).nature() == Role.Nature.ENTITY) {
-        idChanges.noteStartOrStop(graph.role(record), record.clock);
-      }
+      idChanges.noteStartOrStop(graph.role(record), record.clock);
       addPair(
           lifecycles[index.stripe(record.actor)],
           record.actor,

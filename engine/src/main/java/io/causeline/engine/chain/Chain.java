@@ -134,7 +134,7 @@ public final class Chain {
       events.put(shown.id(), new Placed(shown.cutShort(), match, 0));
     }
     String matchId = shown == null ? null : shown.id();
-List<Placed> later = triggersCauses.inOrder();
+    List<Placed> later = triggersCauses.inOrder();
     List<Placed> earlier = own.inOrder();
     for (int at = earlier.size() - 1; at >= 0; at--) {
       Placed fork = earlier.get(at);
@@ -144,7 +144,11 @@ List<Placed> later = triggersCauses.inOrder();
       for (Placed step : later) {
         if (precedesOnActor(fork, step) && events.containsKey(fork.event().id())) {
           // A match that is itself before the trigger has no fork.
-link(fork.event().id().equals(matchId) ? null : fork.event(), step.event(), Link.Kind.SAME_ACTOR); return;
+          link(
+              fork.event().id().equals(matchId) ? null : fork.event(),
+              step.event(),
+              Link.Kind.SAME_ACTOR);
+          return;
         }
       }
     }

@@ -15,7 +15,8 @@ public final class IdChanges {
   private final Long2ObjectMap<long[]> spanByScheme = new Long2ObjectArrayMap<>();
 
   public void noteStartOrStop(Role role, long clock) {
-    if (role.idComparable()) {
+    // A persistent actor is not known by its name, and so can do without it.
+    if (role.idComparable() || role.nature() == Role.Nature.PERSISTENT) {
       widen(role.idScheme(), clock, clock);
     } else {
       withoutId.add(clock, clock);

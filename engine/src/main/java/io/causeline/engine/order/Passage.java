@@ -59,7 +59,7 @@ final class Passage {
     Role other = graph.role(end);
     boolean comparable =
         one.idComparable() && other.idComparable() && one.idScheme() == other.idScheme();
-    boolean entities = one.nature() == Role.Nature.ENTITY && other.nature() == Role.Nature.ENTITY;
+    boolean entities = graph.isEntity(record) && graph.isEntity(end);
     return !comparable && entities && one.kind().equals(other.kind()) ? Answer.UNKNOWN : Answer.NO;
   }
 
