@@ -1,5 +1,6 @@
 package io.causeline.cli;
 
+import io.causeline.wire.Release;
 import io.causeline.monitor.MonitorAddress;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,8 +12,7 @@ import java.util.Optional;
 
 /** One monitor of a local cluster, run as a background process. */
 record LocalMonitor(Path dir, MonitorAddress address) {
-  /** Release 0.1.0 started its monitors without this mark, and they serve every user. */
-  private static final String OWNER_ONLY = "-Dcauseline.owner-only";
+  private static final String THIS_RELEASE = "-Dcauseline.release=" + Release.NAME;
 
   Path pidFile() {
     return dir.resolve("pid");
@@ -30,8 +30,8 @@ record LocalMonitor(Path dir, MonitorAddress address) {
         .findAny();
   }
 
-  Optional<ProcessHandle> processOpenToAll() {
-    return process().filter(it -> !has(it, OWNER_ONLY));
+  Optional<ProcessHandle> processOfAnotherRelease() {
+    return process().filter(it -> !has(it, THIS_RELEASE));
   }
 
   private static boolean has(ProcessHandle process, String argument) {
@@ -49,7 +49,7 @@ record LocalMonitor(Path dir, MonitorAddress address) {
         new ArrayList<>(List.of("monitor", "--dir=" + dir, "--address=" + address));
     arguments.addAll(clusterArguments);
     List<String> options =
-        new ArrayList<>(List.of(mark(), OWNER_ONLY, "@" + Home.file("monitor.options")));
+        new ArrayList<>(List.of(mark(), THIS_RELEASE, "@" + Home.file("monitor.options")));
     options.add("-XX:CompilerDirectivesFile=" + Home.file("monitor.directives"));
     options.addAll(jvmOptions);
     List<String> command = new ArrayList<>(List.of("nohup"));
