@@ -3,6 +3,7 @@
 type Values = Record<string, unknown>;
 
 interface ChainEvent {
+  causesCutShort?: boolean;
   id: string;
   kind: "send" | "receive" | "start" | "stop" | "fail" | "dead-letter";
   node: string;
@@ -33,7 +34,9 @@ interface Violation {
   matches: string[];
   missing?: string;
   complete: boolean;
-  assumes?: string;
+  assumptions?: string[];
+  neverMatched?: boolean;
+  ruleText?: string;
   settledAt: string;
   acknowledgedAt?: string;
   events: ChainEvent[];

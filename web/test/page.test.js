@@ -148,6 +148,16 @@ test("names stay text, and long numbers keep their digits", async () => {
   await page.getByText("s = 9007199254740993").waitFor();
 });
 
+test("a report shows what it assumes, and its rule as it was", async () => {
+  const report = await latestReport();
+  const ruleText = `rule ${report.rule} {\n  # as it was\n  ${report.clauseText}\n}`;
+  const doubts = { assumptions: ["history", "no outside order"], neverMatched: true, ruleText };
+  await showMadeUp("doubts", JSON.stringify({ ...report, ...doubts }));
+
+  assert.match(await page.locator("aside").innerText(), /as it was.*history.*no outside order/s);
+  await page.getByText("No event has ever matched").waitFor();
+});
+
 test("a cluster that is down does not look healthy", async () => {
   await cluster.run("down");
   await page.getByText("No contact").waitFor();

@@ -3,6 +3,12 @@ import { diagram } from "../diagram/diagram.js";
 import { badge, facts, html, note, part, section, show } from "../dom.js";
 import { duration, millis, reportsAddress, utc, value, what, who } from "../format.js";
 
+/** @type {Record<string, string>} */
+const ASSUMPTIONS = {
+  history: "the rule's history statement",
+  "no outside order": "no outside order: nothing unseen, such as a database, ordered the events",
+};
+
 /** @param {string} id @returns {View} */
 export function reportView(id) {
   return chainView(() => get(`reports/${id}`));
@@ -64,6 +70,8 @@ function draw(report, ruleText, gapId) {
         " could clear it.",
       ),
     !report.complete && note("The chain is incomplete: its earliest causes are not known."),
+    report.neverMatched === true &&
+      note("No event has ever matched ", html("code", {}, report.missing), ". Is it misspelt?"),
     html("div", { class: "report" }, chain, html("aside", {}, drawRule(report, ruleText), details)),
   ];
 }
@@ -80,19 +88,19 @@ function drawRule(report, ruleText) {
   );
   return section(
     `Clause ${report.clause} of ${report.rule}`,
-    html("pre", {}, ...ruleAround(report, ruleText)),
+    html("pre", {}, ...ruleAround(report, report.ruleText ?? ruleText)),
     facts({
       Variables: variables.length > 0 && html("code", { class: "list" }, ...variables),
       Settled: `${utc(report.settledAt)} UTC`,
       Reported: typeof delay === "number" && `${duration(delay)} later`,
-      Assumes: report.assumes && `the rule's ${report.assumes} statement`,
+      Assumes: report.assumptions?.map((name) => ASSUMPTIONS[name] ?? name).join("; "),
       Id: html("a", { href: location.hash, title: "Permanent link" }, html("code", {}, report.id)),
     }),
   );
 }
 
 /**
- * The installed rule with the broken clause marked. If the rule has changed since, the clause alone.
+ * The rule with the broken clause marked, or the clause alone if the text does not have it.
  * @param {Violation} report @param {string} ruleText
  */
 function ruleAround(report, ruleText) {
@@ -121,6 +129,7 @@ function drawEvent(event) {
     `${who(event)} ${what(event)}`,
     facts({
       Fields: fields.length > 0 && html("code", { class: "list" }, ...fields),
+      Causes: event.causesCutShort === true && "The earlier ones are not shown",
       Class: event.actorClass && html("code", {}, event.actorClass),
       Step:
         event.step !== undefined && `${event.step}${event.continuation ? ", in a callback" : ""}`,

@@ -30,8 +30,7 @@ public final class ApiServer implements AutoCloseable {
             routes -> {
               new ReadRoutes(backend).addTo(routes);
               new WriteRoutes(backend).addTo(routes);
-              routes.get(
-                  "/metrics", http -> Metrics.write(http, backend.status(), webhooks.failing()));
+              routes.get("/metrics", http -> Metrics.write(http, backend, webhooks));
             });
     webhooks.start();
     return new ApiServer(server, webhooks);

@@ -1,6 +1,8 @@
 package io.causeline.api;
 
+import io.causeline.report.OpenSince;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.Times;
 import io.javalin.http.Context;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -11,6 +13,8 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -25,14 +29,21 @@ final class Metrics {
 
   private Metrics() {}
 
-  static void write(Context http, Status status, long webhooksFailing) throws IOException {
+  static void write(Context http, Backend backend, Webhooks webhooks) throws IOException {
+    Status status = backend.status();
     Metrics metrics = new Metrics();
     metrics.addCluster(status);
     status.rules().forEach(metrics::addRule);
     status.monitors().stream()
         .filter(monitor -> monitor.name().equals(status.monitor()))
         .forEach(metrics::addOwn);
-    metrics.gauge("webhook_failing", "Webhooks whose latest call failed", webhooksFailing);
+    metrics.gauge("webhook_failing", "Webhooks whose latest call failed", webhooks.failing());
+    metrics.counter(
+        "webhook_given_up",
+        "Reports and gaps refused for good",
+        (double) webhooks.givenUp(),
+        Labels.EMPTY);
+    metrics.addOpenMatches(status, backend.ledger().view().openSince());
 
     MetricSnapshots.Builder all = MetricSnapshots.builder();
     metrics.gauges.values().forEach(gauge -> all.metricSnapshot(gauge.build()));
@@ -54,9 +65,14 @@ final class Metrics {
         "Members that this monitor hears",
         status.monitors().stream().filter(Status.Monitor::up).count());
     if (status.checkedThrough() != null) {
-      double seconds = Duration.between(status.checkedThrough(), status.now()).toMillis() / 1e3;
+      double seconds = secondsBetween(status.checkedThrough(), status.now());
       gauge("checked_lag_seconds", "How far checkedThrough is behind", seconds, Labels.EMPTY);
     }
+    gauge(
+        "wall_clock_distance_seconds",
+        "How far cluster time is ahead of this machine's clock",
+        secondsBetween(Instant.now(), status.now()),
+        Labels.EMPTY);
     for (String state : List.of("live", "silent", "exited", "gone")) {
       long nodes = status.nodes().stream().filter(node -> node.state().equals(state)).count();
       gauge("nodes", "Runs of application JVMs", (double) nodes, Labels.of("state", state));
@@ -71,8 +87,33 @@ final class Metrics {
         .forEach(
             (verdict, count) ->
                 counter("verdicts", "Verdicts", count.doubleValue(), name.add("verdict", verdict)));
+    counter(
+        "assumed_violations",
+        "Violations that take something on trust",
+        (double) counts.assumed(),
+        name);
     gauge("rule_errors", "Problems seen in running a rule", counts.errors().size(), name);
     gauge("rule_unmatched_patterns", "Patterns never matched", rule.neverMatched().size(), name);
+  }
+
+  /** The ledger has this only for rules with no time window. The others' windows bound it. */
+  private void addOpenMatches(Status status, OpenSince openSince) {
+    for (Status.Rule rule : status.rules()) {
+      Map<Integer, Long> byPartition = openSince.byRule().getOrDefault(rule.name(), Map.of());
+      if (!byPartition.isEmpty()
+          && !status.off().contains(new Switch(Switch.Scope.RULE, rule.name()))) {
+        long oldest = Math.max(Collections.min(byPartition.values()), Times.micros(rule.since()));
+        gauge(
+            "oldest_open_match_seconds",
+            "The most that any trigger has waited for its verdict",
+            secondsBetween(Times.instant(oldest), status.now()),
+            Labels.of("rule", rule.name()));
+      }
+    }
+  }
+
+  private static double secondsBetween(Instant from, Instant to) {
+    return Duration.between(from, to).toMillis() / 1e3;
   }
 
   private void addOwn(Status.Monitor monitor) {

@@ -1,12 +1,13 @@
 package io.causeline.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.report.Gap;
-import io.causeline.report.Report;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of one webhook call. It holds no chains and no keys, so that a flood stays small.
@@ -17,58 +18,83 @@ record Notification(int version, String text, List<Group> reports, List<Gap> gap
   private static final int VERSION = 1;
   private static final int TEXT_LINES = 10;
 
-  /** A receiver refuses a body past its limit, often 1 MB, each time that it is sent again. */
-  private static final int GAPS_WHEN_FULL = 400;
+  /** What the reports of one group have in common. */
+  record Kind(String rule, int clause, List<String> assumptions, boolean neverMatched) {}
 
-  /** The reports of one clause, with the summary of the first. */
-  record Group(String rule, int clause, String summary, List<String> ids) {}
+  /**
+   * Reports of one kind.
+   *
+   * @param summary the first report's if the receiver may have values; otherwise its line of text
+   * @param ruleText null unless the receiver may have values, since a rule can spell them out
+   */
+  record Group(
+      String rule,
+      int clause,
+      String summary,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> assumptions,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean neverMatched,
+      @Nullable String ruleText,
+      List<String> ids) {
 
-  /** Gathers changes. */
-  static final class Builder {
-    private final Map<String, Group> groups = new LinkedHashMap<>();
-    private final Map<String, Gap> gaps = new LinkedHashMap<>();
-
-    void add(Report report) {
-      groups
-          .computeIfAbsent(
-              report.rule() + " " + report.clause(),
-              key -> new Group(report.rule(), report.clause(), report.summary(), new ArrayList<>()))
-          .ids()
-          .add(report.id());
+    Group {
+      assumptions = Objects.requireNonNullElse(assumptions, List.of());
     }
+  }
 
-    void add(Gap gap) {
-      gaps.put(gap.id(), gap.withSuspects(List.of()).withKeys(null));
+  static Notification of(List<News> news, boolean withValues) {
+    Map<Kind, Map<String, News.OfReport>> reports = new LinkedHashMap<>();
+    Map<String, Gap> gaps = new LinkedHashMap<>();
+    for (News item : news) {
+      if (item instanceof News.OfReport report) {
+        reports.computeIfAbsent(report.kind(), it -> new LinkedHashMap<>()).put(item.id(), report);
+      } else if (item instanceof News.OfGap gap) {
+        gaps.put(item.id(), gap.gap());
+      }
     }
+    List<String> lines =
+        Stream.concat(
+                reports.entrySet().stream().map(it -> line(it.getKey(), it.getValue().size())),
+                gaps.values().stream().map(Notification::line))
+            .toList();
+    int shown = Math.min(lines.size(), TEXT_LINES);
+    String rest = shown < lines.size() ? "\nand " + (lines.size() - shown) + " more" : "";
+    return new Notification(
+        VERSION,
+        String.join("\n", lines.subList(0, shown)) + rest,
+        reports.values().stream().map(it -> group(List.copyOf(it.values()), withValues)).toList(),
+        List.copyOf(gaps.values()));
+  }
 
-    boolean isFull() {
-      return gaps.size() >= GAPS_WHEN_FULL;
-    }
+  /** Stands in for something that the receiver will not take. */
+  static Notification ofRefused(String what, int status) {
+    String text = "This receiver refused %s with HTTP %d. The leader's log has its id.";
+    return new Notification(VERSION, text.formatted(what, status), List.of(), List.of());
+  }
 
-    Notification build() {
-      List<String> lines =
-          Stream.concat(
-                  groups.values().stream().map(Builder::line),
-                  gaps.values().stream().map(Builder::line))
-              .toList();
-      int shown = Math.min(lines.size(), TEXT_LINES);
-      String rest = shown < lines.size() ? "\nand " + (lines.size() - shown) + " more" : "";
-      return new Notification(
-          VERSION,
-          String.join("\n", lines.subList(0, shown)) + rest,
-          List.copyOf(groups.values()),
-          List.copyOf(gaps.values()));
-    }
+  private static Group group(List<News.OfReport> reports, boolean withValues) {
+    News.OfReport first = reports.get(0);
+    Kind kind = first.kind();
+    return new Group(
+        kind.rule(),
+        kind.clause(),
+        withValues ? first.summary() : line(kind, reports.size()),
+        kind.assumptions(),
+        kind.neverMatched(),
+        withValues ? first.ruleText() : null,
+        reports.stream().map(News::id).toList());
+  }
 
-    // Chat tools read the text as markup, so it has none of the application's names or values.
-    private static String line(Group group) {
-      return "%s, clause %d: %d violated"
-          .formatted(group.rule(), group.clause(), group.ids().size());
-    }
+  // Chat tools read the text as markup, so it has none of the application's names or values.
+  private static String line(Kind kind, int count) {
+    return "%s, clause %d: %d violated".formatted(kind.rule(), kind.clause(), count)
+        + (kind.assumptions().isEmpty()
+            ? ""
+            : ", assuming " + String.join(" and ", kind.assumptions()))
+        + (kind.neverMatched() ? "; the missing pattern has never matched anything" : "");
+  }
 
-    private static String line(Gap gap) {
-      return "gap %s: unchecked from %s%s"
-          .formatted(gap.id(), gap.from(), gap.to() == null ? ", still open" : " to " + gap.to());
-    }
+  private static String line(Gap gap) {
+    return "gap %s: unchecked from %s%s"
+        .formatted(gap.id(), gap.from(), gap.to() == null ? ", still open" : " to " + gap.to());
   }
 }

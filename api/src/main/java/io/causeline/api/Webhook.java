@@ -1,135 +1,179 @@
 package io.causeline.api;
 
-import io.causeline.ledger.Ledger;
-import io.causeline.report.Gap;
-import io.causeline.report.Json;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Posts reports and gaps to one receiver, at least once. Only the leader posts, and the cursor is
- * in the ledger and moves after the receiver accepts, so the next leader repeats and never skips.
+ * Posts reports and gaps to one receiver, at least once, while this monitor leads. Each run makes
+ * at most one call.
+ *
+ * <p>A body that is refused is halved until it is taken or holds one item. That item is given up
+ * only if the receiver takes a notice of the refusal and then refuses the item once more, so a
+ * receiver that refuses everything loses nothing.
  */
 final class Webhook implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
-  private static final int PAGE = 100;
-  private static final int PAGES_PER_CALL = 100;
-  private static final int TIMEOUT_SECONDS = 10;
+  private static final int ITEMS_MOST = 10_000;
+  private static final Duration PAUSE_LONGEST = Duration.ofSeconds(30);
 
-  private final URI url;
+  /** So many refusals in a row are not taken for chance. */
+  private static final int REFUSALS_BELIEVED = 3;
+
+  private final Receiver receiver;
   private final Backend backend;
-  private final Ledger ledger;
-  private final Feed feed;
-  private final String cursor;
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-
-  /** An open gap changes often. It is posted when it appears and when it closes. */
-  private final Set<String> postedOpenGaps = new HashSet<>();
-
+  private final LongSupplier nanos;
+  private final AtomicLong givenUp = new AtomicLong();
   private volatile boolean failing;
 
-  Webhook(URI url, Backend backend) {
-    this.url = ApiConfig.webhook(url);
+  private @Nullable Backlog backlog;
+  private long resumeAt;
+  private int limit = ITEMS_MOST;
+
+  /** Failures in a row, which set the pause. */
+  private int failures;
+
+  /** Refusals that may blame the body, since the receiver last took any news. */
+  private int refusals;
+
+  /** The status to tell the receiver of in the next call, or 0. */
+  private int noticeDue;
+
+  private boolean noticeTaken;
+
+  Webhook(Receiver receiver, Backend backend, LongSupplier nanos) {
+    this.receiver = receiver;
     this.backend = backend;
-    this.ledger = backend.ledger();
-    this.feed = new Feed(ledger);
-    // A webhook's URL is often its secret, so it is neither stored nor logged.
-    cursor = "webhook-" + UUID.nameUUIDFromBytes(url.toString().getBytes(StandardCharsets.UTF_8));
+    this.nanos = nanos;
+    resumeAt = nanos.getAsLong();
   }
 
   boolean isFailing() {
     return failing;
   }
 
-  private long position() {
-    return ledger.view().cursors().getOrDefault(cursor, 0L);
+  long givenUp() {
+    return givenUp.get();
   }
 
   @Override
   public void run() {
     try {
-      if (ledger.view().sequence() > position()
-          && backend.status().monitor().equals(ledger.view().health().leader())) {
-        deliver();
+      if (!backend.status().monitor().equals(backend.ledger().view().health().leader())) {
+        backlog = null;
+        startAfresh();
+      } else if (nanos.getAsLong() - resumeAt >= 0) {
+        if (backlog == null) {
+          backlog = new Backlog(backend.ledger(), receiver.cursor());
+        }
+        deliver(backlog);
+        backlog.storeCursors();
       }
-      failing = false;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (IOException | ExecutionException | TimeoutException | RuntimeException e) {
-      if (!failing) {
-        LOG.warn("the webhook on {} failed, and will be tried again: {}", url.getHost(), e + "");
+      // A receiver may hang up on a large body without an answer.
+      if (failures >= REFUSALS_BELIEVED) {
+        limit = Math.max(1, limit / 2);
       }
-      failing = true;
+      fail(e.toString(), Duration.ZERO);
     }
   }
 
-  private void deliver()
-      throws InterruptedException, IOException, ExecutionException, TimeoutException {
-    Notification.Builder gathered = new Notification.Builder();
-    long position = position();
-    for (int pages = 0; pages < PAGES_PER_CALL && !gathered.isFull(); pages++) {
-      Page page = feed.after(position, PAGE, Duration.ZERO);
-      page.changes().forEach(change -> gather(change, gathered));
-      position = page.next();
-      if (!page.more()) {
-        break;
-      }
-    }
-    Notification notification = gathered.build();
-    if (!notification.reports().isEmpty() || !notification.gaps().isEmpty()) {
-      post(notification);
-    }
-    for (Gap gap : notification.gaps()) {
-      if (gap.to() == null) {
-        postedOpenGaps.add(gap.id());
-      } else {
-        postedOpenGaps.remove(gap.id());
-      }
-    }
-    ledger.advanceCursor(cursor, position).get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
-  }
-
-  private void gather(Change change, Notification.Builder gathered) {
-    Gap gap = change.gap();
-    if (change.report() != null) {
-      gathered.add(change.report());
-    } else if (gap != null && (gap.to() != null || !postedOpenGaps.contains(gap.id()))) {
-      gathered.add(gap);
-    }
-  }
-
-  private void post(Notification notification)
+  private void deliver(Backlog from)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
-    HttpRequest request =
-        HttpRequest.newBuilder(url)
-            .header("Content-Type", "application/json")
-            .POST(
-                HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(notification)))
-            .build();
-    CompletableFuture<HttpResponse<Void>> exchange =
-        http.sendAsync(request, HttpResponse.BodyHandlers.discarding());
-    try {
-      int status = exchange.get(TIMEOUT_SECONDS, TimeUnit.SECONDS).statusCode();
-      if (status / 100 != 2) {
-        throw new IOException("the receiver answered HTTP " + status);
+    List<News> news = from.next(limit, nanos.getAsLong());
+    if (news.isEmpty()) {
+      startAfresh();
+    } else if (noticeDue != 0) {
+      tellOfRefusal(news.get(0));
+    } else {
+      Receiver.Answer answer = receiver.post(Notification.of(news, receiver.takesValues()));
+      if (answer.accepted()) {
+        from.remove(news.size());
+        succeed();
+      } else if (answer.mayBlameTheBody() && noticeTaken) {
+        giveUp(news.get(0), answer);
+        from.remove(1);
+      } else {
+        refused(news.size(), answer);
       }
-    } finally {
-      exchange.cancel(true);
     }
+  }
+
+  private void refused(int count, Receiver.Answer answer) {
+    if (answer.mayBlameTheBody()) {
+      boolean believed = ++refusals >= REFUSALS_BELIEVED;
+      if (count > 1 && (believed || answer.tooLarge())) {
+        limit = count / 2;
+        // The next call is a different one, so there is no need to wait longer for it.
+        failures = 0;
+      } else if (believed) {
+        limit = 1;
+        noticeDue = answer.status();
+      }
+    }
+    fail("HTTP " + answer.status(), answer.retryAfter());
+  }
+
+  private void tellOfRefusal(News item)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    Notification notice = Notification.ofRefused(kindOf(item), noticeDue);
+    LOG.warn("the webhook on {} refuses {}, {}", receiver.host(), kindOf(item), item.id());
+    noticeDue = 0;
+    Receiver.Answer answer = receiver.post(notice);
+    noticeTaken = answer.accepted();
+    if (!noticeTaken) {
+      fail("HTTP " + answer.status(), answer.retryAfter());
+    }
+  }
+
+  private void giveUp(News item, Receiver.Answer answer) {
+    LOG.error(
+        "gave up posting {}, {}, to the webhook on {}: HTTP {}",
+        kindOf(item),
+        item.id(),
+        receiver.host(),
+        answer.status());
+    givenUp.incrementAndGet();
+    startAfresh();
+  }
+
+  private static String kindOf(News item) {
+    return item instanceof News.OfGap ? "a gap" : "a report";
+  }
+
+  /** The limit grows slowly, so that few calls are spent on finding the receiver's own again. */
+  private void succeed() {
+    int grown = Math.min(ITEMS_MOST, limit + limit / 4 + 1);
+    startAfresh();
+    limit = grown;
+  }
+
+  private void startAfresh() {
+    limit = ITEMS_MOST;
+    failing = false;
+    failures = 0;
+    refusals = 0;
+    noticeDue = 0;
+    noticeTaken = false;
+  }
+
+  private void fail(String cause, Duration retryAfter) {
+    if (!failing) {
+      LOG.warn("the webhook on {} failed, and will be tried again: {}", receiver.host(), cause);
+    }
+    failing = true;
+    long pause =
+        Math.min(
+            PAUSE_LONGEST.toNanos(), Duration.ofSeconds(1L << Math.min(failures++, 8)).toNanos());
+    resumeAt = nanos.getAsLong() + Math.max(pause, retryAfter.toNanos());
   }
 }

@@ -15,7 +15,11 @@ final class Webhooks implements AutoCloseable {
   private final ScheduledExecutorService threads;
 
   Webhooks(List<URI> receivers, Backend backend) {
-    webhooks = receivers.stream().distinct().map(url -> new Webhook(url, backend)).toList();
+    webhooks =
+        receivers.stream()
+            .distinct()
+            .map(url -> new Webhook(new Receiver(url), backend, System::nanoTime))
+            .toList();
     threads = Executors.newScheduledThreadPool(webhooks.size());
   }
 
@@ -27,6 +31,10 @@ final class Webhooks implements AutoCloseable {
 
   long failing() {
     return webhooks.stream().filter(Webhook::isFailing).count();
+  }
+
+  long givenUp() {
+    return webhooks.stream().mapToLong(Webhook::givenUp).sum();
   }
 
   @Override

@@ -47,6 +47,30 @@ final class Samples {
         links);
   }
 
+  /** A report that takes two things on trust, and has the dock's name wherever a value can be. */
+  static Report doubtful(int number, String dock) {
+    Report plain = report(number, "paid", dock);
+    return new Report(
+        plain.id(),
+        plain.rule(),
+        plain.clause(),
+        plain.clauseText(),
+        "Dock " + dock + " released early",
+        Map.of("d", dock),
+        plain.trigger(),
+        plain.matches(),
+        plain.missing(),
+        true,
+        Report.HISTORY,
+        plain.settledAt(),
+        null,
+        plain.events(),
+        plain.links(),
+        List.of(Report.HISTORY, Report.NO_OUTSIDE_ORDER),
+        true,
+        "rule paid { when Dock(\"" + dock + "\") sends DockRelease " + plain.clauseText() + " }");
+  }
+
   static String id(int number) {
     return "%032x".formatted(number);
   }

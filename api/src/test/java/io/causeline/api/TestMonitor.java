@@ -59,7 +59,7 @@ final class TestMonitor implements Backend, AutoCloseable {
   public Status status() {
     var rule =
         new Status.Rule(
-            "paid", Samples.START, new RuleCounts(10, 7, 2, 1, List.of(), List.of()), List.of());
+            "paid", Samples.START, new RuleCounts(10, 7, 2, 1, List.of(), List.of(), 1), List.of());
     var monitor =
         new Status.Monitor(
             self.name(), true, true, true, state, Map.of("lagMs", 250, "recordsTotal", 9));

@@ -113,9 +113,13 @@ final class LocalCluster {
     return processes().stream().anyMatch(monitor -> monitor.process().isPresent());
   }
 
-  /** Starts the monitors that are down or of another release, and returns their number once all are ready. */
+  /**
+   * Starts the monitors that are down or of another release, and returns their number once all are
+   * ready.
+   */
   int start(List<String> jvmOptions) throws IOException, InterruptedException {
-    Processes.stop(processes().stream().flatMap(it -> it.processOfAnotherRelease().stream()).toList());
+    Processes.stop(
+        processes().stream().flatMap(it -> it.processOfAnotherRelease().stream()).toList());
     List<LocalMonitor> down = processes().stream().filter(it -> it.process().isEmpty()).toList();
     down.forEach(LocalMonitor::requireFreePorts);
     List<String> arguments = new ArrayList<>(List.of("--cluster", joined(monitors(), ",")));

@@ -1,7 +1,7 @@
 package io.causeline.cli;
 
-import io.causeline.wire.Release;
 import io.causeline.monitor.MonitorAddress;
+import io.causeline.wire.Release;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;

@@ -32,13 +32,29 @@ final class ReportText {
     page.fact("id", report.id());
     page.fact("clause " + report.clause(), report.clauseText().replaceAll("\\s*\\n\\s*", " "));
     page.fact("missing", report.missing());
+    page.fact(
+        "beware",
+        report.neverMatched() ? "no event has ever matched that pattern; is it misspelt?" : null);
     page.fact("with", report.bindings().isEmpty() ? null : Chain.values(report.bindings()));
     page.fact("settled", report.settledAt());
-    page.fact(
-        "assumes",
-        report.assumes() == null ? null : "the rule's " + report.assumes() + " statement");
+    report.assumptions().forEach(assumption -> page.fact("assumes", inWords(assumption)));
     page.fact("chain", report.complete() ? null : "incomplete: its earliest causes are not known");
     return page.text + "\n" + events(new Chain(report)) + "\n";
+  }
+
+  /** The same, followed by the rule as it was written when the report was made. */
+  static String withRule(Report report) {
+    String rule = report.ruleText();
+    return of(report) + (rule == null ? "" : "\n" + rule.strip() + "\n");
+  }
+
+  private static String inWords(String assumption) {
+    return switch (assumption) {
+      case Report.HISTORY -> "the rule's history statement";
+      case Report.NO_OUTSIDE_ORDER ->
+          "no outside order: nothing unseen, such as a database, ordered the events";
+      default -> assumption;
+    };
   }
 
   static String of(Gap gap) {
@@ -101,6 +117,7 @@ final class ReportText {
     String actorClass = event.kind() == Event.Kind.SEND ? event.actorClass() : null;
     return (event.continuation() ? " in a callback" : "")
         + (actorClass == null ? "" : "  [" + actorClass.replaceFirst(".*[.$](?=.)", "") + "]")
+        + (event.causesCutShort() ? "  (earlier causes not shown)" : "")
         + chain.part(event).map(part -> "  <== " + part).orElse("");
   }
 }

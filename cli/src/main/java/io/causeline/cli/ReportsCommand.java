@@ -110,7 +110,7 @@ final class ReportsCommand implements Callable<Integer> {
 
   private void print(Report report) {
     if (format == null) {
-      Out.paragraph(ReportText.of(report));
+      Out.paragraph(id == null ? ReportText.of(report) : ReportText.withRule(report));
     } else if (format == Export.MERMAID) {
       Out.lines(format.of(report));
     } else {

@@ -147,8 +147,13 @@ class CommandsTest {
             Instant.EPOCH,
             null,
             List.of(event),
-            List.of());
+            List.of(),
+            List.of(Report.HISTORY, Report.NO_OUTSIDE_ORDER),
+            true,
+            "rule as-it-was {}");
 
+    assertThat(ReportText.withRule(report))
+        .contains("history statement", "no outside order", "has ever matched", "rule as-it-was");
     assertThat(ReportText.of(report))
         .doesNotContain("\u001b", "\u009b", "\u202e", "[2J\n")
         .contains("x\\u001b[2J\\u000a", "<== trigger");

@@ -1,0 +1,96 @@
+package io.causeline.api;
+
+import io.causeline.ledger.Ledger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.LongStream;
+
+/**
+ * What one leader has still to post to one receiver. Two cursors in the ledger stay behind all of
+ * it, so the next leader repeats and never skips. Gaps have their own, since some are held back.
+ */
+final class Backlog {
+  private static final int PAGE = 100;
+  private static final int PAGES_AT_ONCE = 100;
+  private static final int TIMEOUT_SECONDS = 10;
+
+  /** With these a call stays under 1 MB, which is a common limit. */
+  private static final int GAPS_PER_CALL = 400;
+
+  private final Ledger ledger;
+  private final Feed feed;
+  private final String reportCursor;
+  private final String gapCursor;
+  private final LastingGaps lasting = new LastingGaps();
+  private final List<News> waiting = new ArrayList<>();
+  private final long reportsPosted;
+  private long read;
+
+  Backlog(Ledger ledger, String cursor) {
+    this.ledger = ledger;
+    this.feed = new Feed(ledger);
+    reportCursor = cursor;
+    gapCursor = cursor + "-gaps";
+    Map<String, Long> cursors = ledger.view().cursors();
+    reportsPosted = cursors.getOrDefault(reportCursor, 0L);
+    read = cursors.getOrDefault(gapCursor, reportsPosted);
+  }
+
+  /** The next things to post, at most {@code limit}. They stay here until they are removed. */
+  List<News> next(int limit, long nanos) throws InterruptedException {
+    if (waiting.isEmpty()) {
+      readFeed(nanos);
+      waiting.addAll(lasting.due(nanos));
+    }
+    int count = 0;
+    for (int gaps = 0; count < Math.min(limit, waiting.size()) && gaps < GAPS_PER_CALL; count++) {
+      gaps += waiting.get(count) instanceof News.OfGap ? 1 : 0;
+    }
+    return List.copyOf(waiting.subList(0, count));
+  }
+
+  void remove(int count) {
+    waiting.subList(0, count).clear();
+  }
+
+  void storeCursors() throws InterruptedException, ExecutionException, TimeoutException {
+    long reports = before(waiting.stream().mapToLong(News::position), read);
+    advance(gapCursor, before(lasting.heldPositions(), reports));
+    advance(reportCursor, reports);
+  }
+
+  private void readFeed(long nanos) throws InterruptedException {
+    for (int pages = 0; pages < PAGES_AT_ONCE && read < ledger.view().sequence(); pages++) {
+      Page page = feed.after(read, PAGE, Duration.ZERO);
+      page.changes().forEach(change -> add(change, nanos));
+      read = page.next();
+    }
+  }
+
+  private void add(Change change, long nanos) {
+    if (change.report() != null && change.position() > reportsPosted) {
+      waiting.add(News.OfReport.of(change.position(), change.report()));
+    } else if (change.gap() != null) {
+      News.OfGap gap = News.OfGap.of(change.position(), change.gap());
+      if (lasting.admit(gap, nanos)) {
+        waiting.add(gap);
+      }
+    }
+  }
+
+  private static long before(LongStream positions, long most) {
+    return positions.map(position -> position - 1).reduce(most, Math::min);
+  }
+
+  private void advance(String cursor, long position)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    if (position > ledger.view().cursors().getOrDefault(cursor, 0L)) {
+      ledger.advanceCursor(cursor, position).get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.causeline.api;
+
+import io.causeline.report.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.http.HttpDateTime;
+
+/** The far end of a webhook. Its URL is often its secret, so it is neither stored nor logged. */
+final class Receiver {
+  /** Ends the URL of a receiver that may have the application's values. It is never sent. */
+  private static final String WITH_VALUES = "#values";
+
+  private static final int TIMEOUT_SECONDS = 10;
+  private static final long RETRY_AFTER_SECONDS_MOST = 3600;
+
+  /** The receiver's answer, and how long it asks to be left alone. */
+  record Answer(int status, Duration retryAfter) {
+    /** These say that the receiver is away or busy, or that the URL is wrong. */
+    private static final Set<Integer> NOT_ABOUT_THE_BODY =
+        Set.of(401, 404, 405, 408, 410, 429, 502, 503, 504);
+
+    boolean accepted() {
+      return status / 100 == 2;
+    }
+
+    boolean mayBlameTheBody() {
+      return status >= 400 && !NOT_ABOUT_THE_BODY.contains(status);
+    }
+
+    boolean tooLarge() {
+      return status == 413;
+    }
+  }
+
+  private final URI url;
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  Receiver(URI url) {
+    this.url = ApiConfig.webhook(url);
+  }
+
+  String host() {
+    return url.getHost();
+  }
+
+  boolean takesValues() {
+    return url.toString().endsWith(WITH_VALUES);
+  }
+
+  /** It is the same with and without values, so that a change of mind repeats nothing. */
+  String cursor() {
+    String address = url.toString().replaceFirst(WITH_VALUES + "$", "");
+    return "webhook-" + UUID.nameUUIDFromBytes(address.getBytes(StandardCharsets.UTF_8));
+  }
+
+  Answer post(Notification notification)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    HttpRequest request =
+        HttpRequest.newBuilder(url)
+            .header("Content-Type", "application/json")
+            .POST(
+                HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(notification)))
+            .build();
+    CompletableFuture<HttpResponse<Void>> exchange =
+        http.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+    try {
+      HttpResponse<Void> response = exchange.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      long seconds = response.headers().firstValue("Retry-After").map(Receiver::seconds).orElse(0L);
+      return new Answer(
+          response.statusCode(), Duration.ofSeconds(Math.min(seconds, RETRY_AFTER_SECONDS_MOST)));
+    } finally {
+      exchange.cancel(true);
+    }
+  }
+
+  /** The header holds seconds or a date. Anything else parses as a date long past. */
+  private static long seconds(String retryAfter) {
+    return retryAfter.matches("\\d{1,18}")
+        ? Long.parseLong(retryAfter)
+        : Math.max(
+            0, HttpDateTime.parseToEpoch(retryAfter) / 1000 - Instant.now().getEpochSecond());
+  }
+}

@@ -1,0 +1,217 @@
+package io.causeline.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.causeline.report.Gap;
+import io.causeline.report.Json;
+import io.causeline.report.Report;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ToIntFunction;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A webhook on a real ledger and socket, with a clock that the test moves. */
+@Timeout(60)
+class WebhookTest {
+  @TempDir static Path dir;
+  private static TestMonitor monitor;
+
+  private final List<String> bodies = new CopyOnWriteArrayList<>();
+  private final List<Notification> taken = new CopyOnWriteArrayList<>();
+  private final String path = "/" + UUID.randomUUID();
+  private volatile ToIntFunction<String> status = body -> 204;
+  private volatile String retryAfter = "";
+  private HttpServer server;
+  private Webhook webhook;
+  private long nanos;
+
+  @BeforeAll
+  static void open() throws Exception {
+    monitor = new TestMonitor(dir);
+  }
+
+  @AfterAll
+  static void close() {
+    monitor.close();
+  }
+
+  @BeforeEach
+  void listen() throws IOException {
+    server = HttpServer.create(TestMonitor.ANY_PORT, 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+          int answer = status.applyAsInt(body);
+          bodies.add(body);
+          if (answer == 204) {
+            taken.add(Json.MAPPER.readValue(body, Notification.class));
+          }
+          exchange.getResponseHeaders().add("Retry-After", retryAfter);
+          exchange.sendResponseHeaders(answer, -1);
+          exchange.close();
+        });
+    server.start();
+    monitor
+        .ledger()
+        .advanceCursor(receiver("").cursor(), monitor.ledger().view().sequence())
+        .join();
+    webhook = newLeader("");
+  }
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  @Test
+  void valuesGoOnlyToAReceiverThatAsksForThem() {
+    monitor.store(List.of(Samples.doubtful(1, "ada")), Samples.keyedGap("keyed", 1));
+    run(1);
+    assertThat(bodies).singleElement().asString().doesNotContain("ada", "shipment");
+
+    webhook = newLeader("#values");
+    monitor.store(List.of(Samples.doubtful(2, "ada")));
+    run(1);
+    assertThat(ids()).containsExactly(Samples.id(1), Samples.id(2));
+    assertThat(taken.get(1).reports().get(0).summary()).contains("ada");
+    assertThat(taken.get(1).reports().get(0).ruleText()).contains("rule paid");
+  }
+
+  @Test
+  void doubtfulReportsAreGroupedApartAndSaySo() {
+    monitor.store(List.of(Samples.report(10, "paid", "D"), Samples.doubtful(11, "D")));
+    run(1);
+
+    assertThat(taken.get(0).reports())
+        .extracting(Notification.Group::assumptions)
+        .containsExactly(List.of(), List.of("history", "no outside order"));
+    assertThat(taken.get(0).text())
+        .contains("assuming history and no outside order", "never matched");
+  }
+
+  @Test
+  void aBodyThatIsTooLargeIsHalved() {
+    status = body -> body.length() > 5_000 ? 413 : 204;
+    List<Report> reports = Samples.reports(1000, 500, "large");
+    monitor.store(reports);
+    run(15);
+
+    assertThat(ids()).isEqualTo(reports.stream().map(Report::id).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 413, 500})
+  void oneRefusedReportIsToldOfAndBlocksNoOther(int refusal) {
+    int first = refusal * 100;
+    status = body -> body.contains(Samples.id(first + 3)) ? refusal : 204;
+    monitor.store(Samples.reports(first, 8, "refused"));
+    run(120);
+
+    assertThat(ids()).hasSize(7).doesNotContain(Samples.id(first + 3));
+    assertThat(taken).filteredOn(it -> it.text().contains("refused a report")).hasSize(1);
+    assertThat(webhook.givenUp()).isEqualTo(1);
+    assertThat(webhook.isFailing()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 404, 503})
+  void aReceiverThatRefusesEverythingIsAskedLessOftenAndLosesNothing(int refusal) {
+    status = body -> refusal;
+    monitor.store(Samples.reports(refusal * 1000, 8, "waiting"));
+    run(600);
+    assertThat(bodies).hasSizeBetween(15, 35);
+    assertThat(webhook.isFailing()).isTrue();
+
+    status = body -> 204;
+    run(60);
+    assertThat(ids()).hasSize(8);
+    assertThat(webhook.givenUp()).isZero();
+  }
+
+  @Test
+  void retryAfterIsHonoured() {
+    status = body -> bodies.isEmpty() ? 429 : 204;
+    retryAfter = "90";
+    monitor.store(Samples.reports(2000, 1, "limited"));
+    run(90);
+    assertThat(bodies).hasSize(1);
+
+    run(1);
+    assertThat(ids()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLastingGapIsPostedAtItsStartAndItsEnd(boolean oneGapThatGrows) {
+    for (int second = 1; second <= 20; second++) {
+      monitor.store(List.of(), until(oneGapThatGrows ? "grows" : "run-" + second, second));
+      run(1);
+    }
+    assertThat(taken).hasSize(1);
+
+    run(60);
+    assertThat(taken).hasSize(2);
+    assertThat(taken.get(1).gaps())
+        .hasSize(oneGapThatGrows ? 1 : 19)
+        .last()
+        .extracting(Gap::to)
+        .isEqualTo(Samples.START.plusSeconds(20));
+  }
+
+  @Test
+  void theNextLeaderPostsAGapThatWasHeldBackAndRepeatsNoReport() {
+    monitor.store(List.of(), until("first", 1), until("held", 2));
+    monitor.store(Samples.reports(3000, 1, "after-it"));
+    run(1);
+    webhook = newLeader("");
+    run(1);
+
+    assertThat(taken.stream().flatMap(it -> it.gaps().stream()).map(Gap::id))
+        .containsExactly("first", "held");
+    assertThat(ids()).hasSize(1);
+  }
+
+  private static Gap until(String id, int second) {
+    var to = Samples.START.plusSeconds(second);
+    return new Gap(id, List.of("r"), Samples.START, to, "no agent", null, null, null, List.of());
+  }
+
+  private Receiver receiver(String fragment) {
+    int port = server.getAddress().getPort();
+    return new Receiver(URI.create("http://127.0.0.1:" + port + path + fragment));
+  }
+
+  private Webhook newLeader(String fragment) {
+    return new Webhook(receiver(fragment), monitor, () -> nanos);
+  }
+
+  private void run(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      webhook.run();
+      nanos += Duration.ofSeconds(1).toNanos();
+    }
+  }
+
+  private List<String> ids() {
+    return taken.stream()
+        .flatMap(it -> it.reports().stream())
+        .flatMap(it -> it.ids().stream())
+        .toList();
+  }
+}
