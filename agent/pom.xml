@@ -14,6 +14,8 @@
     <dependency><groupId>org.apache.pekko</groupId><artifactId>pekko-persistence-typed_2.13</artifactId><version>${pekko.version}</version><scope>test</scope></dependency>
     <dependency><groupId>org.apache.pekko</groupId><artifactId>pekko-serialization-jackson_2.13</artifactId><version>${pekko.version}</version><scope>test</scope></dependency>
     <dependency><groupId>org.apache.pekko</groupId><artifactId>pekko-testkit_2.13</artifactId><version>${pekko.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>org.apache.pekko</groupId><artifactId>pekko-actor-testkit-typed_2.13</artifactId><version>${pekko.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>org.apache.pekko</groupId><artifactId>pekko-http_2.13</artifactId><version>1.3.0</version><scope>test</scope></dependency>
     <dependency><groupId>com.esotericsoftware</groupId><artifactId>kryo</artifactId><version>5.7.1</version><scope>test</scope></dependency>
     <dependency><groupId>io.opentelemetry.javaagent</groupId><artifactId>opentelemetry-javaagent</artifactId><version>2.34.0</version><scope>test</scope></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>test</scope></dependency>
@@ -60,4 +62,26 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- A build that runs no test does not fetch Scala's compiler. -->
+    <profile>
+      <id>scala-tests</id>
+      <activation><property><name>!skipTests</name></property></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>net.alchim31.maven</groupId><artifactId>scala-maven-plugin</artifactId><version>4.9.2</version>
+            <executions><execution><goals><goal>testCompile</goal></goals></execution></executions>
+            <configuration>
+              <recompileMode>all</recompileMode>
+              <checkMultipleScalaVersions>false</checkMultipleScalaVersions>
+              <scalaVersion>2.13.18</scalaVersion>
+              <args><arg>-Werror</arg></args>
+              <jvmArgs><jvmArg>-XX:TieredStopAtLevel=1</jvmArg></jvmArgs>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

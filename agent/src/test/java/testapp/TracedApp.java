@@ -30,13 +30,14 @@ public final class TracedApp {
               Doer.spawn(
                   system,
                   "reader",
-                  (got, unused) ->
+                  (got, actor) ->
                       seen.complete(context.getMethod("get", keyType).invoke(current.call(), key)));
           AutoCloseable scope = (AutoCloseable) context.getMethod("makeCurrent").invoke(marked);
           Doer.tell(reader, Note.root("traced"));
           scope.close();
         });
-    System.out.println("context " + seen.get());
+    // A wait by this thread would make the reader a cause of every later scenario.
+    var unused = seen.thenAccept(value -> System.out.println("context " + value));
     LocalApp.main(arguments);
   }
 }

@@ -27,15 +27,22 @@ public final class Installer {
       return;
     }
     Modules.openWith(instrumentation);
-    Sender sender = Sender.start();
-    open(sender, options);
-    installed = true;
+    Weaver weaver = new Weaver(AllHooks.list());
     try {
-      runLastAtExit(sender::close, instrumentation);
-      Weaver.install(AllHooks.list(), instrumentation);
+      weaver.install(instrumentation);
     } catch (Throwable failure) {
       Node.unhooked("the hooks could not be installed: " + failure);
     }
+    Sender sender = Sender.start();
+    try {
+      open(sender, options);
+    } catch (Throwable failure) {
+      // The JDK's hooks stay, but record nothing unless the framework's have run.
+      instrumentation.removeTransformer(weaver);
+      throw failure;
+    }
+    installed = true;
+    runLastAtExit(sender::close, instrumentation);
   }
 
   /** A JVM that cannot be recorded still joins, so that the monitors show it as a gap. */

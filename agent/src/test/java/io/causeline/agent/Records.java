@@ -136,7 +136,9 @@ final class Records {
           || (cause.role().nature() == Role.Nature.OPAQUE && cause.kind() == RecordKind.STEP)) {
         found.add("unknown");
         continue;
-      } else if (cause.kind() == RecordKind.ROOT) {
+      } else if (cause.kind() == RecordKind.WAIT) {
+        next.add(cause.previous());
+      } else if (cause.kind() == RecordKind.ROOT && cause.cause() == Stamp.NONE) {
         found.add("root");
       } else if (isReceiveOfNote(cause)) {
         found.add(idOf(cause) + "@" + cause.actorId());

@@ -9,6 +9,9 @@ final class Activity {
 
   boolean onStrand;
 
+  /** Whether the strand is a thread's own, whose sends are roots. */
+  boolean ofThread;
+
   /** The record that began the activity, which causes what it sends. */
   long head;
 

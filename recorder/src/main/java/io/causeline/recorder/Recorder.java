@@ -127,12 +127,35 @@ public final class Recorder implements AutoCloseable {
     scribe.record(context, activity, RecordKind.STRAND, setUp, received(id), bits);
   }
 
-  /** Records that the running continuation receives a completion or an ask's reply. */
+  /** Enters a new strand of a thread's own. Its sends are roots, in order with its waits. */
+  public void thread(Context context, String name) {
+    Activity activity = enterStrand(context, thread(name));
+    activity.ofThread = true;
+    activity.head = Stamp.NONE;
+    activity.generation = 0;
+  }
+
+  /** Records the receipt of a completion or an ask's reply, which causes what follows. */
   public void join(Context context, Object message, long id, long bits) {
-    if (!context.onStrand()) {
-      throw new IllegalStateException("a join needs a running continuation");
-    }
-    scribe.record(context, context.current(), RecordKind.JOIN, message, received(id), bits);
+    scribe.take(context, entered(context), RecordKind.JOIN, message, received(id), bits);
+  }
+
+  /** Records a read that comes after this send, which does not cause what follows. */
+  public void waited(Context context, Object message, long id, long bits) {
+    scribe.take(context, entered(context), RecordKind.WAIT, message, received(id), bits);
+  }
+
+  /** Leaves a continuation that has run for too long, and goes on as a strand of its thread. */
+  public void overrun(Context context, String thread) {
+    send(context, BuiltIn.LONG_TASK);
+    thread(context, thread);
+    scribe.record(
+        context,
+        context.current(),
+        RecordKind.OVERRUN,
+        BuiltIn.LONG_TASK,
+        context.stampId(),
+        context.stampBits());
   }
 
   /** Records a failure and enters it. Called within the step that failed, it has that cause. */
@@ -233,6 +256,7 @@ public final class Recorder implements AutoCloseable {
     Activity activity = context.current();
     activity.actor = actor;
     activity.onStrand = false;
+    activity.ofThread = false;
     activity.deferred = null;
     return activity;
   }
@@ -242,6 +266,17 @@ public final class Recorder implements AutoCloseable {
     activity.onStrand = true;
     activity.latest = Stamp.NONE;
     activity.clock = 0;
+    return activity;
+  }
+
+  private Activity entered(Context context) {
+    Activity activity = context.current();
+    if (activity.actor == null) {
+      throw new IllegalStateException("nothing is entered");
+    }
+    if (activity.deferred != null) {
+      recordDeferred(context, activity);
+    }
     return activity;
   }
 

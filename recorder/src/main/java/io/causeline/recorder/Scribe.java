@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class Scribe {
   /** A stamp from further ahead than this is taken for garbage, lest it drag the fleet's clocks. */
   private static final long AHEAD_MAX_MICROS = 10_000_000;
+
+  private static final long ROOT_FRESH_MICROS = 1_000;
 
   final Losses losses = new Losses();
 
@@ -71,20 +74,58 @@ final class Scribe {
     }
     Registration node = current.registration();
     Reading reading = current.catalog().readerOf(actor).send(message);
-    if (activity.generation != node.generation()) {
-      activity.head = Stamp.UNKNOWN;
-      resume(context, activity);
-    } else if ((!activity.onStrand && activity.latest != actor.latest)
-        || (!reading.watched() && activity.sends == Stamp.INDEX_MAX)) {
+    boolean root = activity.ofThread && needsRoot(node, activity, message);
+    if (isAdrift(node, activity, actor)
+        || (!root && !reading.watched() && activity.sends == Stamp.INDEX_MAX)) {
       resume(context, activity);
     }
-    if (reading.watched()) {
-      long head = activity.head;
-      write(node, context, activity, actor, RecordKind.SEND, reading, message, head, Stamp.OWN);
+    if (root || reading.watched()) {
+      RecordKind kind = root ? RecordKind.ROOT : RecordKind.SEND;
+      write(node, context, activity, actor, kind, reading, message, activity.head, Stamp.OWN);
     } else {
       activity.sends++;
     }
     context.leaveStamp(activity.latest, Stamp.tick(activity.clock, activity.sends));
+  }
+
+  /** Records a join or a wait, after what the activity has done so far. */
+  void take(
+      Context context, Activity activity, RecordKind kind, Object message, long cause, long bits) {
+    Registration node = registration;
+    if (node != null && isAdrift(node, activity, Objects.requireNonNull(activity.actor))) {
+      resume(context, activity);
+    }
+    long head = activity.head;
+    record(context, activity, kind, message, cause, bits);
+    if (kind == RecordKind.WAIT) {
+      activity.head = head;
+    }
+  }
+
+  /**
+   * A send with no record shows the time of the record before it. A thread may have slept since, so
+   * only its built-in sends go without one, and only for a short while.
+   */
+  private static boolean needsRoot(Registration node, Activity activity, Object message) {
+    return !(message instanceof BuiltIn)
+        || !Stamp.isRecord(activity.latest)
+        || activity.clock + ROOT_FRESH_MICROS < node.clock().notEarlierThan();
+  }
+
+  /** Whether the activity's next record could not name its latest one as what came before. */
+  private static boolean isAdrift(Registration node, Activity activity, ActorState actor) {
+    if (activity.generation != node.generation()) {
+      if (activity.ofThread && activity.head == Stamp.NONE) {
+        follow(node, activity, actor);
+        return false;
+      }
+      activity.head = Stamp.UNKNOWN;
+      return true;
+    }
+    // A thread lasts, so one record must own up to its lost cause, and not each of its sends.
+    return activity.onStrand
+        ? activity.ofThread && activity.head == Stamp.UNKNOWN
+        : activity.latest != actor.latest;
   }
 
   /** Goes on under a new record: after nested steps of the same actor, or when indexes run out. */

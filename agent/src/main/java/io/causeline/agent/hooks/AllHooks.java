@@ -16,6 +16,9 @@ public final class AllHooks {
           TimerHooks.class,
           ScalaFutureHooks.class,
           StageHooks.class,
+          WaitHooks.class,
+          TaskHooks.class,
+          StreamHooks.class,
           ArteryHooks.class);
 
   private AllHooks() {}

@@ -7,36 +7,48 @@ import org.jspecify.annotations.Nullable;
 /**
  * The send that completed a future. A list of them, where a future waited for several.
  *
- * @param message an ask's reply as it was sent, else {@link BuiltIn#COMPLETION}
+ * @param turn the turn whose own record the send names, or 0
+ * @param reply an ask's reply; null for any other completion
  * @param value the result that the future was completed with, unwrapped
  * @param thread the thread to name, if the send has no past
  */
 public record Completion(
     long record,
     long tick,
-    Object message,
+    long turn,
+    @Nullable Reply reply,
     @Nullable Object value,
     String thread,
     @Nullable Completion also) {
 
+  /** An ask's reply as it was sent. */
+  static final class Reply {
+    final Object message;
+    boolean received;
+
+    Reply(Object message) {
+      this.message = message;
+    }
+  }
+
   /** For a future that two threads raced to complete, or whose sources cannot be told. */
-  public static final Completion UNKNOWN =
-      new Completion(Stamp.NONE, 0, BuiltIn.COMPLETION, null, "", null);
+  public static final Completion UNKNOWN = new Completion(Stamp.NONE, 0, 0, null, null, "", null);
 
   /** Sends the completion of a future from whatever the frame is doing. */
   public static Completion send(Frame frame, @Nullable Object result) {
     Object value = Messages.valueOf(result);
     String thread = Thread.currentThread().getName();
     if (frame.replying && frame.payload != null) {
-      return new Completion(frame.record, frame.tick, frame.payload, value, thread, null);
+      return new Completion(
+          frame.record, frame.tick, 0, new Reply(frame.payload), value, thread, null);
     }
-    Completion passed = frame.continuation == null ? null : frame.continuation.passOn(value);
+    Completion passed = frame.continuation == null ? null : frame.continuation.passOn(frame, value);
     if (passed != null) {
       return passed;
     }
     Slot sent = new Slot();
     frame.sendBuiltIn(BuiltIn.COMPLETION, sent);
-    return new Completion(sent.record, sent.tick, BuiltIn.COMPLETION, value, thread, null);
+    return new Completion(sent.record, sent.tick, frame.turnOfSends(), null, value, thread, null);
   }
 
   /** Both lists as one. It takes as long as {@code first} is. */
@@ -46,7 +58,7 @@ public record Completion(
     }
     Completion result = rest;
     for (Completion c = first; c != null; c = c.also) {
-      result = new Completion(c.record, c.tick, c.message, c.value, c.thread, result);
+      result = new Completion(c.record, c.tick, c.turn, c.reply, c.value, c.thread, result);
     }
     return result;
   }
@@ -58,7 +70,7 @@ public record Completion(
     if (!hasPast()) {
       return rest;
     }
-    return rest == also ? this : new Completion(record, tick, message, value, thread, rest);
+    return rest == also ? this : new Completion(record, tick, turn, reply, value, thread, rest);
   }
 
   int count() {
@@ -66,7 +78,21 @@ public record Completion(
   }
 
   boolean isReply() {
-    return message != BuiltIn.COMPLETION;
+    return reply != null;
+  }
+
+  /** What a callback receives. */
+  Object messageForCallback() {
+    if (reply == null) {
+      return BuiltIn.COMPLETION;
+    }
+    reply.received = true;
+    return reply.message;
+  }
+
+  /** What a read receives. A cached future is read again and again, but its reply came once. */
+  Object messageForRead() {
+    return reply == null || reply.received ? BuiltIn.COMPLETION : messageForCallback();
   }
 
   /** Whether no send in the list has a past. */

@@ -11,13 +11,22 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A future's callback or a timer's task. As a carrier, it holds the send that set it up.
+ * A future's callback, or the task of a timer or an executor. As a carrier, it holds the send that
+ * set it up.
  *
  * <p>Its strand is recorded only if it sends, completes a future, or takes a reply for the
  * application. So the framework's own callbacks, of which one ask has several, leave no record.
  */
 public final class Continuation extends Slot {
+  /** A run that lasts longer may be a loop that polls the outside. */
+  private static final long LONG_RUN_NANOS = 1_000_000_000;
+
   private final BuiltIn kind;
+
+  /** The turn whose own record the set-up names. */
+  final long setUpIn;
+
+  private long begunAt;
   private final @Nullable ActorState owner;
   private final String thread;
   private final boolean applications;
@@ -44,10 +53,12 @@ public final class Continuation extends Slot {
     this.timerMessage = frame.timerMessage;
     this.zipped = frame.zipped;
     frame.sendBuiltIn(kind, this);
+    setUpIn = frame.turnOfSends();
     if (frame.mode == Mode.ACTOR && frame.cell != null) {
       owner = frame.cell;
     } else {
-      owner = frame.continuation == null ? null : frame.continuation.owner;
+      owner =
+          frame.mode == Mode.STRAND && frame.continuation != null ? frame.continuation.owner : null;
     }
     boolean relaying = frame.mode == Mode.FRAMEWORK && frame.relays != Relays.NOTHING;
     relayed = relaying && Stamp.isRecord(frame.record) ? new Slot() : null;
@@ -66,8 +77,21 @@ public final class Continuation extends Slot {
 
   /** Sets up a timer. Null if its firings would be roots in any case. */
   public static @Nullable Continuation timer() {
-    Continuation timer = new Continuation(Frames.current().top(), BuiltIn.TIMER, true);
-    return Stamps.hasNoPast(timer.record, timer.tick) && timer.relayed == null ? null : timer;
+    return unlessPastless(BuiltIn.TIMER);
+  }
+
+  /** Sets up an executor's task. Null if its sends would be roots in any case. */
+  static @Nullable Continuation task() {
+    return unlessPastless(BuiltIn.TASK);
+  }
+
+  private static @Nullable Continuation unlessPastless(BuiltIn kind) {
+    Frame frame = Frames.current().top();
+    if (!frame.hasPast()) {
+      return null;
+    }
+    Continuation made = new Continuation(frame, kind, true);
+    return Stamps.hasNoPast(made.record, made.tick) && made.relayed == null ? null : made;
   }
 
   /** Notes the future that it waits for, unless it knows one. */
@@ -103,10 +127,12 @@ public final class Continuation extends Slot {
     }
     for (Completion input = received; input != null; input = input.also()) {
       hasPast |= input.hasPast();
-      if (input.isReply()) {
-        frame.causelineCarry(input.record(), input.tick(), input.message());
+      Completion.Reply reply = input.reply();
+      if (reply != null) {
+        frame.causelineCarry(input.record(), input.tick(), reply.message);
       }
     }
+    begunAt = System.nanoTime();
     Mode mode = hasPast ? Mode.STRAND : Mode.THREAD;
     if (relayed != null && frame.payload == null) {
       Stamps.copy(relayed, frame);
@@ -138,11 +164,53 @@ public final class Continuation extends Slot {
     }
     running.inputs = Completion.both(more, running.inputs);
     frame.relays = Relays.NOTHING;
-    if (running.open) {
-      join(frame.context, more);
+    if (running.open || frame.onOwnStrand) {
+      running.join(frame.context, more);
     } else if (!more.isPastless()) {
       frame.mode = Mode.STRAND;
     }
+  }
+
+  boolean hasRunLong() {
+    return System.nanoTime() - begunAt > LONG_RUN_NANOS;
+  }
+
+  /**
+   * Whether the set-up is all the past that this run has so far. What it sets up or completes then
+   * has the same past, and can take the same stamp in place of a record.
+   */
+  boolean addsNothing() {
+    if (open || zipped != null || !isPlainSend(record, tick)) {
+      return false;
+    }
+    for (Completion input = inputs; input != null; input = input.also()) {
+      if (!isLikeSetUp(input)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether this run comes after a send already, and is caused by it. */
+  boolean follows(Completion send) {
+    for (Completion input = inputs; input != null; input = input.also()) {
+      if (input.record() == send.record() && input.tick() == send.tick()) {
+        return true;
+      }
+    }
+    return isLikeSetUp(send);
+  }
+
+  /** Sends that name one record, and have none of their own, have the same past and causes. */
+  private boolean isLikeSetUp(Completion send) {
+    return send.record() == record
+        && !send.isReply()
+        && isPlainSend(record, tick)
+        && isPlainSend(send.record(), send.tick());
+  }
+
+  private static boolean isPlainSend(long record, long tick) {
+    return Stamp.isRecord(record) && Stamp.index(tick) != 0;
   }
 
   /** Records the strand's beginning, unless that is done. */
@@ -169,14 +237,14 @@ public final class Continuation extends Slot {
   }
 
   /** The completion to hand on, if this run only moves a result from one future to the next. */
-  @Nullable Completion passOn(@Nullable Object value) {
+  @Nullable Completion passOn(Frame frame, @Nullable Object value) {
     Completion input = inputs;
-    if (open || input == null || zipped != null) {
+    if (open || frame.onOwnStrand || input == null || zipped != null) {
       return null;
     } else if (passedOn) {
       // The reply has gone its way. What waits for this run follows it, but does not receive it.
       return new Completion(
-          input.record(), input.tick(), BuiltIn.COMPLETION, value, input.thread(), input.also());
+          input.record(), input.tick(), 0, null, value, input.thread(), input.also());
     } else if (!applications && input.value() == value) {
       passedOn = true;
       return input;
@@ -196,14 +264,15 @@ public final class Continuation extends Slot {
     zipped = null;
   }
 
-  private static void join(Context context, @Nullable Completion completions) {
+  private void join(Context context, @Nullable Completion completions) {
     Recorder recorder = Node.recorder();
     for (Completion input = completions; input != null; input = input.also()) {
-      if (input.hasPast()) {
-        recorder.join(context, input.message(), input.record(), input.tick());
-      } else {
-        recorder.root(context, input.thread(), input.message());
-        recorder.join(context, input.message(), context.stampId(), context.stampBits());
+      Object message = input.messageForCallback();
+      if (!input.hasPast()) {
+        recorder.root(context, input.thread(), message);
+        recorder.join(context, message, context.stampId(), context.stampBits());
+      } else if (!isLikeSetUp(input)) {
+        recorder.join(context, message, input.record(), input.tick());
       }
     }
   }

@@ -25,9 +25,10 @@ public final class Firing implements Runnable {
   /** Sets the task up as a continuation of whatever the thread is doing. */
   public static Runnable wrap(Runnable task) {
     Continuation continuation = Continuation.timer();
-    if (continuation == null) {
-      return task;
-    }
+    return continuation == null ? task : of(continuation, task);
+  }
+
+  static Runnable of(Continuation continuation, Runnable task) {
     Firing firing = new Firing(continuation, task);
     Class<?>[] markers = MARKERS_OF.get(task.getClass());
     return markers.length == 0 ? firing : firing.disguisedAs(markers);

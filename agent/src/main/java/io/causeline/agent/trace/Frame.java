@@ -3,6 +3,7 @@ package io.causeline.agent.trace;
 import io.causeline.agent.trace.Messages.Kind;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Frame extends Slot {
   /** Who is running. */
   enum Mode {
-    /** No actor and no continuation: a send is a root. */
+    /** No actor and no continuation: a send is a root, after the thread's earlier ones. */
     THREAD,
     /** The framework: what it makes has a past only as an answer. See {@link Answers}. */
     FRAMEWORK,
@@ -57,6 +58,15 @@ public final class Frame extends Slot {
 
   /** Whether one of the framework's actors has recorded the receive that it is answering. */
   boolean answering;
+
+  /** Whether this is a thread that has sent or waited, and so has a strand of its own. */
+  boolean onOwnStrand;
+
+  /** What to call that strand, in place of the thread's name. */
+  private @Nullable String rootName;
+
+  /** See {@link #turn}. It is 0 until somebody asks. */
+  private long turn;
 
   /** Whether the recorder's context was saved for this frame. */
   private boolean saved;
@@ -105,6 +115,14 @@ public final class Frame extends Slot {
     return frame;
   }
 
+  /** Starts on something that comes from outside the process, whatever the thread was doing. */
+  public static Frame beginRoot(String name) {
+    Frame frame = Frames.current().next().push(Mode.THREAD, Relays.NOTHING);
+    frame.rootName = name;
+    frame.saveContext();
+    return frame;
+  }
+
   /** Ends a frame, and any above it that an error left behind. Null stands for no frame. */
   public static void leave(@Nullable Frame frame) {
     if (frame == null || frame.depth == 0) {
@@ -131,6 +149,73 @@ public final class Frame extends Slot {
 
   public boolean isFrameworks() {
     return mode == Mode.FRAMEWORK;
+  }
+
+  /** False if nothing that the agent has seen comes before what is done now. */
+  public boolean hasPast() {
+    return mode != Mode.THREAD || onOwnStrand;
+  }
+
+  /** Whether what is done now can have records. */
+  boolean isRecorded() {
+    return mode != Mode.FRAMEWORK && mode != Mode.LOST;
+  }
+
+  /** A number for this step or strand, which no other in this JVM has. */
+  long turn() {
+    if (turn == 0) {
+      turn = stack.newTurn();
+    }
+    return turn;
+  }
+
+  /** The turn whose own record the built-in send that was just made names. */
+  long turnOfSends() {
+    return mode == Mode.STRAND && continuation != null && continuation.addsNothing()
+        ? continuation.setUpIn
+        : turn();
+  }
+
+  /** Whether a send is among the causes of what is done now, so that reading it adds nothing. */
+  boolean follows(Completion send) {
+    return send.turn() == turn() || (continuation != null && continuation.follows(send));
+  }
+
+  /** False if this turn is known to have taken the send already. */
+  boolean isNews(long record, long tick, boolean causes) {
+    return stack.isNews(turn(), record, causes ? ~tick : tick);
+  }
+
+  /**
+   * Puts what is done from now on after a send, with no new step.
+   *
+   * @param thread the thread to name, if the send has no past
+   * @param causes whether the send also causes what follows
+   */
+  void receive(Object message, long record, long tick, String thread, boolean causes) {
+    open();
+    Recorder recorder = Node.recorder();
+    boolean root = Stamps.hasNoPast(record, tick);
+    if (root) {
+      recorder.root(context, thread, message);
+    }
+    long id = root ? context.stampId() : record;
+    long bits = root ? context.stampBits() : tick;
+    // A stream's interpreter mixes its elements, so none is known to cause its next send.
+    if (causes && (cell == null || cell.role != Cell.Role.OPAQUE)) {
+      recorder.join(context, message, id, bits);
+    } else {
+      recorder.waited(context, message, id, bits);
+    }
+  }
+
+  /** Stamps what is passed on through shared memory. A relayed message keeps its own stamp. */
+  void handOver(Carrier out) {
+    if (mode == Mode.FRAMEWORK && relays != Relays.NOTHING && payload != null) {
+      Stamps.copy(this, out);
+    } else {
+      sendBuiltIn(BuiltIn.ELEMENT, out);
+    }
   }
 
   public void startingTimer(@Nullable Object message) {
@@ -171,6 +256,11 @@ public final class Frame extends Slot {
   void sendBuiltIn(BuiltIn message, Carrier out) {
     if (mode == Mode.FRAMEWORK) {
       Answers.send(this, message, out);
+    } else if (mode == Mode.STRAND
+        && continuation != null
+        && continuation.addsNothing()
+        && !continuation.hasRunLong()) {
+      out.causelineCarry(continuation.record, continuation.tick, message);
     } else {
       send(message, false, out);
     }
@@ -178,6 +268,7 @@ public final class Frame extends Slot {
 
   /** Takes a stashed message up again, in place of the one that was being handled. */
   public void resume(Parcel stashed) {
+    turn = 0;
     if (mode == Mode.ACTOR) {
       activation.resume(stashed);
     } else if (mode == Mode.FRAMEWORK) {
@@ -238,22 +329,45 @@ public final class Frame extends Slot {
       out.causelineCarry(record, tick, content);
       return;
     }
-    if (mode == Mode.ACTOR) {
-      activation.open();
-    } else if (mode == Mode.STRAND && continuation != null) {
-      continuation.open(this);
-    } else if (mode == Mode.FRAMEWORK) {
+    if (mode == Mode.FRAMEWORK) {
       Answers.send(this, content, out);
       return;
-    } else if (mode != Mode.THREAD || !(applications || Conduct.isRequest(content))) {
+    } else if (mode == Mode.LOST || !(applications || hasPast() || Conduct.isRequest(content))) {
       out.causelineCarry(Stamp.NONE, mode == Mode.LOST ? 0 : Stamps.NO_PAST, content);
       return;
     }
+    open();
     Node.recorder().send(context, content);
     out.causelineCarry(context.stampId(), context.stampBits(), content);
   }
 
+  /** Records whatever must come before the frame's next send or wait. */
+  private void open() {
+    if (mode == Mode.ACTOR) {
+      activation.open();
+    } else if (mode == Mode.STRAND && continuation != null) {
+      continuation.open(this);
+      if (continuation.hasRunLong()) {
+        Node.recorder().overrun(context, Thread.currentThread().getName());
+        mode = Mode.THREAD;
+        onOwnStrand = true;
+      }
+    } else if (!onOwnStrand) {
+      String name = rootName == null ? Thread.currentThread().getName() : rootName;
+      Node.recorder().thread(context, name);
+      onOwnStrand = true;
+    }
+  }
+
+  /** Makes the bare thread forget its past. */
+  void startAfresh() {
+    turn = 0;
+    onOwnStrand = false;
+  }
+
   void clear() {
+    startAfresh();
+    rootName = null;
     if (saved) {
       saved = false;
       context.pop();

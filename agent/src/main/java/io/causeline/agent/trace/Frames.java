@@ -2,6 +2,8 @@ package io.causeline.agent.trace;
 
 import io.causeline.recorder.Context;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread's stack of frames. Hooks nest, as when a reply runs a callback inside the replier's
@@ -13,9 +15,19 @@ import java.util.Arrays;
 public final class Frames {
   private static final ThreadLocal<Frames> CURRENT = ThreadLocal.withInitial(Frames::new);
 
+  private static final int TURNS_AT_ONCE = 1 << 16;
+  private static final AtomicLong TURNS = new AtomicLong();
+  private static final int TAKEN_KEPT = 16;
+
   final Context context = new Context();
   private Frame[] frames = {new Frame(this, 0)};
   private int depth;
+
+  private long lastTurn;
+  private boolean inTask;
+
+  /** The turn, record and tick of some sends that were taken lately. */
+  private long @Nullable [] taken;
 
   private Frames() {}
 
@@ -44,6 +56,44 @@ public final class Frames {
       frames = deeper;
     }
     return frames[depth + 1];
+  }
+
+  long newTurn() {
+    if (lastTurn % TURNS_AT_ONCE == 0) {
+      lastTurn = TURNS.addAndGet(TURNS_AT_ONCE);
+    }
+    return ++lastTurn;
+  }
+
+  /** Keeps a loop that reads one cached future from writing a record each time round. */
+  boolean isNews(long turn, long record, long tick) {
+    if (taken == null) {
+      taken = new long[3 * TAKEN_KEPT];
+    }
+    int at = 3 * (Long.hashCode(record + tick) & (TAKEN_KEPT - 1));
+    boolean news = taken[at] != turn || taken[at + 1] != record || taken[at + 2] != tick;
+    taken[at] = turn;
+    taken[at + 1] = record;
+    taken[at + 2] = tick;
+    return news;
+  }
+
+  /** The bare thread's frame if a pool's task begins on it now; null inside another task. */
+  @Nullable Frame beginOutermostTask() {
+    if (inTask || depth > 0) {
+      return null;
+    }
+    inTask = true;
+    return frames[0];
+  }
+
+  /** Ends a pool's task. The next one does not come after it. */
+  void startAfresh() {
+    if (depth > 0) {
+      Continuation.end(frames[1]);
+    }
+    inTask = false;
+    frames[0].startAfresh();
   }
 
   void setTop(Frame frame) {

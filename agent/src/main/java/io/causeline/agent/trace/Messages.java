@@ -145,6 +145,10 @@ public final class Messages {
     return value != null && (isSuccess(value.getClass()) || isFailure(value));
   }
 
+  public static boolean isSome(Object option) {
+    return option.getClass().getName().equals("scala.Some");
+  }
+
   public static boolean isFailure(Object value) {
     return value.getClass().getName().equals("scala.util.Failure");
   }

@@ -8,13 +8,17 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Node {
   private static final Set<String> SAID = ConcurrentHashMap.newKeySet();
 
-  @SuppressWarnings("NullAway.Init") // Set before any hook is installed.
+  /** Why the node is blind, if that was found before the recorder was open. */
+  private static final Set<String> EARLY = ConcurrentHashMap.newKeySet();
+
+  @SuppressWarnings("NullAway.Init") // Set before the application starts.
   private static Recorder recorder;
 
   private Node() {}
 
   public static void use(Recorder opened) {
     recorder = opened;
+    EARLY.forEach(Node::unhooked);
   }
 
   public static Recorder recorder() {
@@ -29,8 +33,12 @@ public final class Node {
 
   /** The same, where the hook that would notice an actor system may be one that is missing. */
   public static void unhooked(String reason) {
-    blind(reason);
-    recorder.connect();
+    if (recorder == null) {
+      EARLY.add(reason);
+    } else {
+      blind(reason);
+      recorder.connect();
+    }
   }
 
   /** Called in place of whatever a hook would have thrown. */
@@ -38,6 +46,7 @@ public final class Node {
     try {
       String reason = "a hook failed with " + failure.getClass().getName();
       recorder.loss(reason);
+      recorder.connect();
       // The hook that failed may be the one that notices an actor system.
       recorder.connect();
       Frames.current().top().lose();

@@ -1,13 +1,8 @@
 package io.causeline.agent.trace;
 
-import java.util.Collections;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the agent has noted about each future: its {@link Completion}, or where to find that. */
@@ -23,31 +18,62 @@ public final class Outcomes {
   /** A Scala future that is not complete yet, but will come after these sends when it is. */
   public record After(Completion earlier) {}
 
-  private record Access(@Nullable AtomicReferenceFieldUpdater<Object, @Nullable Object> field) {}
+  private static final ClassFacts<AtomicReferenceFieldUpdater<Object, @Nullable Object>> FIELDS =
+      ClassFacts.from(Outcomes::fieldOf);
 
-  private static final ClassFacts<Access> ACCESS = ClassFacts.from(Outcomes::accessTo);
+  /** For the JDK's futures, when their class was loaded too early to be given the fields. */
+  private static final IdentityTable<Beside> TABLE = new IdentityTable<>();
 
-  /** For the JDK's futures, when their class was loaded too early to be given the field. */
-  private static final List<Map<Object, @Nullable Object>> TABLES =
-      Stream.generate(
-              () -> Collections.synchronizedMap(new WeakHashMap<Object, @Nullable Object>()))
-          .limit(64)
-          .toList();
+  /** The fields that such a future lacks. */
+  public static final class Beside implements Noted {
+    public volatile @Nullable Object causelineOutcome;
+    private long maker;
+
+    @Override
+    public @Nullable Object causelineOutcome() {
+      return causelineOutcome;
+    }
+
+    @Override
+    public long causelineMaker() {
+      return maker;
+    }
+
+    @Override
+    public void causelineMadeBy(long turn) {
+      maker = turn;
+    }
+  }
 
   private Outcomes() {}
 
   public static @Nullable Object get(Object future) {
-    var field = ACCESS.get(future.getClass()).field();
-    return field != null ? field.get(future) : table(future).get(future);
+    Noted noted = future instanceof Noted own ? own : TABLE.get(future);
+    return noted == null ? null : noted.causelineOutcome();
   }
 
   /** Replaces the note if it is still {@code expected}. */
-  public static boolean replace(Object future, @Nullable Object expected, Object note) {
-    var field = ACCESS.get(future.getClass()).field();
-    if (field != null) {
-      return field.compareAndSet(future, expected, note);
+  public static boolean replace(Object future, @Nullable Object expected, @Nullable Object note) {
+    Noted noted = noted(future);
+    return FIELDS.get(noted.getClass()).compareAndSet(noted, expected, note);
+  }
+
+  static Noted noted(Object future) {
+    return future instanceof Noted own
+        ? own
+        : Objects.requireNonNull(TABLE.update(future, old -> old == null ? new Beside() : old));
+  }
+
+  /** Notes one more send that a task's result comes after. */
+  static void add(Object task, Completion completion) {
+    while (true) {
+      Object old = get(task);
+      Completion earlier = old instanceof Completion sends ? sends : null;
+      if ((earlier != null && earlier.hasPast() && earlier.record() == completion.record())
+          || replace(task, old, Completion.both(completion, earlier))) {
+        return;
+      }
     }
-    return table(future).compute(future, (key, old) -> old == expected ? note : old) == note;
   }
 
   /**
@@ -112,17 +138,13 @@ public final class Outcomes {
         : ofScala(future);
   }
 
-  private static Map<Object, @Nullable Object> table(Object future) {
-    return TABLES.get(System.identityHashCode(future) & (TABLES.size() - 1));
-  }
-
   @SuppressWarnings("unchecked")
-  private static Access accessTo(Class<?> type) {
+  private static AtomicReferenceFieldUpdater<Object, @Nullable Object> fieldOf(Class<?> type) {
     try {
       Class<Object> declaring = (Class<Object>) type.getField(FIELD).getDeclaringClass();
-      return new Access(AtomicReferenceFieldUpdater.newUpdater(declaring, Object.class, FIELD));
+      return AtomicReferenceFieldUpdater.newUpdater(declaring, Object.class, FIELD);
     } catch (NoSuchFieldException e) {
-      return new Access(null);
+      throw new LinkageError(type + " was not given its field", e);
     }
   }
 }

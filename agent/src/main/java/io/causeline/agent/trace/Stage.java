@@ -59,7 +59,9 @@ public final class Stage {
 
   /** Every send that a complete future's result came from. */
   static @Nullable Completion completionOf(CompletableFuture<?> done) {
-    return new Stage(List.of(done), true).received(null);
+    return Outcomes.get(done) instanceof Completion direct
+        ? direct
+        : new Stage(List.of(done), true).received(peek(done));
   }
 
   /** Every send that the sources' results came from. */
@@ -101,7 +103,18 @@ public final class Stage {
 
   private static boolean holds(Object stage, @Nullable Object value) {
     CompletableFuture<?> future = ((CompletableFuture<?>) stage).toCompletableFuture();
-    return !future.isCompletedExceptionally() && future.getNow(null) == value;
+    return !future.isCompletedExceptionally() && peek(future) == value;
+  }
+
+  /** A complete future's value, in a read that is not the application's. */
+  private static @Nullable Object peek(CompletableFuture<?> done) {
+    Frame frame = Frame.originate();
+    try {
+      CompletableFuture<?> future = done.toCompletableFuture();
+      return future.isCompletedExceptionally() ? null : future.getNow(null);
+    } finally {
+      Frame.leave(frame);
+    }
   }
 
   /** The callback's one run. Like any hook, it lets no error of its own reach the application. */

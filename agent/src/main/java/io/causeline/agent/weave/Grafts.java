@@ -1,10 +1,13 @@
 package io.causeline.agent.weave;
 
+import io.causeline.agent.trace.Adapter;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.FrameBuffer;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.Outcomes;
 import io.causeline.agent.trace.Parcel;
+import io.causeline.agent.trace.StampedDeque;
 import java.lang.reflect.Modifier;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -40,6 +43,27 @@ final class Grafts {
           Map.entry("remote.artery.Association", Grafts::holder),
           Map.entry("scala.concurrent.impl.Promise$Transformation", Grafts::holder),
           Map.entry("scala.concurrent.impl.Promise$DefaultPromise", Grafts::outcome),
+          Map.entry("stream.stage.ConcurrentAsyncCallbackState$Event", Grafts::carrier),
+          Map.entry("stream.scaladsl.MergeHub$Element", Grafts::carrier),
+          Map.entry("stream.scaladsl.MergeHub$Deregister", Grafts::carrier),
+          Map.entry("stream.impl.BoundedSourceQueueStage$Done", Grafts::carrier),
+          Map.entry("stream.scaladsl.BroadcastHub$Closed", Grafts::carrier),
+          Map.entry("stream.scaladsl.PartitionHub$Internal$Closed", Grafts::carrier),
+          Map.entry("stream.impl.fusing.SubSource", Grafts::carrier),
+          Map.entry("stream.impl.fusing.SubSink", Grafts::carrier),
+          Map.entry("stream.TerminationSignal", Grafts::carrier),
+          Map.entry("stream.impl.VirtualProcessor", Grafts::carrier),
+          Map.entry("stream.impl.ActorPublisher", Grafts::carrier),
+          Map.entry(
+              "stream.impl.fusing.ActorGraphInterpreter$OutputBoundaryPublisher", Grafts::carrier),
+          Map.entry("stream.scaladsl.BroadcastHub$BroadcastSinkLogic", Grafts::carrier),
+          Map.entry("stream.impl.io.InputStreamSinkStage", Grafts::stampedDeque),
+          Map.entry("testkit.TestKitBase", Grafts::stampedDeque),
+          Map.entry("actor.testkit.typed.internal.TestProbeImpl", Grafts::stampedDeque),
+          Map.entry("java.util.concurrent.ForkJoinTask$RunnableExecuteAction", Grafts::adapter),
+          Map.entry("java.util.concurrent.ForkJoinTask$AdaptedRunnableAction", Grafts::adapter),
+          Map.entry("java.util.concurrent.ForkJoinTask", Grafts::outcome),
+          Map.entry("java.util.concurrent.FutureTask", Grafts::outcome),
           Map.entry("java.util.concurrent.CompletableFuture", Grafts::outcome));
 
   private Grafts() {}
@@ -73,8 +97,23 @@ final class Grafts {
   }
 
   private static DynamicType.Builder<?> outcome(DynamicType.Builder<?> type) {
-    return type.defineField(
-        Outcomes.FIELD, Object.class, Modifier.PUBLIC | Modifier.VOLATILE | HIDDEN);
+    return property(type.implement(Noted.class), "causelineMaker", long.class)
+        .defineMethod("causelineMadeBy", void.class, Modifier.PUBLIC)
+        .withParameters(long.class)
+        .intercept(setter("causelineMaker", 0))
+        .defineField(Outcomes.FIELD, Object.class, Modifier.PUBLIC | Modifier.VOLATILE | HIDDEN)
+        .defineMethod(Outcomes.FIELD, Object.class, Modifier.PUBLIC)
+        .intercept(FieldAccessor.ofField(Outcomes.FIELD));
+  }
+
+  private static DynamicType.Builder<?> adapter(DynamicType.Builder<?> type) {
+    return type.implement(Adapter.class)
+        .defineMethod("causelineAdapted", Object.class, Modifier.PUBLIC)
+        .intercept(FieldAccessor.ofField("runnable"));
+  }
+
+  private static DynamicType.Builder<?> stampedDeque(DynamicType.Builder<?> type) {
+    return Substitute.in(type, StampedDeque.class);
   }
 
   private static DynamicType.Builder<?> property(

@@ -68,6 +68,10 @@ public final class Site implements ElementMatcher<MethodDescription> {
   }
 
   Advice advice() {
+    return adviceOf(code);
+  }
+
+  static Advice adviceOf(Class<?> code) {
     Advice.WithCustomMapping mapping =
         Advice.withCustomMapping().with(new Advice.AssignReturned.Factory());
     ClassFileLocator unneeded = ClassFileLocator.NoOp.INSTANCE;

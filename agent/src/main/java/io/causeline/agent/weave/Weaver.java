@@ -8,11 +8,16 @@ import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.security.ProtectionDomain;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.UnaryOperator;
 import net.bytebuddy.ByteBuddy;
 import net.bytebuddy.ClassFileVersion;
@@ -23,6 +28,7 @@ import net.bytebuddy.dynamic.VisibilityBridgeStrategy;
 import net.bytebuddy.dynamic.scaffold.MethodGraph;
 import net.bytebuddy.dynamic.scaffold.TypeValidation;
 import net.bytebuddy.implementation.Implementation;
+import net.bytebuddy.jar.asm.Type;
 import net.bytebuddy.pool.TypePool;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +46,7 @@ public final class Weaver implements ClassFileTransformer {
 
   private record Target(@Nullable UnaryOperator<DynamicType.Builder<?>> graft, List<Site> sites) {}
 
-  private Weaver(List<Site> sites) {
+  public Weaver(List<Site> sites) {
     Grafts.BY_CLASS.keySet().forEach(this::targetsFor);
     for (Site site : sites) {
       for (String type : site.hook().in()) {
@@ -49,19 +55,38 @@ public final class Weaver implements ClassFileTransformer {
     }
   }
 
-  public static void install(List<Site> sites, Instrumentation instrumentation)
-      throws UnmodifiableClassException {
-    Weaver weaver = new Weaver(sites);
-    // Another agent may have loaded it. Its methods can then be hooked, but it can gain no field.
-    boolean loaded =
-        Arrays.stream(instrumentation.getAllLoadedClasses())
-            .anyMatch(type -> type.getName().equals("java.util.concurrent.CompletableFuture"));
-    instrumentation.addTransformer(weaver);
-    Class<?> future = CompletableFuture.class;
-    if (loaded) {
-      instrumentation.addTransformer(weaver.forLoaded(future), true);
-      instrumentation.retransformClasses(future);
+  /**
+   * Hooks the JDK's classes at once, and the others as they load. It must run before anything else
+   * of the agent's uses a future or a pool.
+   */
+  public void install(Instrumentation instrumentation) throws UnmodifiableClassException {
+    instrumentation.redefineModule(
+        Object.class.getModule(),
+        Set.of(Weaver.class.getModule()),
+        Map.of(),
+        Map.of(),
+        Set.of(),
+        Map.of());
+    // Another agent may have loaded these. Their methods can be hooked, but they can gain no field.
+    Set<Class<?>> loaded = new HashSet<>();
+    for (Class<?> type : instrumentation.getAllLoadedClasses()) {
+      if (type.getClassLoader() == null && targets.containsKey(Type.getInternalName(type))) {
+        loaded.add(type);
+      }
     }
+    instrumentation.addTransformer(this);
+    if (!loaded.isEmpty()) {
+      instrumentation.addTransformer(forLoaded(loaded), true);
+      instrumentation.retransformClasses(loaded.toArray(Class<?>[]::new));
+    }
+    // A class that is first loaded while another is being woven would be left as it is.
+    var unused =
+        List.of(
+            CompletableFuture.class,
+            FutureTask.class,
+            ForkJoinPool.class,
+            ForkJoinTask.class,
+            ScheduledThreadPoolExecutor.class);
   }
 
   @Override
@@ -75,7 +100,7 @@ public final class Weaver implements ClassFileTransformer {
     return target == null || name == null ? null : weave(loader, name, bytes, target);
   }
 
-  private ClassFileTransformer forLoaded(Class<?> type) {
+  private ClassFileTransformer forLoaded(Set<Class<?>> types) {
     return new ClassFileTransformer() {
       @Override
       public byte @Nullable [] transform(
@@ -84,7 +109,7 @@ public final class Weaver implements ClassFileTransformer {
           @Nullable Class<?> redefined,
           @Nullable ProtectionDomain domain,
           byte[] bytes) {
-        Target target = redefined == type ? targets.get(name) : null;
+        Target target = types.contains(redefined) ? targets.get(name) : null;
         return target == null ? null : weave(loader, name, bytes, new Target(null, target.sites()));
       }
     };
@@ -125,7 +150,7 @@ public final class Weaver implements ClassFileTransformer {
             builder = builder.visit(site.witness().on(site));
           }
         } else if (!site.hook().optional()) {
-          Node.blind(name + " has no method " + String.join(" or ", site.hook().method()));
+          Node.unhooked(name + " has no method " + String.join(" or ", site.hook().method()));
         }
       }
       return builder.make(pool).getBytes();

@@ -1,0 +1,166 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.HandOvers;
+import io.causeline.agent.weave.Hook;
+import io.causeline.agent.weave.ScalaFunctions;
+import net.bytebuddy.asm.Advice.Argument;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
+import net.bytebuddy.asm.Advice.AssignReturned.ToReturned;
+import net.bytebuddy.asm.Advice.OnMethodEnter;
+import net.bytebuddy.asm.Advice.OnMethodExit;
+import net.bytebuddy.asm.Advice.Return;
+import net.bytebuddy.asm.Advice.This;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The places where streams pass an element or their end through shared memory, and send a message
+ * only to wake a sleeper. Elements are wrapped only where one class both takes and returns them.
+ */
+public final class StreamHooks {
+  private static final String EARLY_EVENT = "stream.stage.ConcurrentAsyncCallbackState$Event";
+  private static final String MERGED = "stream.scaladsl.MergeHub$Element";
+  private static final String MERGE_LEFT = "stream.scaladsl.MergeHub$Deregister";
+  private static final String QUEUE_END = "stream.impl.BoundedSourceQueueStage$Done";
+  private static final String BROADCAST_END = "stream.scaladsl.BroadcastHub$Closed";
+  private static final String PARTITION_END = "stream.scaladsl.PartitionHub$Internal$Closed";
+  private static final String SUB_SOURCE = "stream.impl.fusing.SubSource";
+  private static final String SUB_SINK = "stream.impl.fusing.SubSink";
+  private static final String SWITCH = "stream.TerminationSignal";
+  private static final String PROCESSOR = "stream.impl.VirtualProcessor";
+  private static final String PUBLISHER = "stream.impl.ActorPublisher";
+  private static final String OUTPUT =
+      "stream.impl.fusing.ActorGraphInterpreter$OutputBoundaryPublisher";
+  private static final String BROADCAST = "stream.scaladsl.BroadcastHub$BroadcastSinkLogic";
+  private static final String PARTITION =
+      "stream.scaladsl.PartitionHub$Internal$PartitionQueueImpl";
+  private static final String BOUNDED = "dispatch.AbstractBoundedNodeQueue";
+
+  private StreamHooks() {}
+
+  @Hook(
+      in = {EARLY_EVENT, MERGED, MERGE_LEFT, QUEUE_END, BROADCAST_END, PARTITION_END},
+      method = Hook.CONSTRUCTOR)
+  public static final class MakeNote {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Carrier note) {
+      HandOvers.give(note);
+    }
+  }
+
+  /** An end that comes before anybody listens is left for whoever comes. */
+  @Hook(
+      in = {SUB_SOURCE, SUB_SINK, SWITCH, PROCESSOR, PUBLISHER, OUTPUT, BROADCAST},
+      method = {
+        "completeSubstream",
+        "failSubstream",
+        "cancelSubstream",
+        "tryComplete",
+        "onComplete",
+        "onError",
+        "shutdown",
+        "complete"
+      })
+  public static final class End {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@This Carrier shared) {
+      HandOvers.give(shared);
+    }
+  }
+
+  @Hook(
+      in = {
+        EARLY_EVENT,
+        MERGED,
+        MERGE_LEFT,
+        QUEUE_END,
+        BROADCAST_END,
+        PARTITION_END,
+        SUB_SOURCE,
+        SUB_SINK,
+        SWITCH
+      },
+      method = {"e", "id", "result", "failure", "status", "createListener"})
+  public static final class ReadNote {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Carrier note) {
+      HandOvers.take(note);
+    }
+  }
+
+  @Hook(
+      in = {PROCESSOR, PUBLISHER, OUTPUT},
+      method = {"subscribe", "reportSubscribeFailure"})
+  public static final class SubscribeLate {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@This Carrier shared) {
+      HandOvers.take(shared);
+    }
+  }
+
+  @Hook(in = BROADCAST, method = "publish")
+  public static final class Broadcast {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @ToArguments(@ToArgument(0))
+    public static @Nullable Object enter(@Argument(0) @Nullable Object element) {
+      return HandOvers.wrap(element);
+    }
+  }
+
+  @Hook(in = PARTITION, method = "offer")
+  public static final class Partition {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @ToArguments(@ToArgument(1))
+    public static @Nullable Object enter(@Argument(1) @Nullable Object element) {
+      return HandOvers.wrap(element);
+    }
+  }
+
+  /** A bounded mailbox uses this queue too. */
+  @Hook(in = BOUNDED, method = "add")
+  public static final class Offer {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @ToArguments(@ToArgument(0))
+    public static @Nullable Object enter(
+        @This Object queue, @Argument(0) @Nullable Object element) {
+      boolean ofStream = Framework.nameOf(queue.getClass()).startsWith("stream.");
+      return ofStream ? HandOvers.wrap(element) : element;
+    }
+  }
+
+  @Hook(
+      in = {BROADCAST, PARTITION, BOUNDED},
+      method = "poll")
+  public static final class Poll {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @ToReturned
+    public static @Nullable Object exit(@This Object queue, @Return @Nullable Object taken) {
+      Object element = HandOvers.unwrap(taken);
+      if (taken != null && element == taken && queue instanceof Carrier ended) {
+        HandOvers.take(ended);
+      }
+      return element;
+    }
+  }
+
+  /** Every way to serve a function or a route comes here. */
+  @Hook(in = "http.scaladsl.HttpExt", method = "bindAndHandleAsync")
+  public static final class Serve {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @ToArguments(@ToArgument(0))
+    public static Object enter(@Argument(0) Object handler) throws ReflectiveOperationException {
+      return ScalaFunctions.advised(handler, Request.class);
+    }
+
+    /** Each request begins a strand with no past, whichever connection it came by. */
+    public static final class Request extends Leaves {
+      @OnMethodEnter(inline = false, suppress = Throwable.class)
+      public static Frame enter() {
+        return Frame.beginRoot("(http)");
+      }
+    }
+  }
+}

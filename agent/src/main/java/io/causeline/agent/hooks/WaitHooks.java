@@ -1,0 +1,167 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Messages;
+import io.causeline.agent.trace.Waits;
+import io.causeline.agent.weave.Hook;
+import io.causeline.agent.weave.Hook.Probed;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import net.bytebuddy.asm.Advice.AllArguments;
+import net.bytebuddy.asm.Advice.Argument;
+import net.bytebuddy.asm.Advice.Enter;
+import net.bytebuddy.asm.Advice.FieldValue;
+import net.bytebuddy.asm.Advice.OnMethodEnter;
+import net.bytebuddy.asm.Advice.OnMethodExit;
+import net.bytebuddy.asm.Advice.Return;
+import net.bytebuddy.asm.Advice.This;
+import net.bytebuddy.asm.Advice.Thrown;
+import org.jspecify.annotations.Nullable;
+
+/** Who makes each future, and who reads its result without a callback. */
+public final class WaitHooks {
+  private static final String PROMISE = "scala.concurrent.impl.Promise$DefaultPromise";
+  private static final String STAGE = "java.util.concurrent.CompletableFuture";
+  private static final String TASK = "java.util.concurrent.FutureTask";
+  private static final String FORKED = "java.util.concurrent.ForkJoinTask";
+
+  private WaitHooks() {}
+
+  /** The other constructors make a future that is complete, or call these. */
+  @Hook(
+      in = {PROMISE, STAGE},
+      method = Hook.CONSTRUCTOR,
+      arity = 0,
+      probed = Probed.CLASSIC)
+  public static final class MakeFuture {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Object future) {
+      Waits.made(future);
+    }
+  }
+
+  @Hook(in = TASK, method = Hook.CONSTRUCTOR)
+  public static final class MakeTask {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Object task) {
+      Waits.made(task);
+    }
+  }
+
+  @Hook(in = PROMISE, method = "value")
+  public static final class Value {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Object future, @Return Object option) {
+      if (Messages.isSome(option)) {
+        Waits.read(future);
+      }
+    }
+  }
+
+  @Hook(
+      in = PROMISE,
+      method = {"result", "ready"})
+  public static final class Await {
+    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    public static void exit(@This AtomicReference<?> future, @Thrown @Nullable Throwable thrown) {
+      Object state = future.get();
+      if (thrown == null || (state != null && Messages.isFailure(state))) {
+        Waits.read(future);
+      }
+    }
+  }
+
+  /** It returns at once if the future is complete, without asking the future to wait. */
+  @Hook(in = "scala.concurrent.Await$", method = "ready")
+  public static final class AwaitReady {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@Argument(0) Object future) {
+      Waits.read(future);
+    }
+  }
+
+  @Hook(
+      in = {STAGE, TASK},
+      method = {"get", "join", "resultNow", "exceptionNow"},
+      probed = Probed.CLASSIC)
+  public static final class Get {
+    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    public static void exit(@This Object future, @Thrown @Nullable Throwable thrown) {
+      if (thrown == null
+          || thrown instanceof ExecutionException
+          || thrown instanceof CompletionException
+          || thrown instanceof CancellationException) {
+        Waits.read(future);
+      }
+    }
+  }
+
+  @Hook(in = STAGE, method = "getNow")
+  public static final class GetNow {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static boolean enter(@FieldValue("result") @Nullable Object result) {
+      return result != null;
+    }
+
+    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    public static void exit(
+        @This Object future,
+        @Enter boolean wasDone,
+        @Argument(0) @Nullable Object otherwise,
+        @Return @Nullable Object returned,
+        @Thrown @Nullable Throwable thrown) {
+      if (wasDone || thrown != null || returned != otherwise) {
+        Waits.read(future);
+      }
+    }
+  }
+
+  /** These throw the task's own exception, so only the task can say whether it was read. */
+  @Hook(
+      in = FORKED,
+      method = {
+        "get",
+        "join",
+        "invoke",
+        "quietlyJoin",
+        "quietlyInvoke",
+        "joinForPoolInvoke",
+        "getForPoolInvoke",
+        "resultNow",
+        "exceptionNow"
+      })
+  public static final class JoinForked {
+    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    public static void exit(@This Future<?> task, @Thrown @Nullable Throwable thrown) {
+      if (task.isDone() && !(thrown instanceof TimeoutException)) {
+        Waits.read(task);
+      }
+    }
+  }
+
+  /** These return when every task is done, having read only those that they had to wait for. */
+  @Hook(
+      in = {"java.util.concurrent.AbstractExecutorService", "java.util.concurrent.ForkJoinPool"},
+      method = {"invokeAll", "invokeAllUninterruptibly"})
+  public static final class InvokeAll {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@Return List<?> futures) {
+      futures.forEach(Waits::read);
+    }
+  }
+
+  @Hook(in = FORKED, method = "invokeAll")
+  public static final class InvokeAllForked {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@AllArguments Object[] tasks) {
+      List<?> all = Arrays.asList(tasks[0] instanceof Object[] several ? several : tasks);
+      (tasks[0] instanceof Collection<?> given ? given : all).forEach(Waits::read);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.causeline.agent.trace;
+
+import io.causeline.agent.trace.Messages.Kind;
+import io.causeline.recorder.BuiltIn;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a stream or a test probe passes between threads without a message. The taker comes after the
+ * giver, as the receiver of a message does.
+ */
+public final class HandOvers {
+  private HandOvers() {}
+
+  /** An element and its stamp, while it lies in a queue that takes any object. */
+  static final class Stamped extends Slot {
+    final Object element;
+
+    Stamped(Object element) {
+      this.element = element;
+      give(this);
+    }
+  }
+
+  /** Stamps something that another thread will take up. Only the first to give it counts. */
+  public static void give(Carrier thing) {
+    if (Stamps.isBlank(thing)) {
+      Frames.current().top().handOver(thing);
+    }
+  }
+
+  /** Puts the running code after whoever gave this, if anybody has. */
+  public static void take(Carrier thing) {
+    if (thing.causelinePayload() != null) {
+      take(thing, false);
+    }
+  }
+
+  /** The element with its stamp. Null is left for the queue to refuse. */
+  public static @Nullable Object wrap(@Nullable Object element) {
+    return element == null ? null : new Stamped(element);
+  }
+
+  /** Undoes {@link #wrap}. It cannot fail, or the wrapper would reach the application. */
+  public static @Nullable Object unwrap(@Nullable Object taken) {
+    if (!(taken instanceof Stamped stamped)) {
+      return taken;
+    }
+    try {
+      take(stamped);
+    } catch (Throwable failure) {
+      Node.hookFailed(failure);
+    }
+    return stamped.element;
+  }
+
+  /** A message that was relayed all the way here is received here, with or without a past. */
+  static void take(Carrier thing, boolean causes) {
+    Frame frame = Frames.current().top();
+    Object message = Objects.requireNonNull(thing.causelinePayload());
+    long record = thing.causelineRecord();
+    long tick = thing.causelineTick();
+    if (frame.isRecorded()
+        && (!Stamps.hasNoPast(record, tick) || Messages.kindOf(message) == Kind.APPLICATION)
+        && (message != BuiltIn.ELEMENT || frame.isNews(record, tick, causes))) {
+      frame.receive(message, record, tick, "(framework)", causes);
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package io.causeline.agent.trace;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tasks that the application gives to an executor. The JDK's pools show their tasks to their users,
+ * so these are never wrapped: the set-up waits in the task, or else in a table.
+ */
+public final class Tasks {
+  /** Tasks that are a library's own, or that run a continuation which is set up already. */
+  private static final List<String> LIBRARIES =
+      List.of(
+          "java.util.concurrent.CompletableFuture$",
+          "java.lang.",
+          "jdk.",
+          "sun.",
+          "scala.concurrent.",
+          "org.apache.pekko.dispatch.",
+          "akka.dispatch.",
+          "io.causeline.agent.",
+          "io.aeron.",
+          "io.netty.",
+          "org.agrona.",
+          "org.apache.kafka.",
+          "org.eclipse.jetty.");
+
+  /** A task that is given this often and never run is being discarded behind the pool's back. */
+  private static final int WAITING_MAX = 1 << 20;
+
+  private enum Origin {
+    LIBRARY,
+    APPLICATION,
+    /** It is the application's if it holds a function of the application's. */
+    FRAMEWORK
+  }
+
+  private static final ClassFacts<Origin> ORIGINS = ClassFacts.from(Tasks::originOf);
+
+  /** The set-ups of each plain task, oldest first. Its runs are alike, so any may take any. */
+  private static final IdentityTable<ArrayDeque<Given>> WAITING = new IdentityTable<>();
+
+  /** Only the pool's hash is kept, since the pool keeps the task alive. */
+  private record Given(int pool, Continuation setUp) {}
+
+  private Tasks() {}
+
+  /** For an executor that hides its tasks, which can therefore be wrapped. */
+  public static Runnable wrap(Runnable task) {
+    Continuation setUp = isApplications(task) ? Continuation.task() : null;
+    return setUp == null ? task : Firing.of(setUp, task);
+  }
+
+  /** Notes that a task is given to a thread pool. */
+  public static void give(Object pool, Object task) {
+    if (!Frames.current().top().hasPast() || !isApplications(task)) {
+      return;
+    }
+    Continuation setUp = Continuation.task();
+    if (setUp == null) {
+      return;
+    } else if (task instanceof FutureTask) {
+      Outcomes.replace(task, null, setUp);
+      return;
+    }
+    Given given = new Given(System.identityHashCode(pool), setUp);
+    WAITING.update(
+        task,
+        old -> {
+          ArrayDeque<Given> all = old == null ? new ArrayDeque<>(1) : old;
+          if (all.size() == WAITING_MAX) {
+            all.remove();
+            Node.recorder().loss("a task waited in an executor too many times over");
+          }
+          all.add(given);
+          return all;
+        });
+  }
+
+  /** Takes a task's set-up, because a pool runs it or will never run it. */
+  public static @Nullable Continuation takeBack(Object pool, Object task, boolean latest) {
+    if (task instanceof FutureTask) {
+      return Outcomes.get(task) instanceof Continuation setUp ? setUp : null;
+    } else if (WAITING.isEmpty() || !isApplications(task)) {
+      return null;
+    }
+    int hash = System.identityHashCode(pool);
+    Continuation[] found = new Continuation[1];
+    WAITING.update(
+        task,
+        all -> {
+          if (all == null) {
+            return null;
+          }
+          for (var each = latest ? all.descendingIterator() : all.iterator();
+              found[0] == null && each.hasNext(); ) {
+            Given given = each.next();
+            if (given.pool() == hash) {
+              found[0] = given.setUp();
+              each.remove();
+            }
+          }
+          return all.isEmpty() ? null : all;
+        });
+    return found[0];
+  }
+
+  /** Begins a thread pool's next task, which lasts until {@link #endPooled}. */
+  public static void beginPooled(Object pool, Object task) {
+    Continuation setUp = takeBack(pool, task, false);
+    if (setUp != null) {
+      setUp.begin(null);
+    }
+  }
+
+  /** Ends whatever the pool's thread was running. */
+  public static void endPooled() {
+    Frames.current().startAfresh();
+  }
+
+  /** Notes that a task is given to a fork-join pool. */
+  public static void fork(Object task) {
+    if (isApplications(task instanceof Adapter adapter ? adapter.causelineAdapted() : task)) {
+      Waits.made(task);
+      Continuation setUp = Continuation.task();
+      if (setUp != null) {
+        Outcomes.replace(task, Outcomes.get(task), setUp);
+      }
+    }
+  }
+
+  /**
+   * Begins a fork-join task. One that was not set up goes on in whatever its thread is doing, which
+   * may be another task that waits for it.
+   */
+  public static @Nullable Frame beginForked(Object task) {
+    if (Outcomes.get(task) instanceof Continuation setUp) {
+      if (!(task instanceof ScheduledFuture)) {
+        Outcomes.replace(task, setUp, null);
+      }
+      return setUp.begin(null);
+    }
+    return Thread.currentThread() instanceof ForkJoinWorkerThread
+        ? Frames.current().beginOutermostTask()
+        : null;
+  }
+
+  public static void endForked(@Nullable Frame frame) {
+    if (frame != null && frame.depth == 0) {
+      frame.stack.startAfresh();
+    } else {
+      Continuation.end(frame);
+    }
+  }
+
+  /** Notes that the running code completes a task, or one of the parts that it waits for. */
+  public static void complete(Object task, @Nullable Object result) {
+    Frame frame = Frames.current().top();
+    if (frame.hasPast()) {
+      Outcomes.add(task, Completion.send(frame, result));
+    }
+  }
+
+  private static boolean isApplications(Object task) {
+    Origin origin = ORIGINS.get(task.getClass());
+    return origin == Origin.APPLICATION
+        || (origin == Origin.FRAMEWORK && Authors.isApplication(task));
+  }
+
+  private static Origin originOf(Class<?> type) {
+    if (Framework.startsWithAny(type.getName(), LIBRARIES)) {
+      return Origin.LIBRARY;
+    }
+    return Framework.owns(type) ? Origin.FRAMEWORK : Origin.APPLICATION;
+  }
+}

@@ -1,0 +1,124 @@
+package io.causeline.agent;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/**
+ * Checks what an application says of its waits, tasks, streams and requests against the records.
+ */
+class OrderIT {
+  private final Map<Long, Entry> byId = new HashMap<>();
+  private final Map<String, Entry> sends = new HashMap<>();
+
+  @TestFactory
+  Stream<DynamicTest> everyClaimHolds() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      App.Result result = App.run(List.of(App.agent(monitor, "order")), "OrderApp");
+      Records records = monitor.records();
+      assertThat(result.errors()).doesNotContain("causeline");
+      assertThat(records.losses()).isEmpty();
+      assertThat(records.withUnknownPast()).isEmpty();
+      records.all().forEach(entry -> byId.put(entry.id(), entry));
+      records.all().stream()
+          .filter(OrderIT::isSend)
+          .forEach(send -> sends.put(Records.idOf(send), send));
+      Map<String, List<String[]>> byScenario =
+          result.output().stream()
+              .filter(line -> line.startsWith("CLAIM\t"))
+              .map(line -> line.split("\t"))
+              .collect(
+                  Collectors.groupingBy(
+                      claim -> claim[1].split("/")[0], LinkedHashMap::new, Collectors.toList()));
+      assertThat(byScenario).containsKeys("twoSends", "typedProbe", "inputStream", "httpFlow");
+      return byScenario.entrySet().stream()
+          .map(
+              claims ->
+                  DynamicTest.dynamicTest(
+                      claims.getKey(), () -> claims.getValue().forEach(this::check)));
+    }
+  }
+
+  private void check(String[] claim) {
+    Entry first = requireNonNull(sends.get(claim[1]), claim[1]);
+    String expected = claim[2] + " " + claim[3];
+    String found =
+        switch (claim[2]) {
+          case "is sent by" -> "is sent by " + first.actorId();
+          case "is received" -> "is received " + receives(claim[1]) + " times";
+          default ->
+              relation(first, claim[2], requireNonNull(sends.get(claim[3]))) + " " + claim[3];
+        };
+    assertThat(claim[1] + " " + found).isEqualTo(claim[1] + " " + expected);
+  }
+
+  private long receives(String note) {
+    return byId.values().stream()
+        .filter(entry -> !isSend(entry) && Records.idOf(entry).equals(note))
+        .count();
+  }
+
+  private String relation(Entry first, String claimed, Entry second) {
+    if (!isBefore(first, second)) {
+      return "is not before";
+    }
+    return claimed.equals("is before") ? claimed : causes(first, second);
+  }
+
+  private boolean isBefore(Entry first, Entry second) {
+    Set<Long> seen = new HashSet<>();
+    ArrayDeque<Long> next = new ArrayDeque<>(List.of(second.id()));
+    while (!next.isEmpty()) {
+      Entry at = byId.get(next.pop());
+      if (at != null && at.id() >= first.id() && seen.add(at.id())) {
+        next.addAll(List.of(at.previous(), at.cause()));
+      }
+    }
+    return seen.contains(first.id());
+  }
+
+  /** A send causes only its own receive, and what else follows it passes through to its cause. */
+  private String causes(Entry first, Entry second) {
+    String answer = "precedes";
+    Set<Long> seen = new HashSet<>();
+    ArrayDeque<Long> next = new ArrayDeque<>(List.of(second.id()));
+    while (!next.isEmpty()) {
+      Entry at = byId.get(next.pop());
+      if (at == null || at.id() < first.id() || !seen.add(at.id())) {
+        continue;
+      }
+      if (at.kind() == RecordKind.OVERRUN || at.role().nature() == Role.Nature.OPAQUE) {
+        answer = "may cause";
+        continue;
+      }
+      if (at.kind() != RecordKind.WAIT) {
+        if (at.cause() == first.id() && at.causeIndex() == 0) {
+          return "causes";
+        }
+        next.add(at.cause());
+      }
+      if (at.kind() == RecordKind.JOIN || at.kind() == RecordKind.WAIT) {
+        next.add(at.previous());
+      }
+    }
+    return answer;
+  }
+
+  private static boolean isSend(Entry entry) {
+    return entry.kind() == RecordKind.SEND || entry.kind() == RecordKind.ROOT;
+  }
+}

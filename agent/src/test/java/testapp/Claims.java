@@ -1,0 +1,50 @@
+package testapp;
+
+import org.apache.pekko.actor.ActorRef;
+
+/** What the application knows about the order of two of its sends. */
+final class Claims {
+  private Claims() {}
+
+  /** Sends a new note, and returns it. */
+  static Note mark(ActorRef sink) {
+    Note note = Note.root("mark");
+    Doer.tell(sink, note);
+    return note;
+  }
+
+  static void causes(Note first, Note second) {
+    claim(first, "causes", second);
+  }
+
+  /** The first happened before the second, and is known not to cause it. */
+  static void precedes(Note first, Note second) {
+    claim(first, "precedes", second);
+  }
+
+  /** The first happened before the second, and nobody can tell whether it causes it. */
+  static void mayCause(Note first, Note second) {
+    claim(first, "may cause", second);
+  }
+
+  static void notBefore(Note first, Note second) {
+    claim(first, "is not before", second);
+  }
+
+  /** The first happened before the second, whatever its causes are. */
+  static void before(Note first, Note second) {
+    claim(first, "is before", second);
+  }
+
+  static void sentBy(Note note, String sender) {
+    System.out.println(String.join("\t", "CLAIM", note.id(), "is sent by", sender));
+  }
+
+  static void received(Note note, int times) {
+    System.out.println(String.join("\t", "CLAIM", note.id(), "is received", times + " times"));
+  }
+
+  private static void claim(Note first, String relation, Note second) {
+    System.out.println(String.join("\t", "CLAIM", first.id(), relation, second.id()));
+  }
+}

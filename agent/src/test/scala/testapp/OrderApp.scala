@@ -1,0 +1,78 @@
+package testapp
+
+import java.util.concurrent.LinkedBlockingQueue
+import java.util.concurrent.TimeUnit.SECONDS
+import org.apache.pekko.actor.{ActorRef, ActorSystem}
+import org.apache.pekko.actor.testkit.typed.scaladsl.TestProbe
+import org.apache.pekko.actor.typed.scaladsl.adapter._
+import org.apache.pekko.pattern.Patterns
+import scala.concurrent.{Await, ExecutionContext, Future}
+import scala.concurrent.duration._
+
+/** Plays the scenarios in which order passes by other ways than a mailbox. */
+object OrderApp {
+  def main(arguments: Array[String]): Unit = Scene.main { () =>
+    val system = ActorSystem("order", Scene.config(""))
+    val shared = new Shared(system)
+    new WaitScenes(system, shared.sink, shared.echo).playAll()
+    new ScalaWaitScenes(shared).playAll()
+    new StreamScenes(shared).playAll()
+    new HttpScenes(shared).playAll()
+  }
+}
+
+/** What the Scala scenarios share. */
+final class Shared(val system: ActorSystem) {
+  val patience: FiniteDuration = 60.seconds
+  val sink: ActorRef = Doer.sink(system, "sink")
+  val echo: ActorRef = Doer.echo(system, "echo")
+
+  def play(name: String)(script: => Unit): Unit = WaitScenes.play(name, () => script)
+
+  def mark(): Note = Claims.mark(sink)
+
+  def ask(): Future[Note] = Patterns.ask(echo, Note.root("question"), patience.toMillis).mapTo[Note]
+
+  /** An ask whose reply has come, unread. */
+  def answered(): Future[Note] = {
+    val reply = ask()
+    while (!reply.isCompleted) Thread.sleep(1)
+    reply
+  }
+
+  def take[T](queue: LinkedBlockingQueue[T]): T = Option(queue.poll(patience.toSeconds, SECONDS)).get
+}
+
+final class ScalaWaitScenes(shared: Shared) {
+  import shared._
+
+  def playAll(): Unit = {
+    play("awaitResult")(Claims.causes(Await.result(ask(), patience), mark()))
+    play("value")(Claims.causes(answered().value.get.get, mark()))
+    play("awaitReady") {
+      val reply = Await.ready(answered(), patience)
+      val after = mark()
+      Claims.causes(reply.value.get.get, after)
+    }
+    play("awaitFailure") {
+      val sent = new LinkedBlockingQueue[Note]
+      val failing = Future[Note] { sent.add(mark()); throw new IllegalStateException("as planned") }(ExecutionContext.global)
+      try Await.result(failing, patience)
+      catch { case _: IllegalStateException => Claims.before(take(sent), mark()) }
+    }
+    play("forComprehension") {
+      import system.dispatcher
+      val before = mark()
+      val result = for (_ <- Future(1); reply <- ask(); _ <- Future(2); sent <- Future(mark())) yield (reply, sent)
+      val (reply, sent) = Await.result(result, patience)
+      Claims.precedes(before, sent)
+      Claims.causes(reply, sent)
+      Claims.before(sent, mark())
+    }
+    play("typedProbe") {
+      val probe = TestProbe[Note]()(system.toTyped)
+      echo.tell(Note.root("question"), probe.ref.toClassic)
+      Claims.causes(probe.receiveMessage(patience), mark())
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package testapp
+
+import java.util.concurrent.{CountDownLatch, LinkedBlockingQueue}
+import org.apache.pekko.NotUsed
+import org.apache.pekko.actor.{ActorRef, ActorSystem}
+import org.apache.pekko.stream.{KillSwitches, OverflowStrategy}
+import org.apache.pekko.stream.scaladsl._
+import org.apache.pekko.util.ByteString
+import scala.concurrent.Await
+
+/** Elements reach a stream while it is busy, so that no message wakes it for them. */
+final class StreamScenes(shared: Shared) {
+  import shared._
+  private implicit val actors: ActorSystem = system
+  private val Elements = 10
+
+  private type Out = Sink[Note, NotUsed]
+  private def mailbox: Source[Note, ActorRef] =
+    Source.actorRef[Note](PartialFunction.empty, PartialFunction.empty, 100, OverflowStrategy.fail)
+
+  def playAll(): Unit = {
+    through("boundedQueue") { out => val queue = Source.queue[Note](100).to(out).run(); queue.offer(_) }
+    through("queue") { out => val queue = Source.queue[Note](100, OverflowStrategy.fail).to(out).run(); queue.offer(_) }
+    through("mergeHub") { out => val hub = MergeHub.source[Note].to(out).run(); Source.single(_).runWith(hub) }
+    through("asyncBoundary") { out => val in = mailbox.async.to(out).run(); in ! _ }
+    through("broadcastHub") { out =>
+      val (in, hub) = mailbox.toMat(BroadcastHub.sink[Note](256))(Keep.both).run()
+      hub.runWith(out)
+      in ! _
+    }
+    through("partitionHub") { out =>
+      val (in, hub) = mailbox.toMat(PartitionHub.sink[Note]((_, _) => 0, 1, 256))(Keep.both).run()
+      hub.runWith(out)
+      in ! _
+    }
+    play("completeFutures")(completeFutures())
+    play("beforeStart")(beforeStart())
+    play("queueEnd")(queueEnd())
+    play("killSwitch")(killSwitch())
+    play("inputStream")(inputStream())
+  }
+
+  private def through(name: String)(start: Out => Note => Any): Unit = play(name) {
+    val allGiven = new CountDownLatch(1)
+    val pairs = new LinkedBlockingQueue[(Note, Note)]
+    val out = Flow[Note].map { element => allGiven.await(); Thread.sleep(2); element }
+    val give = start(out.to(Sink.foreach(element => pairs.add(element -> mark()))))
+    for (_ <- 1 to Elements) { give(mark()); Thread.sleep(1) }
+    val racing = mark()
+    allGiven.countDown()
+    for (_ <- 1 to Elements) {
+      val (element, sent) = take(pairs)
+      Claims.mayCause(element, sent)
+      Claims.notBefore(racing, sent)
+    }
+  }
+
+  private def completeFutures(): Unit = {
+    val sources = Seq(
+      Source(1 to 3).mapAsync(2)(_ => answered()),
+      Source(1 to 3).mapAsyncUnordered(2)(_ => answered()),
+      Source.lazyFuture(() => answered()),
+      Source.future(answered()))
+    for (source <- sources; (reply, sent) <- Await.result(source.map(_ -> mark()).runWith(Sink.seq), patience)) {
+      Claims.mayCause(reply, sent)
+      Claims.received(reply, 1)
+    }
+  }
+
+  /** Another thread writes to the stream while it is still being put together. */
+  private def beforeStart(): Unit = {
+    val early = Note.root("early")
+    val source = mailbox.mapMaterializedValue { in =>
+      val writer = new Thread(() => in ! early)
+      writer.start()
+      writer.join()
+    }
+    Claims.mayCause(early, Await.result(source.map(_ => mark()).runWith(Sink.head), patience))
+  }
+
+  private def queueEnd(): Unit = {
+    val busy, ended = new CountDownLatch(1)
+    val (queue, last) = Source.queue[Int](8).map { n => busy.countDown(); ended.await(); n }
+      .fold(0)(_ + _).map(_ => mark()).toMat(Sink.head)(Keep.both).run()
+    queue.offer(1)
+    busy.await()
+    val before = mark()
+    queue.complete()
+    ended.countDown()
+    Claims.mayCause(before, Await.result(last, patience))
+  }
+
+  private def killSwitch(): Unit = {
+    val switch = KillSwitches.shared("switch")
+    val before = new LinkedBlockingQueue[Note]
+    val closer = new Thread(() => { before.add(mark()); switch.shutdown() })
+    closer.start()
+    closer.join()
+    val last = Source.never[Int].via(switch.flow).fold(0)(_ + _).map(_ => mark()).runWith(Sink.head)
+    Claims.mayCause(take(before), Await.result(last, patience))
+  }
+
+  private def inputStream(): Unit = {
+    val sent = new LinkedBlockingQueue[Note]
+    val in = Source(1 to 3).map { _ => sent.add(mark()); ByteString("x") }.runWith(StreamConverters.asInputStream(patience))
+    for (_ <- 1 to 3) {
+      in.read()
+      Claims.mayCause(take(sent), mark())
+    }
+  }
+}
