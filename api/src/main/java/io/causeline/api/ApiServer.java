@@ -1,10 +1,11 @@
 package io.causeline.api;
 
-import io.causeline.wire.protocol.Credentials;
+import io.causeline.ledger.RenewedCredentials;
 import io.javalin.Javalin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one monitor's HTTP API, web page and metrics, and calls its webhooks. */
@@ -18,7 +19,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   public static ApiServer start(ApiConfig config, Backend backend) {
-    Credentials credentials = load(config.credentials());
+    SSLContext credentials = load(config.credentials());
     if (credentials == null && !config.listen().getAddress().isLoopbackAddress()) {
       throw Refusal.badInput("listening on " + config.listen() + " needs credentials");
     }
@@ -36,9 +37,9 @@ public final class ApiServer implements AutoCloseable {
     return new ApiServer(server, webhooks);
   }
 
-  private static @Nullable Credentials load(@Nullable Path folder) {
+  private static @Nullable SSLContext load(@Nullable Path folder) {
     try {
-      return folder == null ? null : Credentials.load(folder);
+      return folder == null ? null : new RenewedCredentials(folder).context();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * One monitor's view of the cluster.
  *
  * @param monitor the name of the monitor that answers
+ * @param release the release that it runs
+ * @param formats the versions of its "ledger", and of its protocols for "monitors" and "agents"
  * @param now cluster time
  * @param checkedThrough null until anything has been checked
  * @param problem why this monitor can have nothing acknowledged; null when it can
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Status(
     String monitor,
+    String release,
+    Map<String, Integer> formats,
     Instant now,
     @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Instant checkedThrough,
     @Nullable String problem,
@@ -46,6 +50,7 @@ public record Status(
   /**
    * A member of the cluster.
    *
+   * @param release null if it has not connected to the answering monitor
    * @param up whether the answering monitor hears from it
    * @param state a word or two, such as "checking" or "catching up"
    * @param figures by camel-case name, such as lagMs or cpuSecondsTotal. Each is also a metric, and
@@ -53,6 +58,7 @@ public record Status(
    */
   public record Monitor(
       String name,
+      @Nullable String release,
       boolean up,
       boolean leader,
       boolean voter,

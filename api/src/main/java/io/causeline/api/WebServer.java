@@ -3,7 +3,6 @@ package io.causeline.api;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.report.Json;
-import io.causeline.wire.protocol.Credentials;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.RoutesConfig;
@@ -13,6 +12,7 @@ import io.javalin.json.JavalinJackson;
 import io.javalin.util.JavalinBindException;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -35,7 +35,7 @@ final class WebServer {
   private WebServer() {}
 
   static Javalin start(
-      InetSocketAddress listen, @Nullable Credentials credentials, Consumer<RoutesConfig> paths) {
+      InetSocketAddress listen, @Nullable SSLContext credentials, Consumer<RoutesConfig> paths) {
     try {
       return Javalin.create(
               setup -> {
@@ -80,11 +80,11 @@ final class WebServer {
       Server jetty,
       HttpConfiguration http,
       InetSocketAddress listen,
-      @Nullable Credentials credentials) {
+      @Nullable SSLContext credentials) {
     SslContextFactory.Server tls = null;
     if (credentials != null) {
       tls = new SslContextFactory.Server();
-      tls.setSslContext(credentials.context());
+      tls.setSslContext(credentials);
       tls.setNeedClientAuth(true);
       tls.setIncludeProtocols("TLSv1.3");
       // Monitors are known by their role, so the certificate need not name this host.

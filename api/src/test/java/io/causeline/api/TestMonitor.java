@@ -62,9 +62,11 @@ final class TestMonitor implements Backend, AutoCloseable {
             "paid", Samples.START, new RuleCounts(10, 7, 2, 1, List.of(), List.of(), 1), List.of());
     var monitor =
         new Status.Monitor(
-            self.name(), true, true, true, state, Map.of("lagMs", 250, "recordsTotal", 9));
+            self.name(), "1.0", true, true, true, state, Map.of("lagMs", 250, "recordsTotal", 9));
     return new Status(
         self.name(),
+        "1.0",
+        Map.of(),
         Samples.START.plusSeconds(2),
         Samples.START,
         null,

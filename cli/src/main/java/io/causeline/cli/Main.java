@@ -2,6 +2,7 @@ package io.causeline.cli;
 
 import io.causeline.api.Refusal;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
@@ -19,7 +20,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "causeline",
     description = "Checks rules across the actors of a live Pekko or Akka system.",
-    version = "causeline 0.2.0",
+    version = "causeline " + Release.NAME,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     synopsisSubcommandLabel = "COMMAND",

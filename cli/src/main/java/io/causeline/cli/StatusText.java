@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -71,10 +72,14 @@ final class StatusText {
   }
 
   private void monitors() {
-    Table table = new Table("monitor", "state", "role");
+    Table table = new Table("monitor", "state", "role", "release");
     for (Status.Monitor monitor : status.monitors()) {
       String role = monitor.leader() ? "leader" : monitor.voter() ? "voter" : "no vote";
-      table.row(monitor.name(), monitor.up() ? monitor.state() : "DOWN", role);
+      table.row(
+          monitor.name(),
+          monitor.up() ? monitor.state() : "DOWN",
+          role,
+          Text.safe(Objects.requireNonNullElse(monitor.release(), "")));
     }
     lines.add("\nMonitors, as " + Text.safe(status.monitor()) + " sees them\n" + table);
   }

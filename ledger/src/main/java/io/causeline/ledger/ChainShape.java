@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 
 /** What the reports of one bug share: the last of the trigger's causes, with no ids or values. */
 final class ChainShape {
@@ -41,9 +40,7 @@ final class ChainShape {
   }
 
   static String groupId(Report report, List<String> shape) {
-    return UUID.nameUUIDFromBytes(Codec.write(List.of(report.rule(), report.clause(), shape)))
-        .toString()
-        .replace("-", "");
+    return Codec.digest(Codec.write(List.of(report.rule(), report.clause(), shape)));
   }
 
   private static String describe(Event event) {

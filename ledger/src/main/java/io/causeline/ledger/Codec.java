@@ -5,6 +5,7 @@ import io.causeline.report.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 
 /** Everything that the ledger stores or sends is JSON. */
 final class Codec {
@@ -29,5 +30,10 @@ final class Codec {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A name for some bytes, of 32 hexadecimal digits. */
+  static String digest(byte[] bytes) {
+    return UUID.nameUUIDFromBytes(bytes).toString().replace("-", "");
   }
 }

@@ -1,5 +1,7 @@
 package io.causeline.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.causeline.report.Findings;
@@ -21,7 +23,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.DeleteReports.class),
   @JsonSubTypes.Type(Command.AdvanceCursor.class),
   @JsonSubTypes.Type(Command.Admit.class),
-  @JsonSubTypes.Type(Command.Dismiss.class)
+  @JsonSubTypes.Type(Command.Dismiss.class),
+  @JsonSubTypes.Type(Command.SetRoom.class),
+  @JsonSubTypes.Type(Command.Lost.class)
 })
 sealed interface Command {
 
@@ -30,9 +34,18 @@ sealed interface Command {
 
   record Submit(Findings findings) implements Command {}
 
-  record RegisterNode(String run, String name, long keyPrint) implements Command {}
+  record RegisterNode(String run, String name, long keyPrint) implements Command {
+    public RegisterNode {
+      requireNonNull(run);
+      requireNonNull(name);
+    }
+  }
 
-  record SetNodeStatus(int node, NodeState.Status status, long since) implements Command {}
+  record SetNodeStatus(int node, NodeState.Status status, long since) implements Command {
+    public SetNodeStatus {
+      requireNonNull(status);
+    }
+  }
 
   record ApplyRules(String text, List<RuleSet.Definition> rules) implements Command {}
 
@@ -50,9 +63,27 @@ sealed interface Command {
 
   record Dismiss(String name) implements Command {}
 
-  /** One process's commands. It sends the next batch only once this one is applied. */
-  record Batch(long session, long number, List<Command> commands) {}
+  /** A monitor says whether its disk is low; see {@link DiskRoom}. */
+  record SetRoom(String monitor, boolean low) implements Command {}
 
-  /** One Raft entry, stamped with the leader's cluster time. */
-  record Entry(long time, List<Batch> batches) {}
+  /** Stands for a write that could not be read. If that held findings, every rule gets a gap. */
+  record Lost(boolean heldFindings, String cause) implements Command {}
+
+  /** One process's commands. It sends the next batch only once this one is applied. */
+  record Batch(long session, long number, List<Command> commands) {
+    public Batch {
+      commands = List.copyOf(commands);
+    }
+  }
+
+  /**
+   * One Raft entry, stamped with the leader's cluster time.
+   *
+   * @param format 0 in entries of format 1, which name no release either
+   */
+  record Entry(int format, @Nullable String release, long time, List<Batch> batches) {
+    public Entry {
+      batches = List.copyOf(batches);
+    }
+  }
 }

@@ -1,10 +1,12 @@
 package io.causeline.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.causeline.wire.Release;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -14,14 +16,13 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
-import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.RocksDB;
 
 /**
  * The ledger's files.
  *
  * <pre>
- * format-1          the stored format's version, in the name
+ * format-N          the stored format's version; it holds the release that first wrote it
+ * spare             given up when the disk is full
  * promised-N        the highest generation accepted
  * store-N/          the database; the highest N counts, and appears whole or not at all
  * damaged/          a store that failed its checks, kept until the monitor has caught up
@@ -30,7 +31,6 @@ import org.rocksdb.RocksDB;
  * </pre>
  */
 final class DataFolder implements AutoCloseable {
-  private static final long FORMAT = 1;
 
   private final Path dir;
   private final FileChannel lock;
@@ -38,22 +38,24 @@ final class DataFolder implements AutoCloseable {
   DataFolder(Path dir) throws IOException {
     this.dir = Files.createDirectories(dir).toRealPath();
     long format = highest("format-");
-    if (format > FORMAT) {
-      throw new IOException(
-          "%s has stored format %d, and this release reads format %d; use a newer release"
-              .formatted(dir, format, FORMAT));
+    if (format > Format.CURRENT) {
+      String release = Files.readString(dir.resolve("format-" + format)).strip();
+      throw new IOException(new Format.TooNew(dir.toString(), format, release).getMessage());
     }
-    lock = FileChannel.open(dir.resolve("format-" + FORMAT), CREATE, WRITE);
+    String mark = "format-" + Format.CURRENT;
+    lock = FileChannel.open(dir.resolve(mark), CREATE, WRITE);
     if (!tryLock()) {
       lock.close();
       throw new IOException("another monitor is using " + dir);
     }
+    if (lock.size() == 0) {
+      lock.write(UTF_8.encode(Release.NAME));
+    }
+    deleteAllBut(dir, "format-", mark);
     FileUtils.deleteFully(dir.resolve("scratch"));
     Files.createDirectories(dir.resolve("scratch"));
     Files.createDirectories(dir.resolve("logs"));
-    // By default each process that is killed would leave a copy in the system's temporary folder.
-    NativeLibraryLoader.getInstance().loadLibrary(this.dir.resolve("scratch").toString());
-    RocksDB.loadLibrary();
+    NativeLibraries.loadFrom(this.dir.resolve("scratch"));
     sync(this.dir);
     sync(this.dir.resolve(".."));
   }
@@ -130,14 +132,6 @@ final class DataFolder implements AutoCloseable {
   /** A path that does not exist yet. */
   Path scratch() {
     return dir.resolve("scratch").resolve(UUID.randomUUID().toString());
-  }
-
-  void requireSpace(long bytes) throws IOException {
-    if (dir.toFile().getUsableSpace() < bytes) {
-      throw new IOException(
-          "the disk that holds %s is full; the ledger needs %d MB free"
-              .formatted(dir, bytes >> 20));
-    }
   }
 
   @Override

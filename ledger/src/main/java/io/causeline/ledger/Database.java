@@ -7,11 +7,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -19,6 +21,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
+import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBatchWithIndex;
 import org.rocksdb.WriteOptions;
 
@@ -28,6 +31,13 @@ final class Database implements AutoCloseable {
   private static final BloomFilter FILTER = new BloomFilter(10);
   private static final ReadOptions LATEST = new ReadOptions();
   private static final WriteOptions UNSYNCED = new WriteOptions();
+
+  /**
+   * Has a file compacted at once if half of any 1,000 keys in a row, or a third of all, are
+   * deletions.
+   */
+  private static final TablePropertiesCollectorFactory COMPACT_DELETIONS =
+      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(1_000, 500, 0.33);
 
   /** Sorts after every key. */
   static final String LAST = Character.toString(Character.MAX_CODE_POINT);
@@ -61,11 +71,16 @@ final class Database implements AutoCloseable {
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2)
+            // Small files keep small the room that a compaction needs.
+            .setTargetFileSizeBase(8 << 20)
+            .setMaxBytesForLevelBase(64 << 20)
+            .setMaxCompactionBytes(64 << 20)
             .setTableFormatConfig(
                 new BlockBasedTableConfig()
                     .setBlockSize(16 << 10)
                     .setFormatVersion(6)
                     .setFilterPolicy(FILTER));
+    options.setTablePropertiesCollectorFactory(List.of(COMPACT_DELETIONS));
     try {
       db = RocksDB.open(options, dir.toString());
     } catch (RocksDBException e) {
@@ -95,6 +110,14 @@ final class Database implements AutoCloseable {
   /** Until this is called, a power loss may undo the latest writes, which the Raft log holds. */
   void sync() {
     perform(db::syncWal);
+  }
+
+  /** Starts to write out what is in memory. Deletions free no space before that. */
+  void flush() {
+    try (FlushOptions inBackground =
+        new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+      perform(() -> db.flush(inBackground));
+    }
   }
 
   /** Makes a synced copy, mostly of hard links, in a folder that does not exist yet. */
@@ -207,6 +230,19 @@ final class Database implements AutoCloseable {
 
     void delete(String key) {
       perform(() -> batch.delete(key.getBytes(UTF_8)));
+    }
+
+    /** Makes a change, and undoes all of it if it throws. */
+    <T> T atomically(Supplier<T> change) {
+      batch.setSavePoint();
+      try {
+        T result = change.get();
+        perform(batch::popSavePoint);
+        return result;
+      } catch (RuntimeException e) {
+        perform(batch::rollbackToSavePoint);
+        throw e;
+      }
     }
 
     void commit() {

@@ -6,6 +6,7 @@ import io.causeline.report.RuleCounts;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * {@code sessions} are immutable, so that views can share them.
  */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
-final class Head {
+final class Head implements Cloneable {
+  /** 0 in a database of format 1, which names no release either. */
+  int format;
+
+  @Nullable String release;
   long clusterId;
   Position applied = Position.NONE;
   long time;
@@ -31,6 +36,9 @@ final class Head {
   Map<String, Long> cursors = Map.of();
   Membership membership = Membership.NONE;
 
+  /** By monitor, since when its disk has been low. */
+  Map<String, Long> lowSince = Map.of();
+
   /** The latest batch of each recent process, least recent first. */
   Map<Long, Receipt> sessions = new LinkedHashMap<>();
 
@@ -38,4 +46,28 @@ final class Head {
   record Receipt(long number, Map<Integer, Outcome> outcomes) {}
 
   record Outcome(long value, @Nullable String refusal) {}
+
+  /** A copy to go back to. It shares {@code sessions}, which no command changes. */
+  @Override
+  public Head clone() {
+    try {
+      return (Head) super.clone();
+    } catch (CloneNotSupportedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  View.Storage storage() {
+    Set<String> voters = Membership.names(membership.voters());
+    List<String> low = lowSince.keySet().stream().filter(membership::admits).sorted().toList();
+    long fullSince =
+        voters.stream()
+            .map(lowSince::get)
+            .filter(Objects::nonNull)
+            .sorted()
+            .skip(Math.max(0, voters.size() - 1) / 2)
+            .findFirst()
+            .orElse(0L);
+    return new View.Storage(low, fullSince);
+  }
 }

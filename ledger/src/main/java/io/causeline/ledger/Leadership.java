@@ -1,6 +1,5 @@
 package io.causeline.ledger;
 
-import com.fasterxml.jackson.databind.util.RawValue;
 import io.causeline.ledger.Peers.Call;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -132,17 +131,17 @@ final class Leadership {
   /** Logs all that waits, in one entry or more. */
   private void flush() {
     while (!waiting.isEmpty()) {
-      List<RawValue> batches = new ArrayList<>();
+      List<byte[]> batches = new ArrayList<>();
       for (int bytes = 0; bytes < ENTRY_BYTES && !waiting.isEmpty(); ) {
         byte[] batch = waiting.remove();
-        batches.add(Codec.raw(batch));
+        batches.add(batch);
         bytes += batch.length;
       }
       append(batches);
     }
   }
 
-  private void append(List<RawValue> batches) {
+  private void append(List<byte[]> batches) {
     Life current = life.get();
     try {
       if (current != null && current.leading()) {
@@ -150,7 +149,7 @@ final class Leadership {
         loggedAtNanos = began;
         var unused =
             current
-                .append(Codec.write(Map.of("time", clock.getAsLong(), "batches", batches)))
+                .append(Entries.entry(clock.getAsLong(), batches))
                 .thenRun(() -> committed(System.nanoTime() - began));
       }
     } catch (IOException e) {

@@ -40,7 +40,9 @@ public interface Ledger extends AutoCloseable {
 
   /**
    * Stores findings. Unlike other writes, it is retried for as long as the ledger is open, so that
-   * no later {@code checkedThrough} overtakes it. The caller bounds how many are outstanding.
+   * no later {@code checkedThrough} overtakes it. The caller bounds how many are outstanding. It is
+   * never refused: a gap takes the place of whatever cannot be stored, and of all reports while the
+   * disks are full.
    */
   CompletableFuture<Void> submit(Findings findings);
 

@@ -115,6 +115,9 @@ final class Life implements AutoCloseable {
   @Nullable String ending() {
     RaftMachine state = machine;
     Throwable failure = state == null ? null : state.failure();
+    if (failure instanceof Format.TooNew) {
+      return failure.getMessage();
+    }
     if (failure != null) {
       return "the ledger cannot write to its disk: "
           + Throwables.getRootCause(failure).getMessage();

@@ -1,13 +1,15 @@
 package io.causeline.ledger;
 
-import java.util.function.LongSupplier;
+import java.nio.file.Path;
+import java.util.function.ToLongFunction;
 
 /**
  * Sizes that tests change, so as to reach them.
  *
  * @param entriesKept log entries kept for followers that lag; one further behind gets a copy
- * @param freeBytesMin with less free space than this, the disk counts as full
+ * @param freeBytes gives the free space of the disk that holds a folder
+ * @param spareMegabytes the size of the file that is given up when the disk fills
  */
-record Limits(int entriesKept, LongSupplier freeBytesMin) {
-  static final Limits DEFAULT = new Limits(4096, () -> 64 << 20);
+record Limits(int entriesKept, ToLongFunction<Path> freeBytes, int spareMegabytes) {
+  static final Limits DEFAULT = new Limits(4096, dir -> dir.toFile().getUsableSpace(), 32);
 }

@@ -14,17 +14,21 @@ import org.apache.ratis.grpc.GrpcTlsConfig;
 public final class MonitorTrust extends X509ExtendedTrustManager {
   private final X509TrustManager authority;
 
-  private MonitorTrust(Credentials own) {
-    authority = (X509TrustManager) own.trust().getTrustManagers()[0];
+  private MonitorTrust(X509TrustManager authority) {
+    this.authority = authority;
   }
 
   public static MonitorTrust of(Credentials own) {
-    return new MonitorTrust(own);
+    return new MonitorTrust((X509TrustManager) own.trust().getTrustManagers()[0]);
   }
 
-  static GrpcTlsConfig mutualTls(Credentials own) {
-
-    return new GrpcTlsConfig(own.keys().getKeyManagers()[0], of(own), true);
+  static GrpcTlsConfig mutualTls(RenewedCredentials own) {
+    return new GrpcTlsConfig.Builder()
+        .setKeyManager(own.keys())
+        .setTrustManager(new MonitorTrust(own.trust()))
+        .setMutualTls(true)
+        .setProtocols("TLSv1.3")
+        .build();
   }
 
   @Override

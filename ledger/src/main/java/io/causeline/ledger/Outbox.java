@@ -1,6 +1,5 @@
 package io.causeline.ledger;
 
-import com.fasterxml.jackson.databind.util.RawValue;
 import io.causeline.ledger.Head.Outcome;
 import io.causeline.ledger.Head.Receipt;
 import java.util.ArrayDeque;
@@ -114,9 +113,7 @@ final class Outbox {
             || delivery.isCompletedExceptionally()
             || System.nanoTime() - sentAtNanos > resendNanos;
     if (due && !out.isEmpty()) {
-      List<RawValue> commands = out.stream().map(write -> Codec.raw(write.json())).toList();
-      byte[] batch =
-          Codec.write(Map.of("session", session, "number", number, "commands", commands));
+      byte[] batch = Entries.batch(session, number, out.stream().map(Write::json).toList());
       // A leader that took the batch is most likely slow, and each copy makes it slower.
       boolean taken = leader.equals(sentTo) && !delivery.isCompletedExceptionally();
       resendNanos = taken ? Math.min(2 * resendNanos, RESEND_NANOS_MAX) : RESEND_NANOS;

@@ -17,6 +17,7 @@ import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptors;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
@@ -33,9 +34,7 @@ import org.slf4j.LoggerFactory;
 final class Peers implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
 
-  /** The last part is the protocol's version. */
-  private static final String SERVICE = "causeline.ledger.v1";
-
+  private static final String SERVICE = "causeline.ledger";
   private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** A call, with the milliseconds that it may take. */
@@ -73,10 +72,12 @@ final class Peers implements AutoCloseable {
   private final Map<String, Line> lines = new ConcurrentHashMap<>();
   private final Set<String> distrusted = ConcurrentHashMap.newKeySet();
   private final @Nullable GrpcTlsConfig tls;
+  private final int format;
   private volatile boolean closed;
 
-  Peers(@Nullable GrpcTlsConfig tls) {
+  Peers(@Nullable GrpcTlsConfig tls, int format) {
     this.tls = tls;
+    this.format = format;
   }
 
   static ServerServiceDefinition service(Map<Call, Handler> handlers) {
@@ -94,7 +95,7 @@ final class Peers implements AutoCloseable {
                         reply.onError(Status.ABORTED.withDescription(e.toString()).asException());
                       }
                     })));
-    return service.build();
+    return ServerInterceptors.intercept(service.build(), new FormatCheck(Format.CURRENT));
   }
 
   CompletableFuture<byte[]> call(String address, Call call, byte[] request) {
@@ -107,9 +108,14 @@ final class Peers implements AutoCloseable {
     if (tls == null && !inTouch && OwnerFilter.isAnotherUsers(address)) {
       return CompletableFuture.failedFuture(new IOException(address + " is another user's port"));
     }
-    Line line =
-        lines.computeIfAbsent(
-            address, at -> new Line(connect(at), new AtomicLong(System.nanoTime())));
+    Line line;
+    try {
+      line =
+          lines.computeIfAbsent(
+              address, at -> new Line(connect(at), new AtomicLong(System.nanoTime())));
+    } catch (RefusedException e) {
+      return CompletableFuture.failedFuture(e);
+    }
     ManagedChannel channel = line.channel();
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     CallOptions options =
@@ -155,8 +161,14 @@ final class Peers implements AutoCloseable {
 
   private ManagedChannel connect(String address) {
     InetSocketAddress target = NetUtils.createSocketAddr(address);
+    if (tls == null && !Loopback.holds(target)) {
+      throw new RefusedException(Loopback.refusal(target.getHostString()));
+    }
+    // Without TLS the name is not looked up again, since it might then lead off loopback.
+    String host = tls == null ? target.getAddress().getHostAddress() : target.getHostString();
     NettyChannelBuilder builder =
-        NettyChannelBuilder.forAddress(target.getHostString(), target.getPort())
+        NettyChannelBuilder.forAddress(host, target.getPort())
+            .intercept(new FormatCheck(format).forCalls())
             .maxInboundMessageSize(2 * TailTransfer.BYTES_MAX)
             .proxyDetector(any -> null);
     return (tls == null

@@ -3,9 +3,7 @@ package io.causeline.ledger;
 import io.causeline.ledger.Peers.Call;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
-import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +39,7 @@ public final class RaftLedger implements Ledger {
 
   private final ScheduledThreadPoolExecutor supervision = thread("ledger-supervisor");
   private final ScheduledThreadPoolExecutor events = thread("ledger");
+  private final LedgerConfig config;
   private final DataFolder folder;
   private final Views views;
   private final Replica replica;
@@ -52,6 +51,7 @@ public final class RaftLedger implements Ledger {
   private @Nullable Life provenLife;
 
   private CompletableFuture<?> proof = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> roomTold = CompletableFuture.completedFuture(null);
   private volatile long readyAtNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
   /** Opens the data and the port, and joins the cluster in the background. */
@@ -60,15 +60,16 @@ public final class RaftLedger implements Ledger {
   }
 
   static Ledger open(LedgerConfig config, Limits limits) throws IOException {
-    InetSocketAddress address = config.listenAddress();
-    if (config.credentials() == null
-        && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
-      throw new IOException(
-          address.getHostString() + " is not on loopback, so the ledger needs credentials");
+    if (config.credentials() == null && !Loopback.holds(config.listenAddress())) {
+      throw new IOException(Loopback.refusal(config.listenAddress().getHostString()));
+    }
+    // The others would send Raft's entries to this address.
+    if (config.credentials() == null && !Loopback.holds(config.self())) {
+      throw new IOException(Loopback.refusal(config.self().ledgerAddress()));
     }
     RaftLedger ledger = new RaftLedger(config, limits);
     try {
-      ledger.supervisor.begin();
+      ledger.supervisor.open();
     } catch (IOException | RuntimeException e) {
       ledger.close();
       throw e;
@@ -82,11 +83,12 @@ public final class RaftLedger implements Ledger {
     GrpcTlsConfig tls =
         config.credentials() == null
             ? null
-            : MonitorTrust.mutualTls(Credentials.load(config.credentials()));
+            : MonitorTrust.mutualTls(new RenewedCredentials(config.credentials()));
+    this.config = config;
     folder = new DataFolder(config.dir());
     views = new Views(config.founders());
     replica = new Replica(folder, this::onStored);
-    peers = new Peers(tls);
+    peers = new Peers(tls, Format.CURRENT);
     supervisor = new Supervisor(config, folder, replica, peers, tls, limits, events);
   }
 
@@ -119,12 +121,10 @@ public final class RaftLedger implements Ledger {
 
   @Override
   public CompletableFuture<Void> submit(Findings findings) {
-    List<byte[]> commands;
-    try {
-      commands = FindingsSplitter.split(findings);
-    } catch (RefusedException e) {
-      return CompletableFuture.failedFuture(e);
-    }
+    long fullSince = view().storage().fullSince();
+    List<byte[]> commands =
+        FindingsSplitter.split(
+            fullSince == 0 ? findings : SubstituteGaps.forFullDisks(findings, fullSince));
     return CompletableFuture.allOf(
         commands.stream().map(json -> enqueue(json, false)).toArray(CompletableFuture<?>[]::new));
   }
@@ -174,7 +174,7 @@ public final class RaftLedger implements Ledger {
 
   @Override
   public CompletableFuture<Void> addMonitor(Member monitor) {
-    return write(new Command.Admit(monitor, null));
+    return admit(monitor, null);
   }
 
   @Override
@@ -184,7 +184,7 @@ public final class RaftLedger implements Ledger {
 
   @Override
   public CompletableFuture<Void> replaceMonitor(String name, Member replacement) {
-    return write(new Command.Admit(replacement, name));
+    return admit(replacement, name);
   }
 
   @Override
@@ -228,6 +228,13 @@ public final class RaftLedger implements Ledger {
     } catch (CompletionException e) {
       throw unavailable();
     }
+  }
+
+  private CompletableFuture<Void> admit(Member monitor, @Nullable String replaces) {
+    if (config.credentials() == null && !Loopback.holds(monitor)) {
+      return CompletableFuture.failedFuture(new RefusedException(Loopback.refusal(monitor.name())));
+    }
+    return write(new Command.Admit(monitor, replaces));
   }
 
   private CompletableFuture<Void> write(Command command) {
@@ -287,25 +294,27 @@ public final class RaftLedger implements Ledger {
     List<String> voters = List.copyOf(Membership.names(replica.membership().voters()));
     if (problem == null) {
       readyAtNanos = System.nanoTime();
+      tellRoom();
     }
     String before = view().health().problem();
     if (!Objects.equals(problem, before)) {
       LOG.info("{}", problem == null ? "the ledger is ready" : problem);
     }
     views.onHealth(
-        new View.Health(leader == null ? null : leader.name(), voters, problem, warning(voters)));
+        new View.Health(
+            leader == null ? null : leader.name(),
+            voters,
+            problem,
+            Warnings.of(voters, view().storage())));
     outbox.pump();
   }
 
-  private static @Nullable String warning(List<String> voters) {
-    int count = voters.size();
-    if (count == 0 || count >= 5) {
-      return null;
+  private void tellRoom() {
+    boolean low = supervisor.lowOnDisk();
+    String self = config.self().name();
+    if (roomTold.isDone() && low != view().storage().lowMonitors().contains(self)) {
+      roomTold = write(new Command.SetRoom(self, low));
     }
-    return count == Membership.VOTERS_FOR_THREE_DISKS
-        ? "with 4 monitors, the crash of two stops acknowledgement; run five"
-        : "with %d of five monitors, a report is synced on %s instead of three, and the crash of two can lose it"
-            .formatted(count, count == 1 ? "one disk" : "two disks");
   }
 
   private static ScheduledThreadPoolExecutor thread(String name) {

@@ -82,6 +82,8 @@ final class Replica implements AutoCloseable {
     }
     try {
       exchange(Store.verified(dir));
+    } catch (Format.TooNew e) {
+      throw new IOException(dir + ": " + e.getMessage(), e);
     } catch (RocksDBException e) {
       // A full or busy disk says nothing against the data.
       Status.Code code = e.getStatus() == null ? Status.Code.IOError : e.getStatus().getCode();
@@ -153,7 +155,7 @@ final class Replica implements AutoCloseable {
         }
       }
       promote(copy);
-    } catch (RocksDBException e) {
+    } catch (RocksDBException | Format.TooNew e) {
       throw new IOException("the copied ledger cannot be opened: " + e.getMessage(), e);
     }
   }
@@ -186,6 +188,14 @@ final class Replica implements AutoCloseable {
           Position before = applied();
           current.sync();
           return before;
+        });
+  }
+
+  void reclaim() {
+    use(
+        current -> {
+          current.reclaim();
+          return current;
         });
   }
 

@@ -1,18 +1,20 @@
 package io.causeline.ledger;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.ledger.Head.Outcome;
 import io.causeline.ledger.Head.Receipt;
 import io.causeline.ledger.RuleSet.Installed;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
+import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Release;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,17 +22,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The replicated state: what a prefix of the committed entries adds up to. It reads no clock, so
  * every monitor gets the same. One thread writes at a time; any may query.
  */
 final class Store implements AutoCloseable {
-  private static final int SESSIONS_MAX = 32;
+  private static final Logger LOG = LoggerFactory.getLogger(Store.class);
+
+  /** Many more than there are monitors, since each start of one is a new session. */
+  private static final int SESSIONS_MAX = 128;
 
   /** How many node ids, rule numbers and changes a lost part of the log is taken to have used. */
   private static final int LOST_IDS = 10_000;
@@ -41,8 +50,9 @@ final class Store implements AutoCloseable {
   record Summary(Position applied, Membership membership, Map<Long, Receipt> sessions, View view) {}
 
   private final Database database;
-  private final Head head;
   private final Roster roster;
+  private final AtomicBoolean deleted = new AtomicBoolean();
+  private Head head;
   private RuleBook rules;
 
   /** For files that are new, or were verified a moment ago. */
@@ -52,9 +62,7 @@ final class Store implements AutoCloseable {
 
   private Store(Database database) {
     this.database = database;
-    head =
-        database.read(
-            at -> Objects.requireNonNullElse(at.get(Layout.HEAD, Head.class), new Head()));
+    head = database.read(Store::readHead);
     rules =
         database.read(
             at -> Objects.requireNonNullElse(at.get(Layout.RULES, RuleBook.class), RuleBook.EMPTY));
@@ -66,11 +74,21 @@ final class Store implements AutoCloseable {
     Database database = new Database(dir, false);
     try {
       database.verify();
-    } catch (RocksDBException e) {
+      return new Store(database);
+    } catch (RocksDBException | RuntimeException e) {
       database.close();
       throw e;
     }
-    return new Store(database);
+  }
+
+  private static Head readHead(Database.Reading stored) {
+    JsonNode head = stored.get(Layout.HEAD, JsonNode.class);
+    if (head == null) {
+      return new Head();
+    }
+    Format.requireReadable(
+        "the ledger's database", head.path("format").asInt(), head.path("release").textValue());
+    return Objects.requireNonNull(stored.get(Layout.HEAD, Head.class));
   }
 
   /** Makes this the starting state of a new Raft group. */
@@ -94,8 +112,7 @@ final class Store implements AutoCloseable {
     head.membership = membership.withVoters(proposal.voters());
     try (Database.Writing writing = database.write()) {
       writing.put(Layout.RULES, rules);
-      writing.put(Layout.HEAD, head);
-      writing.commit();
+      commit(writing);
     }
   }
 
@@ -109,12 +126,11 @@ final class Store implements AutoCloseable {
         head.membership = head.membership.withVoters(Voter.allOf(entry.getConfigurationEntry()));
       } else if (entry.hasStateMachineLogEntry()) {
         byte[] json = entry.getStateMachineLogEntry().getLogData().toByteArray();
-        Command.Entry commands = Codec.read(json, Command.Entry.class);
+        Command.Entry commands = Entries.read(json);
         commands.batches().forEach(batch -> apply(batch, commands.time(), writing));
       }
       head.applied = new Position(head.applied.generation(), entry.getTerm(), entry.getIndex());
-      writing.put(Layout.HEAD, head);
-      writing.commit();
+      commit(writing);
     }
   }
 
@@ -138,6 +154,7 @@ final class Store implements AutoCloseable {
             head.openGaps,
             head.cursors,
             head.membership.members(),
+            head.storage(),
             Views.STARTING);
     return new Summary(head.applied, head.membership, Map.copyOf(head.sessions), view);
   }
@@ -148,6 +165,13 @@ final class Store implements AutoCloseable {
 
   void sync() {
     database.sync();
+  }
+
+  /** Starts to give back the space of what was deleted since the last call. */
+  void reclaim() {
+    if (deleted.getAndSet(false)) {
+      database.flush();
+    }
   }
 
   void copyTo(Path dir) throws IOException {
@@ -161,7 +185,7 @@ final class Store implements AutoCloseable {
 
   private void apply(Command.Batch batch, long leaderTime, Database.Writing writing) {
     Receipt last = head.sessions.get(batch.session());
-    if (last != null && last.number() >= batch.number()) {
+    if (last != null && last.number() >= batch.number() && batch.number() > 0) {
       return;
     }
     Map<Integer, Outcome> outcomes = new HashMap<>();
@@ -171,16 +195,11 @@ final class Store implements AutoCloseable {
         continue;
       }
       head.time = Math.max(head.time + 1, leaderTime);
-      try {
-        long value = execute(command, writing);
-        if (value != 0) {
-          outcomes.put(i, new Outcome(value, null));
-        }
-      } catch (RefusedException e) {
-        outcomes.put(i, new Outcome(0, e.getMessage()));
-      } catch (NullPointerException | IndexOutOfBoundsException e) {
-        // A malformed command fails alike everywhere, and would stop every monitor for good.
-        outcomes.put(i, new Outcome(0, "the ledger was given a malformed write: " + e));
+      Outcome outcome = attempt(() -> command, writing);
+      if (outcome.refusal() != null && command instanceof Command.Submit submit) {
+        storeWhatIsSound(submit.findings(), writing);
+      } else if (outcome.value() != 0 || outcome.refusal() != null) {
+        outcomes.put(i, outcome);
       }
     }
     head.sessions.remove(batch.session());
@@ -190,11 +209,88 @@ final class Store implements AutoCloseable {
     }
   }
 
+  private void commit(Database.Writing writing) {
+    head.format = Format.CURRENT;
+    head.release = Release.NAME;
+    writing.put(Layout.HEAD, head);
+    writing.commit();
+  }
+
+  /**
+   * Runs a command whole or not at all. Only the disk's failure gets out: any other happens alike
+   * on every monitor and at each restart, so it would stop the cluster for good.
+   */
+  private Outcome attempt(Supplier<Command> command, Database.Writing writing) {
+    Head headBefore = head.clone();
+    RuleBook rulesBefore = rules;
+    try {
+      return new Outcome(writing.atomically(() -> execute(command.get(), writing)), null);
+    } catch (Database.Failure e) {
+      throw e;
+    } catch (RuntimeException e) {
+      head = headBefore;
+      rules = rulesBefore;
+      if (e instanceof RefusedException) {
+        return new Outcome(0, e.getMessage());
+      }
+      LOG.error("the ledger was given a malformed write", e);
+      return new Outcome(0, "the ledger was given a malformed write");
+    }
+  }
+
+  /** Stores refused findings part by part, with a gap for each part that fails again. */
+  private void storeWhatIsSound(Findings all, Database.Writing writing) {
+    boolean covered = all != null && all.reports() != null;
+    if (covered) {
+      for (Report report : all.reports()) {
+        covered &=
+            stores(() -> only(List.of(report), List.of()), writing)
+                || stores(
+                    () -> only(List.of(), List.of(SubstituteGaps.forReport(report))), writing);
+      }
+      covered &=
+          stores(
+              () ->
+                  new Findings(
+                      List.of(),
+                      all.gaps(),
+                      all.cleared(),
+                      all.checkedThrough(),
+                      all.counts(),
+                      all.openSince()),
+              writing);
+    }
+    if (!covered) {
+      execute(new Command.Lost(true, "they are malformed"), writing);
+    }
+  }
+
+  private boolean stores(Supplier<Findings> findings, Database.Writing writing) {
+    return attempt(() -> new Command.Submit(findings.get()), writing).refusal() == null;
+  }
+
+  private static Findings only(List<Report> reports, List<Gap> gaps) {
+    return new Findings(reports, gaps, List.of(), Map.of(), Map.of());
+  }
+
   private long execute(Command command, Database.Writing writing) {
     GapWriter gaps = new GapWriter(head, writing);
-    ReportWriter reports = new ReportWriter(head, writing, gaps);
     if (command instanceof Command.Submit submit) {
-      add(submit.findings(), reports, gaps);
+      FindingsWriter.add(submit.findings(), rules, head, writing);
+    } else if (command instanceof Command.Lost lost) {
+      LOG.error("the ledger cannot read a write: {}", lost.cause());
+      if (!lost.heldFindings()) {
+        throw new RefusedException("the ledger cannot read this write");
+      }
+      rules
+          .current()
+          .rules()
+          .forEach(rule -> gaps.add(SubstituteGaps.forUnknownFindings(rule, head.time)));
+    } else if (command instanceof Command.SetRoom room) {
+      Map<String, Long> lowSince = new HashMap<>(head.lowSince);
+      lowSince.putIfAbsent(room.monitor(), head.time);
+      lowSince.keySet().removeIf(name -> !room.low() && name.equals(room.monitor()));
+      head.lowSince = Map.copyOf(lowSince);
     } else if (command instanceof Command.RegisterNode node) {
       if (rules.current().keyPrint() == 0 && node.keyPrint() != 0) {
         rules = rules.hashingWith(node.keyPrint());
@@ -217,7 +313,8 @@ final class Store implements AutoCloseable {
     } else if (command instanceof Command.SwitchFleet wish) {
       head.fleetOff = !wish.on();
     } else if (command instanceof Command.DeleteReports doomed) {
-      return doomed.ids().stream().filter(reports::delete).count();
+      deleted.set(true);
+      return doomed.ids().stream().filter(new ReportWriter(head, writing, gaps)::delete).count();
     } else if (command instanceof Command.AdvanceCursor cursor) {
       Map<String, Long> cursors = new HashMap<>(head.cursors);
       cursors.merge(cursor.consumer(), cursor.sequence(), Math::max);
@@ -228,29 +325,6 @@ final class Store implements AutoCloseable {
       head.membership = head.membership.dismiss(dismiss.name());
     }
     return 0;
-  }
-
-  private void add(Findings findings, ReportWriter reports, GapWriter gaps) {
-    findings.reports().forEach(reports::add);
-    findings.gaps().forEach(gaps::add);
-    findings.cleared().forEach(gaps::clear);
-    if (!findings.counts().isEmpty()) {
-      Map<String, RuleCounts> counts = new HashMap<>(head.counts);
-      findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
-      counts.keySet().removeIf(rule -> rules.find(rule).isEmpty());
-      head.counts = Map.copyOf(counts);
-    }
-    head.openSince =
-        head.openSince
-            .mergedWith(findings.openSince())
-            .retaining(rule -> rules.find(rule).isPresent());
-    List<Long> through = new ArrayList<>(head.checkedThrough);
-    findings
-        .checkedThrough()
-        .forEach((part, time) -> through.set(part, Math.max(through.get(part), time)));
-    if (!through.equals(head.checkedThrough)) {
-      head.checkedThrough = List.copyOf(through);
-    }
   }
 
   private void install(RuleBook next, GapWriter gaps, Database.Writing writing) {

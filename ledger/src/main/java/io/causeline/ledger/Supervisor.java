@@ -51,6 +51,7 @@ final class Supervisor implements AutoCloseable {
   private final Leadership leadership;
   private final @Nullable GrpcTlsConfig tls;
   private final Limits limits;
+  private final DiskRoom room;
 
   private volatile @Nullable Life life;
   private volatile Replica.@Nullable Reach reach;
@@ -82,6 +83,7 @@ final class Supervisor implements AutoCloseable {
     this.peers = peers;
     this.tls = tls;
     this.limits = limits;
+    room = new DiskRoom(config.dir(), limits);
     transfer = new StoreTransfer(replica, folder, peers);
     leadership = new Leadership(() -> life, config.clock(), timers);
     survey = new Survey(peers, config.founders());
@@ -89,6 +91,10 @@ final class Supervisor implements AutoCloseable {
 
   @Nullable Life life() {
     return life;
+  }
+
+  boolean lowOnDisk() {
+    return room.low();
   }
 
   Leadership leadership() {
@@ -118,7 +124,7 @@ final class Supervisor implements AutoCloseable {
   void step() {
     try {
       Life current = life;
-      folder.requireSpace(limits.freeBytesMin().getAsLong());
+      room.check();
       if (current == null) {
         if (voted || calmMillis() > RETRY_MILLIS) {
           begin();
@@ -135,7 +141,19 @@ final class Supervisor implements AutoCloseable {
     }
   }
 
-  void begin() throws IOException {
+  /** Begins the first life. On a disk that is too full, a later step does. */
+  void open() throws IOException {
+    try {
+      room.check();
+    } catch (IOException full) {
+      end(full.getMessage());
+      return;
+    }
+    begin();
+  }
+
+  private void begin() throws IOException {
+
     accepted = null;
     committed = false;
     voted = false;
@@ -166,7 +184,7 @@ final class Supervisor implements AutoCloseable {
       join(current, leader);
     } else {
       Recovery plan = Recovery.plan(answers, System.currentTimeMillis());
-      problem = plan.problem();
+      problem = survey.explain(plan.problem());
       Optional<Proposal> offered =
           answers.stream()
               .map(Standing::accepted)
@@ -284,6 +302,7 @@ final class Supervisor implements AutoCloseable {
     }
 
     current.resignIfStalled();
+    replica.reclaim();
     boolean votes = replica.membership().voters().contains(current.self());
     if (votes && current.leader() != null) {
       if (!voted && replica.applied().index() >= 0) {
@@ -313,7 +332,7 @@ final class Supervisor implements AutoCloseable {
     if (leader == null) {
       unledAtNanos = System.nanoTime();
       Recovery plan = Recovery.plan(answers, 0);
-      problem = plan.problem();
+      problem = survey.explain(plan.problem());
       List<Voter> voters = replica.membership().voters();
       long alive =
           answers.stream().filter(one -> !one.idle() && voters.contains(one.self())).count();

@@ -4,14 +4,18 @@ import io.causeline.ledger.Peers.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Asks every monitor that has been heard of how it stands. */
 final class Survey {
   private final Peers peers;
   private final Set<String> addresses = ConcurrentHashMap.newKeySet();
+
+  private volatile @Nullable String mismatch;
 
   Survey(Peers peers, List<Member> founders) {
     this.peers = peers;
@@ -23,10 +27,21 @@ final class Survey {
     learnFrom(own);
     // A monitor with no data says where it is, so that a recovery can give it a lost one's seat.
     byte[] question = own.clusterId() == 0 ? Codec.write(own.self().address()) : Peers.NOTHING;
+    Set<String> mismatches = ConcurrentHashMap.newKeySet();
     List<CompletableFuture<Standing>> asked =
         addresses.stream()
             .filter(address -> !address.equals(own.self().address()))
-            .map(address -> peers.call(address, Call.STANDING, question))
+            .map(
+                address ->
+                    peers
+                        .call(address, Call.STANDING, question)
+                        .whenComplete(
+                            (reply, failure) -> {
+                              if (failure != null) {
+                                Optional.ofNullable(FormatCheck.mismatch(address, failure))
+                                    .ifPresent(mismatches::add);
+                              }
+                            }))
             .map(reply -> reply.thenApply(json -> Codec.read(json, Standing.class)))
             .toList();
     List<Standing> answers = new ArrayList<>(List.of(own));
@@ -35,7 +50,13 @@ final class Survey {
         .filter(Objects::nonNull)
         .forEach(answers::add);
     answers.forEach(this::learnFrom);
+    mismatch = mismatches.stream().sorted().findFirst().orElse(null);
     return answers;
+  }
+
+  /** The problem as given, unless the last survey met a monitor of another format. */
+  String explain(String problem) {
+    return Objects.requireNonNullElse(mismatch, problem);
   }
 
   byte[] answer(byte[] question, Standing own) {

@@ -4,6 +4,7 @@ import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.report.RuleCounts;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId random; 0 until this monitor has first caught up
  * @param rosterTime the time of the latest entry; any node not in the roster joins later
  * @param earlierRules the versions that were in force until shortly before the latest, oldest first
- * @param roster by node id
+ * @param roster in the order of node ids
  * @param nodeByRun node ids by run token
  * @param checkedThrough by partition; starts at the cluster's birth
  * @param counts by rule name, since the rule was installed
@@ -42,11 +43,32 @@ public record View(
     long openGaps,
     Map<String, Long> cursors,
     List<Member> members,
+    Storage storage,
     Health health) {
+
+  /** The node with this id, if it is in the roster. Ids rise, but may skip numbers. */
+  public @Nullable NodeState node(int id) {
+    int at =
+        Collections.binarySearch(
+            roster,
+            new NodeState(id, "", 0, NodeState.Status.LIVE, 0),
+            Comparator.comparingInt(NodeState::id));
+    return at < 0 ? null : roster.get(at);
+  }
 
   /** The time up to which all partitions are checked. */
   public long overallCheckedThrough() {
     return Collections.min(checkedThrough);
+  }
+
+  /**
+   * How much room the monitors have.
+   *
+   * @param lowMonitors those whose disks are under the ledger's reserve
+   * @param fullSince since when no majority has had room, so that new reports become a gap; else 0
+   */
+  public record Storage(List<String> lowMonitors, long fullSince) {
+    public static final Storage ROOMY = new Storage(List.of(), 0);
   }
 
   /**

@@ -41,6 +41,7 @@ final class Views {
             0,
             Map.of(),
             founders,
+            View.Storage.ROOMY,
             STARTING);
   }
 
@@ -73,25 +74,8 @@ final class Views {
       return;
     }
     shown =
-        new View(
-            state.clusterId(),
-            state.rosterTime(),
-            state.rules(),
-            state.earlierRules(),
-            state.roster(),
-            state.nodeByRun(),
-            state.checkedThrough(),
-            state.openSince(),
-            state.counts(),
-            state.fleetOff(),
-            state.nodesOff(),
-            state.sequence(),
-            state.reports(),
-            state.gaps(),
-            state.openGaps(),
-            state.cursors(),
-            state.members().equals(old.members()) ? old.members() : state.members(),
-            health);
+        join(
+            state, state.members().equals(old.members()) ? old.members() : state.members(), health);
     for (Consumer<View> listener : listeners) {
       try {
         listener.accept(shown);
@@ -99,5 +83,28 @@ final class Views {
         LOG.error("a listener to the ledger failed", e);
       }
     }
+  }
+
+  static View join(View state, List<Member> members, View.Health health) {
+    return new View(
+        state.clusterId(),
+        state.rosterTime(),
+        state.rules(),
+        state.earlierRules(),
+        state.roster(),
+        state.nodeByRun(),
+        state.checkedThrough(),
+        state.openSince(),
+        state.counts(),
+        state.fleetOff(),
+        state.nodesOff(),
+        state.sequence(),
+        state.reports(),
+        state.gaps(),
+        state.openGaps(),
+        state.cursors(),
+        members,
+        state.storage(),
+        health);
   }
 }

@@ -20,7 +20,7 @@ class AddresseeTest {
   @Test
   void aMonitorDoesNotAnswerForAnEarlierLifeAtItsAddress(@TempDir Path dir) throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1).startAll();
-        Peers peers = new Peers(null)) {
+        Peers peers = new Peers(null, Format.CURRENT)) {
       String address = cluster.member(0).ledgerAddress();
       // Connects, under a longer deadline.
       peers.call(address, Peers.Call.OFFER, Peers.NOTHING).get();

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,7 +26,7 @@ class DiskTest {
   void aFullDiskCostsOneMonitorUntilThereIsRoomThoughTheLogHasMovedOn() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 3).startAll()) {
       cluster.get(0).applyRules("", List.of(new RuleSet.Definition("a", "1"))).get();
-      cluster.fullDisks.add(2);
+      cluster.freeBytes.put(2, 0L);
       cluster.awaitProblem(2, "is full");
       RuleCounts one = new RuleCounts(1, 1, 0, 0, List.of(), List.of());
       var held =
@@ -42,12 +44,55 @@ class DiskTest {
           .noneMatch(name -> name.startsWith("log_0-"));
       assertThatThrownBy(() -> cluster.get(2).archive().groups()).hasMessageContaining("is full");
 
-      cluster.fullDisks.clear();
+      cluster.freeBytes.clear();
 
       held.get();
       cluster.awaitReady();
       cluster.assertAllServe(500);
       assertThat(cluster.get(1).view().counts()).containsEntry("a", one);
+    }
+  }
+
+  @Test
+  void onLowDisksReportsBecomeOneGapAndDeletingGivesSpaceBack() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 3).startAll()) {
+      Ledger ledger = cluster.get(0);
+      cluster.freeBytes.put(0, 70L << 20);
+      cluster.await("a warning", () -> ledger.view().storage().lowMonitors().size() == 1);
+      ledger.submit(Samples.reports(0, 2_000)).get();
+      assertThat(ledger.view().reports()).as("one low disk costs nothing").isEqualTo(2_000);
+      // Any deletion moves the reports from memory to compressed files, where most reports are.
+ledger.deleteReports(List.of("none")).get();
+cluster.await("a flush", () -> storeBytes(cluster.dir(0)) < 4 << 20);
+long before = storeBytes(cluster.dir(0));
+
+      cluster.freeBytes.put(1, 10L << 20);
+      cluster.await(
+          "full",
+          () ->
+              String.valueOf(ledger.view().health().warning())
+                  .contains("new reports become a gap, since"));
+      assertThat(cluster.dir(0).resolve("spare")).exists();
+      cluster.await("the spare file goes", () -> !Files.exists(cluster.dir(1).resolve("spare")));
+      ledger.submit(Samples.reports(2_000, 2_010)).get();
+      ledger.submit(Samples.reports(90_000, 90_001)).get();
+      assertThat(ledger.archive().gapsAfter(0, 9))
+          .map(Archive.Change::value)
+          .hasSize(2)
+          .anyMatch(gap -> Samples.covers(gap, Samples.report(2_009)))
+          .anyMatch(
+              gap ->
+                  Samples.covers(gap, Samples.report(2_000))
+                      && Samples.covers(gap, Samples.report(90_000)));
+
+      assertThat(
+              ledger.deleteReports(IntStream.range(0, 3_000).mapToObj(Samples::id).toList()).get())
+          .isEqualTo(2_000);
+      cluster.await("space is back", () -> storeBytes(cluster.dir(0)) < before / 50);
+      cluster.freeBytes.clear();
+      cluster.await("room", () -> ledger.view().storage().equals(View.Storage.ROOMY));
+      ledger.submit(Samples.reports(0, 3)).get();
+      cluster.assertAllServe(3);
     }
   }
 
@@ -123,5 +168,11 @@ class DiskTest {
     return children == null
         ? Stream.of(path.getName())
         : Stream.of(children).flatMap(DiskTest::namesUnder);
+  }
+
+  private static long storeBytes(Path monitor) {
+    return Stream.of(Objects.requireNonNull(monitor.resolve("store-1").toFile().listFiles()))
+        .mapToLong(File::length)
+        .sum();
   }
 }

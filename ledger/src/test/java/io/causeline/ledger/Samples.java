@@ -93,4 +93,11 @@ final class Samples {
   static Findings findings(List<Report> reports, List<Gap> gaps) {
     return new Findings(reports, gaps, List.of(), Map.of(), Map.of());
   }
+
+  static boolean covers(Gap gap, Report report) {
+    Instant trigger = report.events().get(0).time();
+    return gap.rules().contains(report.rule())
+        && !gap.from().isAfter(trigger)
+        && (gap.to() == null || !gap.to().isBefore(trigger));
+  }
 }

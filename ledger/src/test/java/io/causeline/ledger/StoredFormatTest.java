@@ -7,6 +7,8 @@ import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
+import io.causeline.wire.Release;
+import java.math.BigDecimal;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,11 +63,41 @@ class StoredFormatTest {
     }
   }
 
+  /** Release 0.1.0 stopped for good at report 1 of this folder, which only its log holds. */
+  @Test
+  void aLedgerThatAWideNumberStoppedOpensWithItsReports() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 1);
+        var zip = FileSystems.newFileSystem(KEPT.resolveSibling("format-1-stopped.zip"))) {
+      TestCluster.copy(zip.getPath("m0"), cluster.dir(0));
+      cluster.startAll().assertAllServe(2);
+      assertThat(cluster.get(0).archive().report(Samples.id(1)).orElseThrow().bindings())
+          .containsEntry("s", new BigDecimal("9223372036854775808"));
+      assertThat(cluster.dir(0).resolve("format-2")).as("so 0.1.0 refuses it from now on").exists();
+    }
+  }
+
+  @Test
+  void aMonitorOfAnotherFormatIsRefusedByName() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 1).startAll();
+        Peers later = new Peers(null, Format.CURRENT + 1)) {
+      assertThatThrownBy(
+              () ->
+                  later
+                      .call(cluster.member(0).ledgerAddress(), Peers.Call.OFFER, Peers.NOTHING)
+                      .get())
+          .satisfies(
+              e ->
+                  assertThat(FormatCheck.mismatch("m0", e))
+                      .contains("m0 runs release " + Release.NAME + " with ledger format 2"));
+    }
+  }
+
   @Test
   void aNewerFormatIsRefusedByName() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1)) {
-      Files.createFile(Files.createDirectories(cluster.dir(0)).resolve("format-2"));
-      assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("has stored format 2");
+      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-3"), "9.9");
+      assertThatThrownBy(() -> cluster.start(0))
+          .hasMessageContaining("has stored format 3, from release 9.9");
     }
   }
 

@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +40,10 @@ final class TestCluster implements AutoCloseable {
   private final int size;
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
   private final Map<Integer, Ledger> running = new ConcurrentHashMap<>();
-  final Set<Integer> fullDisks = ConcurrentHashMap.newKeySet();
+
+  /** By monitor; any other has plenty. */
+  final Map<Integer, Long> freeBytes = new ConcurrentHashMap<>();
+
   @Nullable Path credentials;
 
   TestCluster(Path root, int size) {
@@ -93,7 +95,8 @@ final class TestCluster implements AutoCloseable {
       running.put(
           i,
           RaftLedger.open(
-              config, new Limits(entriesKept, () -> fullDisks.contains(i) ? Long.MAX_VALUE : 0)));
+              config,
+              new Limits(entriesKept, dir -> freeBytes.getOrDefault(i, Long.MAX_VALUE), 1)));
     }
   }
 

@@ -1,12 +1,18 @@
 package io.causeline.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.wire.protocol.Credentials;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.SSLSocket;
 import org.apache.ratis.util.NetUtils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -30,7 +36,9 @@ class TlsTest {
       ask(address, monitor);
       assertRefused(address, null);
       assertRefused(address, ours.issue("admin"));
-      Path outsider = new TestAuthority(dir.resolve("theirs")).issue("monitor");
+      TestAuthority theirs = new TestAuthority(dir.resolve("theirs"));
+      theirs.issue("admin");
+      Path outsider = theirs.issue("monitor");
       Files.write(outsider.resolve("ca.pem"), Files.readAllBytes(monitor.resolve("ca.pem")));
       assertRefused(address, outsider);
       try (Socket socket = new Socket()) {
@@ -40,6 +48,20 @@ class TlsTest {
 
       cluster.get(0).submit(Samples.reports(0, 3)).get();
       cluster.assertAllServe(3);
+
+      assertThat(handshake(address, monitor, "TLSv1.3").getProtocol()).isEqualTo("TLSv1.3");
+      assertThatThrownBy(() -> handshake(address, monitor, "TLSv1.2"))
+          .isInstanceOf(SSLException.class);
+
+      var before = handshake(address, monitor, "TLSv1.3").getPeerCertificates()[0];
+      ours.issue("monitor");
+      assertThat(handshake(address, monitor, "TLSv1.3").getPeerCertificates()[0])
+          .isNotEqualTo(before);
+      Files.writeString(
+          monitor.resolve("ca.pem"),
+          Files.readString(dir.resolve("theirs/admin/ca.pem")),
+          StandardOpenOption.APPEND);
+      ask(address, outsider);
     }
   }
 
@@ -52,6 +74,34 @@ class TlsTest {
         .hasMessageContaining("needs credentials");
   }
 
+  @Test
+  void withoutCredentialsNothingIsAdmittedOrCalledOffLoopback() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 1).startAll();
+        ServerSocket listener = new ServerSocket(0);
+        Peers peers = new Peers(null, Format.CURRENT)) {
+      // This leads to the listener, but is not a loopback address.
+      String address = "0.0.0.0:" + listener.getLocalPort();
+      Member outside = new Member("outside", address, "", "", "");
+      assertThatThrownBy(() -> cluster.get(0).addMonitor(outside).get())
+          .hasMessageContaining("needs credentials");
+      assertThatThrownBy(() -> cluster.get(0).replaceMonitor("m0", outside).get())
+          .hasMessageContaining("needs credentials");
+      assertThatThrownBy(() -> peers.call(address, Peers.Call.STANDING, Peers.NOTHING).get())
+          .hasMessageContaining("needs credentials");
+    }
+  }
+
+  private static SSLSession handshake(String address, Path credentials, String protocol)
+      throws Exception {
+    try (var socket =
+        (SSLSocket) Credentials.load(credentials).context().getSocketFactory().createSocket()) {
+      socket.setEnabledProtocols(new String[] {protocol});
+      socket.connect(NetUtils.createSocketAddr(address));
+      socket.startHandshake();
+      return socket.getSession();
+    }
+  }
+
   private static void assertRefused(String address, @Nullable Path credentials) {
     assertThatThrownBy(() -> ask(address, credentials)).hasMessageContaining("UNAVAILABLE");
   }
@@ -59,7 +109,10 @@ class TlsTest {
   private static void ask(String address, @Nullable Path credentials) throws Exception {
     try (Peers peers =
         new Peers(
-            credentials == null ? null : MonitorTrust.mutualTls(Credentials.load(credentials)))) {
+            credentials == null
+                ? null
+                : MonitorTrust.mutualTls(new RenewedCredentials(credentials)),
+            Format.CURRENT)) {
       // A call that may take long enough for any handshake.
       peers.call(address, Peers.Call.OFFER, Peers.NOTHING).get();
     }

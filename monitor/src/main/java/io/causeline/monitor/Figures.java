@@ -1,9 +1,15 @@
 package io.causeline.monitor;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.causeline.ledger.RenewedCredentials;
 import io.causeline.monitor.check.Surroundings;
+import java.io.File;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** This process's own figures, which heartbeats carry to the other monitors' status pages. */
 final class Figures {
@@ -13,8 +19,13 @@ final class Figures {
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-  Figures(Surroundings around) {
+  private final File dir;
+  private final @Nullable RenewedCredentials credentials;
+
+  Figures(Surroundings around, Path dir, @Nullable RenewedCredentials credentials) {
     this.around = around;
+    this.dir = dir.toFile();
+    this.credentials = credentials;
   }
 
   Map<String, Long> counters() {
@@ -22,6 +33,12 @@ final class Figures {
     figures.put(CPU_MICROS, system.getProcessCpuTime() / 1_000);
     figures.put("logBytes", around.log().bytes());
     figures.put("clockErrorMicros", around.clock().error());
+    figures.put("diskFreeBytes", dir.getUsableSpace());
+    if (credentials != null) {
+      figures.put(
+          "certificateSecondsLeft",
+          Duration.between(Instant.now(), credentials.expiry()).toSeconds());
+    }
     return figures;
   }
 }

@@ -7,6 +7,7 @@ import io.causeline.engine.EngineConfig;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.RaftLedger;
+import io.causeline.ledger.RenewedCredentials;
 import io.causeline.monitor.check.Checker;
 import io.causeline.monitor.check.DiskCheckpoints;
 import io.causeline.monitor.check.Outages;
@@ -26,7 +27,6 @@ import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.PeerCodec;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.report.Times;
-import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import io.causeline.wire.protocol.Frames;
 import java.io.IOException;
@@ -86,13 +86,13 @@ public final class Monitor implements AutoCloseable {
     lockFolder();
     memory.warnIfTooLarge();
     Path credentials = config.credentials();
+    RenewedCredentials tls = credentials == null ? null : new RenewedCredentials(credentials);
+    // The ledger comes first, since it says where Netty unpacks its native code.
+    Ledger ledger = openLedger();
     Transport transport =
         keep(
             new Transport(
-                credentials == null ? null : Credentials.load(credentials),
-                workers.pool("handshakes", 1),
-                counters));
-    Ledger ledger = openLedger();
+                tls == null ? null : tls.context(), workers.pool("handshakes", 1), counters));
     Peers peers =
         new Peers(
             config.self().toString(),
@@ -113,7 +113,7 @@ public final class Monitor implements AutoCloseable {
             links,
             counters);
     Checker checker = checker(around);
-    Figures figures = new Figures(around);
+    Figures figures = new Figures(around, config.dir(), tls);
     Executor reader = workers.droppingWhenBehind("log-reader", 256);
     Exchange exchange =
         new Exchange(

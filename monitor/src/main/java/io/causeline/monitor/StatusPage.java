@@ -3,6 +3,7 @@ package io.causeline.monitor;
 import io.causeline.api.Status;
 import io.causeline.api.Switch;
 import io.causeline.engine.InstalledRule;
+import io.causeline.ledger.Format;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
 import io.causeline.monitor.check.Checker;
@@ -10,6 +11,7 @@ import io.causeline.monitor.check.Surroundings;
 import io.causeline.monitor.intake.Exchange;
 import io.causeline.monitor.intake.Watchdog;
 import io.causeline.monitor.log.NodeLog;
+import io.causeline.monitor.peer.PeerCodec;
 import io.causeline.monitor.peer.PeerMessage.Heartbeat;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Standing;
@@ -17,6 +19,8 @@ import io.causeline.report.NodeState;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Release;
+import io.causeline.wire.protocol.Frames;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,6 +57,8 @@ final class StatusPage {
     long now = around.clock().known() ? around.clock().now() : Times.micros(Instant.now());
     return new Status(
         peers.self(),
+        Release.NAME,
+        Map.of("ledger", Format.CURRENT, "monitors", PeerCodec.VERSION, "agents", Frames.VERSION),
         Times.instant(now),
         view.clusterId() == 0 ? null : Times.instant(Watchdog.checkedThrough(view)),
         problem(view),
@@ -112,21 +118,23 @@ final class StatusPage {
   }
 
   private Status.Monitor monitor(String name, View view, long now) {
+    String release = name.equals(peers.self()) ? Release.NAME : peers.release(name);
     boolean leader = name.equals(view.health().leader());
     boolean voter = view.health().voters().contains(name);
     if (name.equals(peers.self())) {
       Standing own = checker.standing();
       var all = figures(own, exchange.agents().size(), figures.counters(), now);
-      return new Status.Monitor(name, true, leader, voter, state(own, now), all);
+      return new Status.Monitor(name, release, true, leader, voter, state(own, now), all);
     }
     Peers.Peer peer = peers.live(name);
     if (peer == null) {
-      return new Status.Monitor(name, false, leader, voter, "down", Map.of());
+      return new Status.Monitor(name, release, false, leader, voter, "down", Map.of());
     }
     Heartbeat said = peer.latest();
     long then = said.timing().time();
     var all = figures(said.standing(), said.agents().size(), said.counters(), then);
-    return new Status.Monitor(name, true, leader, voter, state(said.standing(), then), all);
+    return new Status.Monitor(
+        name, release, true, leader, voter, state(said.standing(), then), all);
   }
 
   private static String state(Standing standing, long now) {

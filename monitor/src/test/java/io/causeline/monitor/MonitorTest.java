@@ -152,7 +152,7 @@ class MonitorTest {
   }
 
   @Test
-  void garbageAndWrongRolesAreCountedAndTurnedAway() throws IOException {
+  void garbageAndWrongRolesAreCountedAndTurnedAway() throws Exception {
     ApiClient client = start(1);
     MonitorAddress address = addresses.get(0);
     byte[] garbage = "GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8);
@@ -176,6 +176,22 @@ class MonitorTest {
     Status status = client.status();
     assertThat(status.nodes()).hasSize(1);
     assertThat(status.monitors().get(0).figures()).containsEntry("badConnectionsTotal", 7L);
+    assertThat(status.monitors().get(0).figures())
+        .containsKeys("diskFreeBytes", "certificateSecondsLeft");
+    assertThat(status.monitors())
+        .extracting(Status.Monitor::release)
+        .containsOnly(io.causeline.wire.Release.NAME);
+
+    // Nobody who trusts only the new authority would get an answer from the old certificate.
+    TestCredentials.issue(folder);
+    assertThat(ask(address.agentPort(), Access.AGENT, hello)).isInstanceOf(Frame.Welcome.class);
+    assertThat(
+            new ApiClient(
+                    List.of(address.member().httpAddress()),
+                    Credentials.load(credentials(Access.READER)))
+                .status()
+                .nodes())
+        .hasSize(1);
     assertThatIOException()
         .isThrownBy(() -> Monitor.start(config(0)))
         .withMessageContaining("another monitor is using");

@@ -246,7 +246,7 @@ public final class Checker {
   private boolean feed(Run current, List<Peer> live, View view, long now) {
     long limit = Math.min(now, view.rosterTime() + PAST_ROSTER_MICROS);
     long awaited = current.feed.awaited(view.roster());
-    long horizon = current.feed.horizon(view.roster(), live, Math.min(limit, awaited));
+    long horizon = current.feed.horizon(view, live, Math.min(limit, awaited));
     long deadline = around.monotonic().getAsLong() + TICK_MICROS;
     long farEnough = current.feed.position() + ROUND_MICROS_MAX;
     boolean backlogFirst = now - current.feed.position() < BACKLOG_FIRST_LAG_MICROS;
@@ -257,11 +257,7 @@ public final class Checker {
     do {
       List<byte[]> batches =
           current.feed.next(
-              horizon,
-              current.engine.progress(),
-              backlogFirst,
-              view.roster().size(),
-              current.rulesVersion);
+              horizon, current.engine.progress(), backlogFirst, view, current.rulesVersion);
       if (batches.isEmpty()) {
         return false;
       }

@@ -1,5 +1,6 @@
 package io.causeline.monitor.check;
 
+import io.causeline.ledger.View;
 import io.causeline.monitor.log.BatchLog;
 import io.causeline.monitor.log.NodeLog;
 import io.causeline.monitor.peer.Peers;
@@ -126,12 +127,13 @@ final class Feed {
   }
 
   /** The time that may be fed without leaving behind a node that peers have more of. */
-  long horizon(List<NodeState> roster, List<Peer> live, long limit) {
+  long horizon(View view, List<Peer> live, long limit) {
     long horizon = limit;
     waitsForRepair = false;
     for (NodeLog node : log.nodes()) {
-      if (node.node() <= roster.size() && Peers.furthest(live, node.node()) > node.next()) {
-        horizon = waitFor(node, roster.get(node.node() - 1), LEAD_MICROS, horizon);
+      NodeState state = view.node(node.node());
+      if (state != null && Peers.furthest(live, node.node()) > node.next()) {
+        horizon = waitFor(node, state, LEAD_MICROS, horizon);
       }
     }
     return horizon;
@@ -144,16 +146,17 @@ final class Feed {
   }
 
   /**
-   * The next batches up to a time; empty when there are none. A batch waits until its node is among
-   * the first {@code nodeCount}, and its rules are no newer than {@code rulesVersion}.
+   * The next batches up to a time; empty when there are none. A batch waits until its node is in
+   * the view's roster, and its rules are no newer than {@code rulesVersion}.
    *
    * @param passedTime the engine has gone past this without waiting. What comes from before it, as
    *     a returning node's batches do, is a backlog
    * @param backlogFirst otherwise a backlog gets only spare time, or it could cost every node a gap
    */
   List<byte[]> next(
-      long horizon, long passedTime, boolean backlogFirst, int nodeCount, int rulesVersion) {
-    List<NodeLog> nodes = log.nodes().stream().filter(node -> node.node() <= nodeCount).toList();
+      long horizon, long passedTime, boolean backlogFirst, View view, int rulesVersion) {
+    List<NodeLog> nodes =
+        log.nodes().stream().filter(node -> view.node(node.node()) != null).toList();
     long backlogFrom = noteBacklogs(nodes, passedTime);
     if (backlogFrom == Long.MAX_VALUE || !backlogFirst) {
       List<byte[]> batches = slice(nodes, horizon, passedTime, rulesVersion);

@@ -85,7 +85,7 @@ final class HeadStart {
   }
 
   private List<byte[]> next(long horizon) {
-    return feed.next(horizon, 0, false, remembered.roster().size(), remembered.rules().version());
+    return feed.next(horizon, 0, false, remembered, remembered.rules().version());
   }
 
   /** No peer can be asked yet for what is missing, so reading stops short of that. */

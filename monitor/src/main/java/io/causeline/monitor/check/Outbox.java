@@ -101,11 +101,12 @@ final class Outbox {
    * @param evenIfEmpty any write moves the roster's time on, which the engines wait for
    */
   void send(long now, boolean evenIfEmpty) {
-    // The ledger keeps the writes' order and retries them, so one fails only when it is closed.
+    // The ledger stores a gap for what it cannot store, so a write fails only when it is closed.
     while (!writes.isEmpty() && writes.element().isStored()) {
       weight -= writes.remove().weight();
     }
-    if (writes.size() >= WRITES_MAX) {
+    if (writes.size() >= WRITES_MAX
+        || writes.stream().anyMatch(it -> it.done().isCompletedExceptionally())) {
       return;
     }
     Findings part = nextPart(now);

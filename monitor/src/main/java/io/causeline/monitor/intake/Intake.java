@@ -135,7 +135,7 @@ public final class Intake implements Repair.Spools {
       }
       sendPlan(session, view);
       acknowledge(session, live);
-      NodeState state = find(view, session.node);
+      NodeState state = view.node(session.node);
       if (session.goodbye == null && state != null && state.status() == Status.GONE) {
         refuse(session.link, Reason.UNKNOWN_NODE, "this node was declared gone");
       }
@@ -174,7 +174,7 @@ public final class Intake implements Repair.Spools {
       register(session, hello, run);
       return;
     }
-    NodeState node = find(view, hello.node());
+    NodeState node = view.node(hello.node());
     if (hello.cluster() == view.clusterId() && node == null) {
       refuse(link, Reason.UNAVAILABLE, "this monitor has not yet heard of the node");
     } else if (hello.cluster() != view.clusterId()
@@ -335,10 +335,5 @@ public final class Intake implements Repair.Spools {
     closed(link);
     link.send(new Frame.Refused(reason, detail));
     link.close();
-  }
-
-  /** Ids count from 1, in the roster's order. */
-  private static @Nullable NodeState find(View view, int node) {
-    return node >= 1 && node <= view.roster().size() ? view.roster().get(node - 1) : null;
   }
 }

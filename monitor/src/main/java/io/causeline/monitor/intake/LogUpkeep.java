@@ -39,10 +39,9 @@ public final class LogUpkeep {
   }
 
   private static boolean endedBefore(View view, int id, long time) {
-    if (id > view.roster().size()) {
-      return false;
-    }
-    NodeState node = view.roster().get(id - 1);
-    return (node.status() == Status.EXITED || node.status() == Status.GONE) && node.since() < time;
+    NodeState node = view.node(id);
+    return node != null
+        && (node.status() == Status.EXITED || node.status() == Status.GONE)
+        && node.since() < time;
   }
 }

@@ -3,6 +3,7 @@ package io.causeline.monitor.log;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.causeline.ledger.DiskRoom;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -56,6 +57,9 @@ public final class DiskSegments implements SegmentFiles {
 
   @Override
   public void write(long segment, int offset, ByteBuffer bytes) throws IOException {
+    if (folder.toFile().getUsableSpace() < DiskRoom.bytesToLeave(folder)) {
+      throw new IOException("the rest of the disk is kept for reports");
+    }
     try (FileChannel file = FileChannel.open(path(segment), CREATE, WRITE)) {
       long origin = (long) offset - bytes.position();
       if (!cached) {

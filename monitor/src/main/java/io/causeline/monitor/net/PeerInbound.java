@@ -29,7 +29,9 @@ public final class PeerInbound extends SimpleChannelInboundHandler<ByteBuf> {
     }
     var encoded = new PeerCodec.Encoded(frame.readUnsignedByte(), ByteBufUtil.getBytes(frame));
     if (peer == null) {
-      peer = PeerCodec.readGreeting(encoded);
+      PeerCodec.Greeting greeting = PeerCodec.readGreeting(encoded);
+      peer = greeting.sender();
+      peers.greeted(greeting);
     } else if (peers.members().contains(peer)) {
       // A monitor that was removed, or one of another cluster, must not add to this one's log.
       exchange.received(peer, PeerCodec.decode(encoded));

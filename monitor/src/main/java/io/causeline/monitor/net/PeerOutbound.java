@@ -1,5 +1,6 @@
 package io.causeline.monitor.net;
 
+import io.causeline.ledger.Loopback;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Counters.Count;
@@ -123,6 +124,10 @@ public final class PeerOutbound implements PeerLinks {
 
     private void connect(InetSocketAddress address) {
       if (closed || address.isUnresolved()) {
+        return;
+      }
+      if (!transport.mayConnectTo(address)) {
+        counters.warn(Count.BAD_CONNECTIONS, Loopback.refusal(peer));
         return;
       }
       Channel opened = transport.connect(address, this).channel();

@@ -1,8 +1,8 @@
 package io.causeline.monitor.net;
 
+import io.causeline.ledger.Loopback;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Counters.Count;
-import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import io.causeline.wire.protocol.Frames;
 import io.netty.bootstrap.Bootstrap;
@@ -34,6 +34,7 @@ import java.net.SocketException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
@@ -58,14 +59,14 @@ public final class Transport implements Executor, AutoCloseable {
           1, new DefaultThreadFactory("causeline-network"), NioIoHandler.newFactory());
   private final EventLoop thread = group.next();
   private final Strangers strangers = new Strangers();
-  private final @Nullable Credentials credentials;
+  private final @Nullable SSLContext credentials;
   private final Executor handshakes;
   private final Counters counters;
 
   /**
    * {@code handshakes} does TLS's key work, so that a crowd of new connections holds up no batch.
    */
-  public Transport(@Nullable Credentials credentials, Executor handshakes, Counters counters) {
+  public Transport(@Nullable SSLContext credentials, Executor handshakes, Counters counters) {
     this.handshakes = handshakes;
     this.credentials = credentials;
     this.counters = counters;
@@ -88,6 +89,11 @@ public final class Transport implements Executor, AutoCloseable {
 
   void schedule(long delayMillis, Runnable task) {
     var unused = thread.schedule(guarded(task), delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Without TLS, nothing may leave loopback. */
+  boolean mayConnectTo(InetSocketAddress address) {
+    return credentials != null || Loopback.holds(address);
   }
 
   boolean isOnThread() {
@@ -136,6 +142,9 @@ public final class Transport implements Executor, AutoCloseable {
 
   /** Opens a connection to a monitor. The handler sees it active once the monitor is proven. */
   ChannelFuture connect(InetSocketAddress address, ChannelHandler handler) {
+    if (!mayConnectTo(address)) {
+      throw new IllegalArgumentException(Loopback.refusal(address.getHostString()));
+    }
     return new Bootstrap()
         .group(group)
         .channel(NioSocketChannel.class)
@@ -220,7 +229,7 @@ public final class Transport implements Executor, AutoCloseable {
       channel.pipeline().addLast(new OwnerCheck(asClient, handshakes));
       return;
     }
-    SSLEngine engine = credentials.context().createSSLEngine();
+    SSLEngine engine = credentials.createSSLEngine();
     engine.setUseClientMode(asClient);
     engine.setNeedClientAuth(!asClient);
     engine.setEnabledProtocols(new String[] {"TLSv1.3"});

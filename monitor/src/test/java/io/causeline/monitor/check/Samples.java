@@ -69,6 +69,7 @@ final class Samples {
         0,
         Map.of(),
         List.of(),
+        View.Storage.ROOMY,
         new View.Health(null, List.of(), null, null));
   }
 

@@ -33,7 +33,8 @@ class AcceptedConnectionTest {
 
   private final Counters counters = new Counters();
   private final Queue<Runnable> keyWork = new ArrayDeque<>();
-  private final Transport transport = new Transport(load(Access.MONITOR), keyWork::add, counters);
+  private final Transport transport =
+      new Transport(load(Access.MONITOR).context(), keyWork::add, counters);
   private final List<EmbeddedChannel> channels = new ArrayList<>();
   private final List<Integer> frameSizes = new ArrayList<>();
   private final Socket socket = new Socket();

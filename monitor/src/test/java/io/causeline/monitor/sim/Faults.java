@@ -99,6 +99,13 @@ final class Faults {
     }
   }
 
+  /** Takes a field from each report, without which it fails half-way, or tells nothing at all. */
+  void spoilWrites(long lasting) {
+    world.ledger.spoiltField = dice.chance(0.7) ? "bindings" : "events";
+    tell("reports lose their " + world.ledger.spoiltField, lasting);
+    timeline.after(lasting, () -> world.ledger.spoiltField = null);
+  }
+
   /** Stops every engine, so that none can say that it is behind. */
   void stallEngines(long lasting) {
     tell("all engines stall", lasting);

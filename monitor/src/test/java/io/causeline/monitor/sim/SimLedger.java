@@ -3,51 +3,47 @@ package io.causeline.monitor.sim;
 import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
+import io.causeline.ledger.Archive;
 import io.causeline.ledger.Member;
-import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.SimStore;
 import io.causeline.ledger.View;
 import io.causeline.monitor.intake.Watchdog;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
-import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
-import io.causeline.wire.Keys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands in for Raft: one copy of the state, which only monitors that reach a leader with a
- * majority can write or see. Elections take time, and each monitor's view lags.
+ * Stands in for Raft: one real store, which only monitors that reach a leader with a majority can
+ * write or see. Elections take time, and each monitor's view lags.
  */
-final class SimLedger {
+final class SimLedger implements AutoCloseable {
   private static final long SYNC_MICROS = 5 * SECOND;
 
+  /** As read back from the store. */
   final Map<String, Report> reports = new LinkedHashMap<>();
+
   final Map<String, Gap> gaps = new LinkedHashMap<>();
+
+  /** Names a field that findings lose on their way, if they have it; null while none do. */
+  @Nullable String spoiltField;
 
   private final World world;
   private final Timeline timeline;
   private final List<Member> members;
-  private final List<Long> checkedThrough =
-      new ArrayList<>(Collections.nCopies(Keys.PARTITIONS, 0L));
-  private List<NodeState> roster = List.of();
-  private final Map<String, Integer> nodeByRun = new HashMap<>();
-  private Map<String, Long> cursors = Map.of();
-  private OpenSince openSince = OpenSince.UNKNOWN;
-  private RuleSet rules = RuleSet.NONE;
-  private long time;
+  private final SimStore store;
+  private View stored;
+  private long sequenceRead;
   private @Nullable SimMonitor leader;
   private long electionAt;
 
@@ -55,6 +51,8 @@ final class SimLedger {
     this.world = world;
     timeline = world.timeline;
     members = world.names().stream().map(name -> new Member(name, "", name, "", "")).toList();
+    store = new SimStore(members);
+    stored = SimStore.beforeCatchingUp(members);
     timeline.every(20 * MILLI, this::work);
   }
 
@@ -63,11 +61,25 @@ final class SimLedger {
   }
 
   long checkedThrough() {
-    return Math.max(Collections.min(checkedThrough), cursors.getOrDefault(Watchdog.CURSOR, 0L));
+    return Watchdog.checkedThrough(stored);
   }
 
   List<NodeState> roster() {
-    return roster;
+    return stored.roster();
+  }
+
+  /**
+   * Does to the store what {@code monitors recover} does, so that later node ids skip far ahead.
+   */
+  void recover() {
+    if (stored.clusterId() != 0) {
+      store.found(true, stored.rosterTime());
+    }
+  }
+
+  @Override
+  public void close() {
+    store.close();
   }
 
   Replica replica(SimMonitor monitor, Executor process) {
@@ -105,61 +117,50 @@ final class SimLedger {
         && world.reaches(other.name, one.name);
   }
 
-  private void stamp(SimMonitor.Jvm leading) {
-    boolean birth = time == 0;
-    long clock = leading.clock.known() ? leading.clock.now() : birth ? leading.wallClock() : 0;
-    time = Math.max(time + 1, clock);
-    if (birth) {
-      Collections.fill(checkedThrough, time);
-      rules = Workload.installedAt(time);
+  private void found(SimMonitor.Jvm leading) {
+    long time = leading.clock.known() ? leading.clock.now() : leading.wallClock();
+    store.found(world.storeDice.chance(0.25), time);
+    store.applyRules(Workload.RULES, Workload.definitions(), time);
+    stored = store.view();
+  }
+
+  private void submit(Findings findings, long time) {
+    if (spoiltField == null) {
+      store.submit(findings, time);
+    } else {
+      store.submitWithout(spoiltField, findings, time);
     }
   }
 
-  private void store(Findings findings) {
-    findings.reports().forEach(report -> reports.merge(report.id(), report, Report::grownBy));
-    findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));
-    findings
-        .checkedThrough()
-        .forEach(
-            (at, through) -> checkedThrough.set(at, Math.max(checkedThrough.get(at), through)));
-    openSince = openSince.mergedWith(findings.openSince());
-    world.oracle.stored(findings.reports());
-  }
-
-  private void storeCursor(String consumer, long value) {
-    cursors = new HashMap<>(cursors);
-    cursors.merge(consumer, value, Math::max);
-    world.oracle.stored(List.of());
-  }
-
-  private NodeState register(String run, String name) {
-    if (nodeByRun.putIfAbsent(run, roster.size() + 1) == null) {
-      roster = new ArrayList<>(roster);
-      roster.add(new NodeState(roster.size() + 1, name, time, Status.LIVE, time));
+  /** Shows the oracle what the latest write has changed. */
+  private void readBack() {
+    stored = store.view();
+    List<Report> changed = new ArrayList<>();
+    while (sequenceRead < stored.sequence()) {
+      List<Archive.Change<Record>> page = store.changesAfter(sequenceRead);
+      sequenceRead = page.isEmpty() ? stored.sequence() : page.get(page.size() - 1).sequence();
+      for (Archive.Change<Record> change : page) {
+        if (change.value() instanceof Report report) {
+          reports.put(report.id(), report);
+          changed.add(report);
+        } else if (change.value() instanceof Gap gap) {
+          gaps.put(gap.id(), gap);
+        }
+      }
     }
-    return roster.get(nodeByRun.getOrDefault(run, 0) - 1);
+    world.oracle.stored(changed);
   }
 
-  private void setStatus(int id, Status status, long since) {
-    NodeState node = roster.get(id - 1);
-    if (node.status() == Status.LIVE || node.status() == Status.SILENT) {
-      roster = new ArrayList<>(roster);
-      roster.set(
-          id - 1,
-          new NodeState(
-              id, node.name(), node.joinedAt(), status, status == Status.LIVE ? time : since));
-    }
-  }
+  private record Write(LongConsumer changeAt, CompletableFuture<Void> done) {}
 
   /** One process's door to the ledger. */
   final class Replica extends UnusedLedgerParts {
     private final SimMonitor monitor;
     private final Executor process;
-    private final ArrayDeque<Supplier<Runnable>> writes = new ArrayDeque<>();
+    private final ArrayDeque<Write> writes = new ArrayDeque<>();
     private final long caughtUpAt = timeline.now() + world.dice.between(200 * MILLI, 2 * SECOND);
     private long contactAt;
-    private View view =
-        viewOf(0, 0, RuleSet.NONE, List.of(), Collections.nCopies(Keys.PARTITIONS, 0L), null);
+    private View view = SimStore.beforeCatchingUp(members);
 
     Replica(SimMonitor monitor, Executor process) {
       this.monitor = monitor;
@@ -178,32 +179,28 @@ final class SimLedger {
 
     @Override
     public CompletableFuture<Void> submit(Findings findings) {
-      return write(() -> store(findings));
+      return write(time -> SimLedger.this.submit(findings, time));
     }
 
     @Override
     public CompletableFuture<NodeState> registerNode(String run, String name, long keyPrint) {
-      return write(() -> register(run, name)).thenApply(done -> register(run, name));
+      return write(time -> store.registerNode(run, name, keyPrint, time))
+          .thenApply(done -> stored.node(stored.nodeByRun().getOrDefault(run, 0)));
     }
 
     @Override
     public CompletableFuture<Void> setNodeStatus(int node, Status status, long since) {
-      return write(() -> setStatus(node, status, since));
+      return write(time -> store.setNodeStatus(node, status, since, time));
     }
 
     @Override
     public CompletableFuture<Void> advanceCursor(String consumer, long sequence) {
-      return write(() -> storeCursor(consumer, sequence));
+      return write(time -> store.advanceCursor(consumer, sequence, time));
     }
 
-    private CompletableFuture<Void> write(Runnable change) {
-      CompletableFuture<Void> done = new CompletableFuture<>();
-      writes.add(
-          () -> {
-            change.run();
-            return () -> done.complete(null);
-          });
-      return done;
+    private CompletableFuture<Void> write(LongConsumer changeAt) {
+      writes.add(new Write(changeAt, new CompletableFuture<>()));
+      return writes.getLast().done();
     }
 
     private void work() {
@@ -213,56 +210,29 @@ final class SimLedger {
           || !linked(monitor, leading)
           || timeline.now() < caughtUpAt) {
         if (view.health().ready() && timeline.now() - contactAt > SECOND) {
-          view =
-              viewOf(
-                  1, view.rosterTime(), view.rules(), view.roster(), view.checkedThrough(), null);
+          view = SimStore.withHealth(view, new View.Health(null, List.of(), "no leader", null));
         }
         return;
       }
       contactAt = timeline.now();
-      List<Runnable> completions = new ArrayList<>();
-      while (time == 0 || !writes.isEmpty()) {
-        stamp(leading.process);
-        if (!writes.isEmpty()) {
-          completions.add(writes.remove().get());
-        }
+      if (stored.clusterId() == 0) {
+        found(leading.process);
       }
-      if (view.rosterTime() != time || !leading.name.equals(view.health().leader())) {
-        view = viewOf(1, time, rules, roster, List.copyOf(checkedThrough), leading.name);
+      List<Write> done = List.copyOf(writes);
+      writes.clear();
+      for (Write write : done) {
+        write.changeAt().accept(leading.process.clock.known() ? leading.process.clock.now() : 0);
+        readBack();
       }
-      if (monitor.disk.ledger == null || time - monitor.disk.ledger.rosterTime() > SYNC_MICROS) {
+      if (view.rosterTime() != stored.rosterTime()
+          || !leading.name.equals(view.health().leader())) {
+        view = SimStore.withHealth(stored, new View.Health(leading.name, List.of(), null, null));
+      }
+      if (monitor.disk.ledger == null
+          || stored.rosterTime() - monitor.disk.ledger.rosterTime() > SYNC_MICROS) {
         monitor.disk.ledger = view;
       }
-      completions.forEach(process::execute);
-    }
-
-    private View viewOf(
-        long cluster,
-        long rosterTime,
-        RuleSet installed,
-        List<NodeState> nodes,
-        List<Long> checked,
-        @Nullable String leading) {
-      var health = new View.Health(leading, List.of(), leading == null ? "no leader" : null, null);
-      return new View(
-          cluster,
-          rosterTime,
-          installed,
-          List.of(),
-          nodes,
-          nodeByRun,
-          checked,
-          openSince,
-          Map.of(),
-          false,
-          Set.of(),
-          0,
-          0,
-          0,
-          0,
-          cursors,
-          members,
-          health);
+      done.forEach(write -> process.execute(() -> write.done().complete(null)));
     }
   }
 }

@@ -39,7 +39,9 @@ final class Simulation {
     /** Two monitors have no room for their partitions' state for a while: no gap. */
     FULL_DISKS,
     /** All monitors restart, two of them wiped or very slow: no gap. */
-    RESTART
+    RESTART,
+    /** The store refuses the writes that hold reports: a gap in time. */
+    REFUSED_WRITES
   }
 
   /** What came of a run. The same seed gives an equal one. */
@@ -75,7 +77,7 @@ final class Simulation {
 
   static Outcome run(long seed, Scenario scenario) {
     Simulation simulation = new Simulation(seed, scenario);
-    try {
+    try (SimLedger unused = simulation.world.ledger) {
       return simulation.play();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(simulation.describe(e), e);
@@ -132,6 +134,9 @@ final class Simulation {
 
   private void strike() {
     long lasting = world.faultDice.between(SECOND, FAULT_MAX);
+    if (world.storeDice.chance(0.5)) {
+      world.ledger.recover();
+    }
     if (!losesMajority()) {
       timeline.after(world.faultDice.between(0, lasting), faults::everydayChange);
     }
@@ -158,6 +163,7 @@ final class Simulation {
         lasting = Math.min(lasting, 6 * SECOND);
         faults.restartAll(lasting, PROMISE);
       }
+      case REFUSED_WRITES -> faults.spoilWrites(lasting);
       case BURST -> burst();
       case BACKLOG -> faults.backlog(lasting);
       case DISASTER -> {
@@ -202,6 +208,11 @@ final class Simulation {
         || scenario == Scenario.FULL_DISKS
         || scenario == Scenario.RESTART) {
       assertThat(world.ledger.gaps.keySet()).as("gaps").isEmpty();
+    }
+    if (scenario == Scenario.REFUSED_WRITES) {
+      assertThat(world.ledger.gaps.values())
+          .as("gaps")
+          .allMatch(gap -> gap.reason().startsWith("the ledger could not"));
     }
     if (!losesMajority()) {
       assertThat(world.oracle.longestWait).as("longest wait").isLessThan(PROMISE);

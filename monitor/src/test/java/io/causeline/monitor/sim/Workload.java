@@ -177,11 +177,8 @@ final class Workload {
     timeline = world.timeline;
   }
 
-  static RuleSet installedAt(long time) {
-    List<RuleSet.Installed> rules = new ArrayList<>();
-    RULE_NAMES.forEach(
-        name -> rules.add(new RuleSet.Installed(name, "", rules.size() + 1, 1, time, true)));
-    return new RuleSet(1, time, RULES, rules, 0);
+  static List<RuleSet.Definition> definitions() {
+    return RULE_NAMES.stream().map(name -> new RuleSet.Definition(name, "")).toList();
   }
 
   void book() {

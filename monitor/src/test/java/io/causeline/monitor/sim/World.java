@@ -20,6 +20,9 @@ final class World {
   /** Apart from the rest, so that a seed keeps its faults when the monitors' code changes. */
   final Dice faultDice;
 
+  /** Draws what happens to the store, apart from the other faults for the same reason. */
+  final Dice storeDice;
+
   final Timeline timeline;
   final List<SimMonitor> monitors = new ArrayList<>();
   final List<SimAgent> agents = new ArrayList<>();
@@ -39,6 +42,7 @@ final class World {
   World(long seed) {
     dice = new Dice(seed);
     faultDice = new Dice(~seed);
+    storeDice = new Dice(Long.reverse(seed) + 1);
     timeline = new Timeline(dice);
     NAMES.forEach(name -> monitors.add(new SimMonitor(this, name)));
     ledger = new SimLedger(this);

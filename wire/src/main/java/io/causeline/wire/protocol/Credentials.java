@@ -42,7 +42,8 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
   /** The secret for keyed hashes. Only agents' folders have it. */
   public static final String HASH_KEY_FILE = "hash.key";
 
-  private static final String OWN_ALIAS = "own";
+  /** The name of the holder's key and certificates in {@link #keys()}. */
+  public static final String OWN_ALIAS = "own";
 
   /** The role that a certificate grants. */
   public enum Access {

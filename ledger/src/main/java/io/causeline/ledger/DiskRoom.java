@@ -1,0 +1,90 @@
+package io.causeline.ledger;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Keeps enough of the disk free that reports can always be deleted, which itself takes writes.
+ *
+ * <ol>
+ *   <li>Below the reserve the disk is <em>low</em>. Once no majority has room, new reports become a
+ *       gap, so the ledger hardly grows.
+ *   <li>If something else goes on filling the disk, the ledger deletes a spare file that it wrote
+ *       for this purpose.
+ *   <li>Only when that space is gone too does the monitor leave the cluster.
+ * </ol>
+ */
+public final class DiskRoom {
+  private static final long MEGABYTE = 1 << 20;
+  private static final long RESERVE_BYTES_MIN = 96 * MEGABYTE;
+  private static final long RESERVE_BYTES_MAX = 512 * MEGABYTE;
+  private static final long RESERVE_SHARE_DIVISOR = 20;
+
+  /** A low disk must gain this much beyond the reserve, so that it does not change by the write. */
+  private static final long RECOVERY_BYTES = 16 * MEGABYTE;
+
+  private static final long SPARE_DELETED_BELOW_BYTES = 16 * MEGABYTE;
+  private static final long FLOOR_BYTES = 4 * MEGABYTE;
+
+  private final Path dir;
+  private final Path spare;
+  private final Limits limits;
+  private final long reserveBytes;
+  private boolean spareWritten;
+  private volatile boolean low;
+
+  DiskRoom(Path dir, Limits limits) {
+    this.dir = dir;
+    this.limits = limits;
+    spare = dir.resolve("spare");
+    spareWritten = spare.toFile().length() == limits.spareMegabytes() * MEGABYTE;
+    reserveBytes = reserveBytes(dir);
+  }
+
+  /** The free space that a monitor's other files must leave, for reports to be stored. */
+  public static long bytesToLeave(Path dir) {
+    return reserveBytes(dir) + 4 * RECOVERY_BYTES;
+  }
+
+  boolean low() {
+    return low;
+  }
+
+  /** Looks at the disk, and fails if it is too full to write to. */
+  void check() throws IOException {
+    long free = limits.freeBytes().applyAsLong(dir);
+    low = free < reserveBytes + (low ? RECOVERY_BYTES : 0);
+    if (free < SPARE_DELETED_BELOW_BYTES && Files.deleteIfExists(spare)) {
+      spareWritten = false;
+    } else if (free < FLOOR_BYTES) {
+      throw new IOException(
+          "the disk that holds %s is full; the ledger needs %d MB free"
+              .formatted(dir, FLOOR_BYTES / MEGABYTE));
+    } else if (!spareWritten
+        && free > reserveBytes + RECOVERY_BYTES + limits.spareMegabytes() * MEGABYTE) {
+      writeSpare();
+    }
+  }
+
+  private static long reserveBytes(Path dir) {
+    long share = dir.toFile().getTotalSpace() / RESERVE_SHARE_DIVISOR;
+    return Math.max(RESERVE_BYTES_MIN, Math.min(RESERVE_BYTES_MAX, share));
+  }
+
+  /** The bytes are random, since a file system may compress zeros to nothing. */
+  private void writeSpare() throws IOException {
+    byte[] block = new byte[(int) MEGABYTE];
+    ThreadLocalRandom.current().nextBytes(block);
+    try (var file = Files.newOutputStream(spare, CREATE, WRITE)) {
+      for (int i = 0; i < limits.spareMegabytes(); i++) {
+        file.write(block);
+      }
+    }
+    spareWritten = true;
+  }
+}

@@ -1,0 +1,98 @@
+package io.causeline.ledger;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.filter.FilteringParserDelegate;
+import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
+import com.fasterxml.jackson.core.filter.TokenFilter;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.causeline.report.Json;
+import io.causeline.wire.Release;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Writes and reads Raft entries. A committed entry cannot be taken back, and every monitor reads it
+ * at each attempt to go on. So reading fails only for a later format, and whatever else cannot be
+ * read becomes a {@link Command.Lost}.
+ */
+final class Entries {
+  private record RawEntry(int format, String release, long time, List<RawValue> batches) {}
+
+  private Entries() {}
+
+  /** Joins commands that are already JSON into a {@link Command.Batch}. */
+  static byte[] batch(long session, long number, List<byte[]> commands) {
+    return Codec.write(Map.of("session", session, "number", number, "commands", raw(commands)));
+  }
+
+  /** Joins batches that are already JSON into a {@link Command.Entry}. */
+  static byte[] entry(long time, List<byte[]> batches) {
+    return Codec.write(new RawEntry(Format.CURRENT, Release.NAME, time, raw(batches)));
+  }
+
+  static Command.Entry read(byte[] json) {
+    Command.Entry entry;
+    try {
+      entry = Codec.read(json, Command.Entry.class);
+    } catch (UncheckedIOException unreadable) {
+      entry = salvage(json);
+    }
+    Format.requireReadable("an entry of the ledger's log", entry.format(), entry.release());
+    return entry;
+  }
+
+  private static Command.Entry salvage(byte[] json) {
+    JsonNode entry;
+    try {
+      entry = Codec.read(json, JsonNode.class);
+    } catch (UncheckedIOException e) {
+      List<Command> lost = List.of(new Command.Lost(true, e.toString()));
+      return new Command.Entry(0, null, timeOf(json), List.of(new Command.Batch(0, 0, lost)));
+    }
+    List<Command.Batch> batches = new ArrayList<>();
+    for (JsonNode batch : entry.path("batches")) {
+      batches.add(
+          new Command.Batch(
+              batch.path("session").asLong(),
+              batch.path("number").asLong(),
+              batch.path("commands").valueStream().map(Entries::command).toList()));
+    }
+    return new Command.Entry(
+        entry.path("format").asInt(),
+        entry.path("release").textValue(),
+        entry.path("time").asLong(),
+        batches);
+  }
+
+  /** The leader writes the time ahead of the batches, so it is readable whatever they hold. */
+  private static long timeOf(byte[] json) {
+    try (JsonParser time =
+        new FilteringParserDelegate(
+            Json.MAPPER.createParser(json),
+            new JsonPointerBasedFilter("/time"),
+            TokenFilter.Inclusion.ONLY_INCLUDE_ALL,
+            false)) {
+      return time.nextLongValue(0);
+    } catch (IOException unreadable) {
+      return 0;
+    }
+  }
+
+  private static Command command(JsonNode command) {
+    try {
+      return command.isObject()
+          ? Codec.read(Codec.write(command), Command.class)
+          : new Command.Lost(true, "not a command");
+    } catch (UncheckedIOException e) {
+      return new Command.Lost(command.has("findings"), e.toString());
+    }
+  }
+
+  private static List<RawValue> raw(List<byte[]> parts) {
+    return parts.stream().map(Codec::raw).toList();
+  }
+}

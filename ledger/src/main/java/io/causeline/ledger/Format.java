@@ -1,0 +1,37 @@
+package io.causeline.ledger;
+
+import io.causeline.wire.Release;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The version of everything that the ledger stores and sends. The data folder, the database and
+ * each Raft entry carry it, and so does each call between monitors. A release reads what earlier
+ * ones stored, but works only beside monitors of its own format.
+ */
+public final class Format {
+  public static final int CURRENT = 2;
+
+  /** Data from a later release, which this one could only misread. */
+  static final class TooNew extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    TooNew(String what, long format, @Nullable String release) {
+      super(
+          "%s has stored format %d, from %s, and release %s reads up to format %d; use a newer release"
+              .formatted(
+                  what,
+                  format,
+                  release == null || release.isBlank() ? "a later release" : "release " + release,
+                  Release.NAME,
+                  CURRENT));
+    }
+  }
+
+  private Format() {}
+
+  static void requireReadable(String what, long format, @Nullable String release) {
+    if (format > CURRENT) {
+      throw new TooNew(what, format, release);
+    }
+  }
+}

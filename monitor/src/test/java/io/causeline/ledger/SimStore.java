@@ -1,0 +1,117 @@
+package io.causeline.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.causeline.report.Findings;
+import io.causeline.report.NodeState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.FileUtils;
+import org.rocksdb.RocksDBException;
+
+/**
+ * The real {@link Store} on a real database, for the simulation, which models only Raft. Each write
+ * is an entry in the stored format. It is in the ledger's package, since the store is not public.
+ */
+public final class SimStore implements AutoCloseable {
+  private static final Voter NOBODY = new Voter("", "", "");
+
+  private final Path dir;
+  private final Store store;
+  private final List<Member> members;
+  private long generation;
+  private long entries;
+
+  public SimStore(List<Member> members) {
+    this.members = members;
+    try {
+      dir = Files.createTempDirectory("causeline-sim");
+      NativeLibraries.loadFrom(Path.of("target", "native").toAbsolutePath());
+      store = new Store(dir, true);
+    } catch (IOException | RocksDBException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Starts the cluster, or starts it again as {@code monitors recover} does, skipping node ids. */
+  public void found(boolean recovered, long time) {
+    store.beginGeneration(
+        new Proposal(1, ++generation, NOBODY, List.of(), 0, Set.of(), List.of(), recovered),
+        members,
+        time);
+  }
+
+  public View view() {
+    return store.summary().view();
+  }
+
+  public static View withHealth(View state, View.Health health) {
+    return Views.join(state, state.members(), health);
+  }
+
+  public static View beforeCatchingUp(List<Member> members) {
+    return new Views(members).current();
+  }
+
+  public List<Archive.Change<Record>> changesAfter(long sequence) {
+    return store.query(archive -> archive.changesAfter(sequence, Integer.MAX_VALUE));
+  }
+
+  public void submit(Findings findings, long time) {
+    apply(FindingsSplitter.split(findings), time);
+  }
+
+  /** Submits findings with a field renamed throughout, so that the store refuses them. */
+  public void submitWithout(String field, Findings findings, long time) {
+    apply(
+        FindingsSplitter.split(findings).stream()
+            .map(json -> new String(json, UTF_8).replace('"' + field + "\":", "\"spoilt\":"))
+            .map(json -> json.getBytes(UTF_8))
+            .toList(),
+        time);
+  }
+
+  public void applyRules(String text, List<RuleSet.Definition> rules, long time) {
+    apply(new Command.ApplyRules(text, rules), time);
+  }
+
+  public void registerNode(String run, String name, long keyPrint, long time) {
+    apply(new Command.RegisterNode(run, name, keyPrint), time);
+  }
+
+  public void setNodeStatus(int node, NodeState.Status status, long since, long time) {
+    apply(new Command.SetNodeStatus(node, status, since), time);
+  }
+
+  public void advanceCursor(String consumer, long sequence, long time) {
+    apply(new Command.AdvanceCursor(consumer, sequence), time);
+  }
+
+  @Override
+  public void close() {
+    store.close();
+    try {
+      FileUtils.deleteFully(dir);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void apply(Command command, long time) {
+    apply(List.of(Codec.write(command)), time);
+  }
+
+  private void apply(List<byte[]> commands, long time) {
+    byte[] json = Entries.entry(time, List.of(Entries.batch(1, ++entries, commands)));
+    var data =
+        StateMachineLogEntryProto.newBuilder().setLogData(UnsafeByteOperations.unsafeWrap(json));
+    store.apply(LogEntryProto.newBuilder().setIndex(entries).setStateMachineLogEntry(data).build());
+  }
+}
