@@ -52,6 +52,7 @@ final class Store implements AutoCloseable {
   private final Database database;
   private final Roster roster;
   private final AtomicBoolean deleted = new AtomicBoolean();
+  private boolean deleting;
   private Head head;
   private RuleBook rules;
 
@@ -214,6 +215,8 @@ final class Store implements AutoCloseable {
     head.release = Release.NAME;
     writing.put(Layout.HEAD, head);
     writing.commit();
+    deleted.compareAndSet(false, deleting);
+    deleting = false;
   }
 
   /**
@@ -313,7 +316,7 @@ final class Store implements AutoCloseable {
     } else if (command instanceof Command.SwitchFleet wish) {
       head.fleetOff = !wish.on();
     } else if (command instanceof Command.DeleteReports doomed) {
-      deleted.set(true);
+      deleting = true;
       return doomed.ids().stream().filter(new ReportWriter(head, writing, gaps)::delete).count();
     } else if (command instanceof Command.AdvanceCursor cursor) {
       Map<String, Long> cursors = new HashMap<>(head.cursors);

@@ -62,9 +62,9 @@ class DiskTest {
       ledger.submit(Samples.reports(0, 2_000)).get();
       assertThat(ledger.view().reports()).as("one low disk costs nothing").isEqualTo(2_000);
       // Any deletion moves the reports from memory to compressed files, where most reports are.
-ledger.deleteReports(List.of("none")).get();
-cluster.await("a flush", () -> storeBytes(cluster.dir(0)) < 4 << 20);
-long before = storeBytes(cluster.dir(0));
+      ledger.deleteReports(List.of("none")).get();
+      cluster.await("a flush", () -> storeBytes(cluster.dir(0)) < 4 << 20);
+      long before = storeBytes(cluster.dir(0));
 
       cluster.freeBytes.put(1, 10L << 20);
       cluster.await(

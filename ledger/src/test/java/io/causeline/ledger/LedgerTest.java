@@ -240,8 +240,10 @@ class LedgerTest {
   void aBadWriteIsRefusedAndTheLedgerGoesOn() throws Exception {
     Findings bad = new Findings(List.of(), List.of(), List.of(), Map.of(60, 1L), Map.of());
     ledger.applyRules("", List.of(new RuleSet.Definition("a", ""))).get();
-ledger.submit(bad).get();
-assertThat(ledger.archive().gapsAfter(0, 9)).flatMap(gap -> gap.value().rules()).containsExactly("a");
+    ledger.submit(bad).get();
+    assertThat(ledger.archive().gapsAfter(0, 9))
+        .flatMap(gap -> gap.value().rules())
+        .containsExactly("a");
     assertThatThrownBy(() -> ledger.applyRules("x".repeat(4 << 20), List.of()).get())
         .hasMessageContaining("larger than 3 MB");
     assertThatThrownBy(() -> ledger.removeMonitor("m0").get()).hasMessageContaining("only monitor");
