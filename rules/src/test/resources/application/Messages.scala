@@ -1,6 +1,7 @@
 // Both Scala 2 and Scala 3 compile this file. `samples` holds the messages that the tests read.
 package shop
 
+import com.google.protobuf.DescriptorProtos.FieldOptions
 import com.google.protobuf.{Int32Value, UInt32Value, UInt64Value, Value}
 import java.time.{DayOfWeek, Instant}
 import java.util.Optional
@@ -72,6 +73,7 @@ object Samples {
     "crate" -> new Crate(2),
     "failed" -> StatusReply.error[String]("no slot"),
     "text" -> Value.newBuilder.setStringValue("s").build,
+    "options" -> FieldOptions.newBuilder.setCtype(FieldOptions.CType.CORD).build,
     "uint32" -> UInt32Value.of(0xf0000000),
     "uint64" -> UInt64Value.of(-1L),
     "int32" -> Int32Value.of(-1),

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.FieldNames;
 import io.causeline.wire.Values;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -25,16 +26,15 @@ final class Constants {
 
   /** What gives an instance's name, or {@link Member#ABSENT} if the class is no constant's. */
   static Member nameOf(Class<?> type) {
-    Class<?> enumerated = Supertypes.named(type, "scala.Enumeration$Val");
-    if (enumerated != null) {
-      return new OfEnumeration(enumerated);
+    // The library's own objects, such as the empty list, are no constants.
+    if (type.getName().endsWith("$") && !type.getName().startsWith("scala.")) {
+      return new OfObject(type);
     } else if (isEnumCase(type)) {
       Class<?> companion = Members.companion(type.getSuperclass());
       return companion == null ? Member.UNREADABLE : new OfEnumCase(companion);
     }
-    // The library's own objects, such as the empty list, are no constants.
-    boolean isObject = type.getName().endsWith("$") && !type.getName().startsWith("scala.");
-    return isObject ? new OfObject(type) : Member.ABSENT;
+    Class<?> enumerated = Supertypes.named(type, "scala.Enumeration$Val");
+    return enumerated == null ? Member.ABSENT : new OfEnumeration(enumerated);
   }
 
   /** Whether this is the class of a Scala 3 enum's case that has no parameters. */
@@ -65,7 +65,7 @@ final class Constants {
         for (Field field : at.getDeclaredFields()) {
           if (!field.getType().isPrimitive()
               && (!staticOnly || Modifier.isStatic(field.getModifiers()))) {
-            fields.putIfAbsent(decoded(field.getName()), Member.of(field));
+            fields.putIfAbsent(decoded(FieldNames.inSource(field.getName())), Member.of(field));
           }
         }
       }

@@ -80,6 +80,7 @@ final class FieldPath {
     boolean erased =
         part.equals(FieldNames.CONTENT)
             && Modules.isJdk(type)
+            && !Enum.class.isAssignableFrom(type)
             && contents.contentOf(type) == Member.ABSENT;
     return erased ? Member.SELF : Members.find(type, part);
   }

@@ -17,7 +17,14 @@ import org.jspecify.annotations.Nullable;
  * getters are called. Only the schema says which numbers are unsigned, and what is in a oneof.
  */
 final class ProtobufFields {
-  private static final List<String> UNSIGNED = List.of("UINT32", "UINT64", "FIXED32", "FIXED64");
+  private static final List<String> UNSIGNED =
+      List.of(
+          "UINT32",
+          "UINT64",
+          "FIXED32",
+          "FIXED64",
+          "google.protobuf.UInt32Value",
+          "google.protobuf.UInt64Value");
 
   private ProtobufFields() {}
 
@@ -25,11 +32,11 @@ final class ProtobufFields {
   static Member find(Class<?> type, String name) throws ReflectiveOperationException {
     Class<?> parent = type.getSuperclass();
     boolean scala = Supertypes.named(type, "scalapb.GeneratedMessage") != null;
-    boolean java = parent != null && parent.getName().matches(".*\\.protobuf.*\\.Generated\\w+");
+    boolean java = parent != null && parent.getName().matches(".*\\.protobuf.*\\.Generated[\\w$]+");
     if (name.endsWith("_") || !(scala || java)) {
       return Member.ABSENT;
     }
-    Object field = parent != null && parent.getName().endsWith("Lite") ? null : schema(type, name);
+    Object field = parent != null && parent.getName().contains("Lite") ? null : schema(type, name);
     if (field == null) {
       // The lite runtime has no schema, so a negative number there may be an unsigned one.
       boolean has = java && stored(type, name) != Member.ABSENT;
@@ -37,7 +44,7 @@ final class ProtobufFields {
       return getter == Member.ABSENT ? getter : new Unsigned(getter, false);
     }
     Member member = scala ? ofScala(type, field) : ofJava(type, field);
-    boolean unsigned = UNSIGNED.contains(call(field, "getType").toString());
+    boolean unsigned = UNSIGNED.contains(typeOf(field));
     return unsigned && member != Member.ABSENT ? new Unsigned(member, true) : member;
   }
 
@@ -101,8 +108,18 @@ final class ProtobufFields {
     return Member.ABSENT;
   }
 
+  /** ScalaPB stores a wrapped number as an option of the number. */
+  private static String typeOf(Object field) throws ReflectiveOperationException {
+    String type = call(field, "getType").toString();
+    return type.equals("MESSAGE")
+        ? (String) call(call(field, "getMessageType"), "getFullName")
+        : type;
+  }
+
+  /** The schema gives each optional field a oneof of its own, which the code does not have. */
   private static @Nullable Object oneofOf(Object field) throws ReflectiveOperationException {
-    return field.getClass().getMethod("getContainingOneof").invoke(field);
+    Object oneof = field.getClass().getMethod("getContainingOneof").invoke(field);
+    return oneof == null || nameOf(oneof).startsWith("_") ? null : oneof;
   }
 
   private static String nameOf(Object descriptor) throws ReflectiveOperationException {

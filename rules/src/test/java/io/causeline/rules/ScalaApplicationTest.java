@@ -79,6 +79,7 @@ class ScalaApplicationTest {
           text       | protobuf.Value       | string_value | "s"
           text       | protobuf.Value       | number_value | null
           text       | protobuf.Value       | kind_case    | "STRING_VALUE"
+          options    | DescriptorProtos.FieldOptions      | ctype        | "CORD"
           uint32     | protobuf.UInt32Value | value        | 4026531840
           uint64     | protobuf.UInt64Value | value        | 18446744073709551615
           int32      | protobuf.Int32Value  | value        | -1
@@ -118,6 +119,7 @@ class ScalaApplicationTest {
     "half, Load, kg",
     "parcel, Parcel, text",
     "full, Order, parts",
+    "full, Order, day.value",
     "full, Order, id.length"
   })
   void whatHasNoValueIsUnreadable(String sample, String type, String path) throws RuleException {

@@ -68,7 +68,9 @@ public final class ClassIndex implements AutoCloseable {
   Stream<ClassInfo> concrete(ClassInfo type) {
     List<ClassInfo> family = new ArrayList<>(List.of(type));
     family.addAll(type.isInterface() ? type.getClassesImplementing() : type.getSubclasses());
-    return family.stream().filter(it -> !it.isAbstract() && !it.isInterface() && !isCompanion(it));
+    // A Scala class that mentions a nested Java enum describes it as abstract.
+    return family.stream()
+        .filter(it -> it.isEnum() || !(it.isAbstract() || it.isInterface() || isCompanion(it)));
   }
 
   /** Null if the class is not on the classpath. */
