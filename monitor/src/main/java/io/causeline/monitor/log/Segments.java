@@ -1,5 +1,6 @@
 package io.causeline.monitor.log;
 
+import io.causeline.wire.BatchHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <em>place</em> is its segment's number and its offset there, in one long.
  */
 final class Segments {
-  private static final int FORMAT = 0x434c4201;
+  private static final int FORMAT = 0x434c4200 | BatchHeader.FORMAT_VERSION;
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
 
   /** A segment ends after this much stream time, so that a quiet log expires too. */
