@@ -6,7 +6,7 @@ import org.apache.pekko.actor.{ActorRef, ActorSystem}
 import org.apache.pekko.stream.{KillSwitches, OverflowStrategy}
 import org.apache.pekko.stream.scaladsl._
 import org.apache.pekko.util.ByteString
-import scala.concurrent.Await
+import scala.concurrent.{Await, ExecutionContext, Promise}
 
 /** Elements reach a stream while it is busy, so that no message wakes it for them. */
 final class StreamScenes(shared: Shared) {
@@ -34,6 +34,7 @@ final class StreamScenes(shared: Shared) {
       in ! _
     }
     play("completeFutures")(completeFutures())
+    play("lateFutures")(lateFutures())
     play("beforeStart")(beforeStart())
     play("queueEnd")(queueEnd())
     play("killSwitch")(killSwitch())
@@ -65,6 +66,24 @@ final class StreamScenes(shared: Shared) {
       Claims.mayCause(reply, sent)
       Claims.received(reply, 1)
     }
+  }
+
+  /** Each future completes after its callback was set, while the stream is busy with the next. */
+  private def lateFutures(): Unit = {
+    val gates = Seq.fill(3)(Promise[Unit]())
+    val replies = gates.map(_.future.flatMap(_ => ask())(ExecutionContext.parasitic))
+    val source = Source(replies.indices).mapAsync(4) { at =>
+      if (at == 0) replies.head
+      else {
+        gates(at - 1).success(())
+        while (!replies(at - 1).isCompleted) Thread.sleep(1)
+        Thread.sleep(20)
+        if (at == replies.size - 1) gates.last.success(())
+        replies(at)
+      }
+    }
+    val pairs = source.map(_ -> mark()).runWith(Sink.seq)
+    for ((reply, sent) <- Await.result(pairs, patience)) Claims.mayCause(reply, sent)
   }
 
   /** Another thread writes to the stream while it is still being put together. */

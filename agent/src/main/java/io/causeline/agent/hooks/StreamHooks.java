@@ -39,7 +39,34 @@ public final class StreamHooks {
       "stream.scaladsl.PartitionHub$Internal$PartitionQueueImpl";
   private static final String BOUNDED = "dispatch.AbstractBoundedNodeQueue";
 
+  private static final String RESULT = "stream.impl.fusing.MapAsync$Holder";
+  private static final String PARTITIONED_RESULT = "stream.MapAsyncPartitioned$Holder";
+  private static final String CONCATENATED_RESULT =
+      "stream.impl.fusing.FlattenConcat$InflightPendingFutureSource";
+
   private StreamHooks() {}
+
+  /** A future's callback leaves its result where the stream may find it before it is woken. */
+  @Hook(
+      in = {RESULT, PARTITIONED_RESULT, CONCATENATED_RESULT},
+      method = "apply",
+      first = "Try")
+  public static final class LeaveResult {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@This Carrier result) {
+      HandOvers.give(result);
+    }
+  }
+
+  @Hook(
+      in = {RESULT, PARTITIONED_RESULT, CONCATENATED_RESULT},
+      method = {"elem", "out", "next", "isClosed", "failure"})
+  public static final class FindResult {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit(@This Carrier result) {
+      HandOvers.take(result);
+    }
+  }
 
   @Hook(
       in = {EARLY_EVENT, MERGED, MERGE_LEFT, QUEUE_END, BROADCAST_END, PARTITION_END},

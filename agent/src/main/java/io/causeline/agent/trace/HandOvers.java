@@ -2,6 +2,8 @@ package io.causeline.agent.trace;
 
 import io.causeline.agent.trace.Messages.Kind;
 import io.causeline.recorder.BuiltIn;
+import io.causeline.wire.Stamp;
+import java.lang.invoke.VarHandle;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +28,13 @@ public final class HandOvers {
   public static void give(Carrier thing) {
     if (Stamps.isBlank(thing)) {
       Frames.current().top().handOver(thing);
+      VarHandle.releaseFence();
     }
   }
 
   /** Puts the running code after whoever gave this, if anybody has. */
   public static void take(Carrier thing) {
+    VarHandle.acquireFence();
     if (thing.causelinePayload() != null) {
       take(thing, false);
     }
@@ -60,7 +64,15 @@ public final class HandOvers {
     Object message = Objects.requireNonNull(thing.causelinePayload());
     long record = thing.causelineRecord();
     long tick = thing.causelineTick();
+    // Mostly the giver has woken the taker, whose step then follows it already.
+    boolean woken =
+        frame.mode == Frame.Mode.ACTOR
+            && frame.record == record
+            && Stamp.isRecord(record)
+            && !causes
+            && message == BuiltIn.ELEMENT;
     if (frame.isRecorded()
+        && !woken
         && (!Stamps.hasNoPast(record, tick) || Messages.kindOf(message) == Kind.APPLICATION)
         && (message != BuiltIn.ELEMENT || frame.isNews(record, tick, causes))) {
       frame.receive(message, record, tick, "(framework)", causes);

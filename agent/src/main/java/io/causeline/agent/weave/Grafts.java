@@ -57,6 +57,10 @@ final class Grafts {
           Map.entry(
               "stream.impl.fusing.ActorGraphInterpreter$OutputBoundaryPublisher", Grafts::carrier),
           Map.entry("stream.scaladsl.BroadcastHub$BroadcastSinkLogic", Grafts::carrier),
+          Map.entry("stream.impl.fusing.MapAsync$Holder", Grafts::carrier),
+          Map.entry("stream.MapAsyncPartitioned$Holder", Grafts::carrier),
+          Map.entry(
+              "stream.impl.fusing.FlattenConcat$InflightPendingFutureSource", Grafts::carrier),
           Map.entry("stream.impl.io.InputStreamSinkStage", Grafts::stampedDeque),
           Map.entry("testkit.TestKitBase", Grafts::stampedDeque),
           Map.entry("actor.testkit.typed.internal.TestProbeImpl", Grafts::stampedDeque),
