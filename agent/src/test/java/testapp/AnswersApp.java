@@ -1,5 +1,13 @@
 package testapp;
 
+import org.apache.pekko.connector.Connector;
+
+import org.apache.pekko.Done;
+
+import org.apache.pekko.actor.Terminated;
+
+import org.apache.pekko.actor.AddressTerminated;
+
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -152,6 +160,11 @@ public record AnswersApp(ActorSystem left, ActorSystem right) {
                   mediator,
                   new DistributedPubSubMediator.Subscribe("news", context.getSelf())));
     }
+    ActorRef connector = left.actorOf(Props.create(Connector.class));
+    Asker.Running waiting =
+        Asker.start(left, "connector", "held"::equals, c -> request(c, connector, "held"));
+    Doer.tell(connector, Done.done());
+    waiting.await();
     Asker.ask(left, "identify", ActorIdentity.class, c -> request(c, mediator, new Identify(1)));
     ShardRegion.MessageExtractor extractor =
         new ShardRegion.HashCodeMessageExtractor(1) {
@@ -210,6 +223,12 @@ public record AnswersApp(ActorSystem left, ActorSystem right) {
             ClusterEvent.MemberEvent.class::isInstance,
             context -> subscribe(context, ClusterEvent.MemberLeft.class));
     Cluster leaving = Cluster.get(right);
+    ActorRef far = RemoteScenes.seenFrom(left, right, Doer.sink(right, "far"));
+    Asker.Running watcher =
+        Asker.start(left, "nodeGone", Terminated.class::isInstance, context -> context.watch(far));
+    // This is what the failure detector tells a watcher, after many seconds.
+    Doer.tell(watcher.actor(), new AddressTerminated(leaving.selfAddress()));
+    watcher.await();
     Asker.act(right, "leave", context -> leaving.leave(leaving.selfAddress()));
     subscriber.await();
   }

@@ -43,7 +43,7 @@ class AnswersIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"writeAll, changed", "register, listing", "leave, memberLeft", "connect, connect"})
+  @CsvSource({"writeAll, changed", "register, listing", "leave, memberLeft", "connect, connect", "connector, connector"})
   void whatAServiceTellsLaterIsOrderedAndHasUnknownCauses(String first, String second) {
     assertThat(isBefore(first, second)).isTrue();
     assertThat(records.causesOf(receives(second + "/end").get(0))).contains("unknown");
@@ -90,10 +90,10 @@ class AnswersIT {
   }
 
   @Test
-  void onlyTheSecondOfTwoLivingWritersHasAnUnknownPast() {
+  void thePastIsUnknownOnlyForASecondLivingWriterAndADeathThatNobodySaw() {
     assertThat(result.errors()).doesNotContain("causeline");
     assertThat(records.losses()).isEmpty();
-    assertThat(records.withUnknownPast()).containsExactly("twin2 ASIDE (signal)");
+    assertThat(records.withUnknownPast()).containsExactly("twin2 ASIDE (signal)", "nodeGone STEP Terminated");
   }
 
   private static long identityOf(String name) {

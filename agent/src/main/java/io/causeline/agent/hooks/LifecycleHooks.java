@@ -185,7 +185,7 @@ public final class LifecycleHooks {
         @Argument(0) Object dead,
         @Argument(1) boolean seenAlive,
         @Argument(2) boolean nodeGone) {
-      Deaths.notice(notice, dead, !seenAlive && !nodeGone);
+      Deaths.notice(notice, dead, !seenAlive || nodeGone);
     }
   }
 

@@ -16,8 +16,13 @@ enum Conduct {
   private static final List<String> SILENT_ACTORS =
       List.of("remote.", "persistence.", "event.", "io.causeline.");
 
+  /** The packages whose actors have been read. Any other may hold messages back, as a service. */
+  private static final List<String> KNOWN =
+      List.of("actor.", "cluster.", "http.", "io.", "pattern.", "routing.", "stream.", "testkit.");
+
   private static final List<String> SERVICES =
       List.of(
+          "actor.TypedActor$",
           "actor.typed.internal.receptionist.",
           "cluster.typed.internal.receptionist.",
           "cluster.typed.AdapterClusterImpl",
@@ -70,7 +75,7 @@ enum Conduct {
     } else if (Framework.startsWithAny(name, ERRANDS)) {
       return ERRAND;
     }
-    return Framework.startsWithAny(name, SERVICES) ? SERVICE : RELAY;
+    return Framework.startsWithAny(name, KNOWN) && !Framework.startsWithAny(name, SERVICES) ? RELAY : SERVICE;
   }
 
   /** Whether this message is the only cause of what a service of this class sends for it. */

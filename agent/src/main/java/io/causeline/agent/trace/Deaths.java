@@ -23,7 +23,7 @@ public final class Deaths {
   /**
    * Stamps a notice that {@code dead} has ended.
    *
-   * @param late whether dead letters give it, for a watch that came after the end
+   * @param late whether another gives it in its stead: the watch came late, or its node is gone
    */
   public static void notice(Carrier notice, Object dead, boolean late) {
     Frame frame = Frames.current().top();
