@@ -1,24 +1,19 @@
 package testapp;
 
-import org.apache.pekko.connector.Connector;
-
-import org.apache.pekko.Done;
-
-import org.apache.pekko.actor.Terminated;
-
-import org.apache.pekko.actor.AddressTerminated;
-
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import org.apache.pekko.Done;
 import org.apache.pekko.actor.AbstractActor.ActorContext;
 import org.apache.pekko.actor.ActorIdentity;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
+import org.apache.pekko.actor.AddressTerminated;
 import org.apache.pekko.actor.Identify;
 import org.apache.pekko.actor.Props;
+import org.apache.pekko.actor.Terminated;
 import org.apache.pekko.actor.typed.javadsl.Adapter;
 import org.apache.pekko.actor.typed.receptionist.Receptionist;
 import org.apache.pekko.actor.typed.receptionist.ServiceKey;
@@ -33,6 +28,7 @@ import org.apache.pekko.cluster.pubsub.DistributedPubSub;
 import org.apache.pekko.cluster.pubsub.DistributedPubSubMediator;
 import org.apache.pekko.cluster.sharding.ClusterSharding;
 import org.apache.pekko.cluster.sharding.ShardRegion;
+import org.apache.pekko.connector.Connector;
 import org.apache.pekko.io.Tcp;
 import org.apache.pekko.io.TcpMessage;
 

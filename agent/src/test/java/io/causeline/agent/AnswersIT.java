@@ -43,7 +43,14 @@ class AnswersIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"writeAll, changed", "register, listing", "leave, memberLeft", "connect, connect", "connector, connector"})
+  @CsvSource({
+    "writeAll, changed",
+    "register, listing",
+    "leave, memberLeft",
+    "bind, bind",
+    "connect, connect",
+    "connector, connector"
+  })
   void whatAServiceTellsLaterIsOrderedAndHasUnknownCauses(String first, String second) {
     assertThat(isBefore(first, second)).isTrue();
     assertThat(records.causesOf(receives(second + "/end").get(0))).contains("unknown");
@@ -52,7 +59,6 @@ class AnswersIT {
   @ParameterizedTest
   @CsvSource({
     "writeAll, read",
-    "bind, bind",
     "mortal, lateWatch",
     "mortal, lateStop",
     "child, parentStop",
@@ -93,7 +99,8 @@ class AnswersIT {
   void thePastIsUnknownOnlyForASecondLivingWriterAndADeathThatNobodySaw() {
     assertThat(result.errors()).doesNotContain("causeline");
     assertThat(records.losses()).isEmpty();
-    assertThat(records.withUnknownPast()).containsExactly("twin2 ASIDE (signal)", "nodeGone STEP Terminated");
+    assertThat(records.withUnknownPast())
+        .containsExactly("twin2 ASIDE (signal)", "nodeGone STEP Terminated");
   }
 
   private static long identityOf(String name) {
@@ -110,7 +117,9 @@ class AnswersIT {
   }
 
   private static boolean isBefore(String first, String second) {
-    return records.isBefore(receives(first + "/begin").get(0), receives(second + "/end").get(0));
+    // A parent may have handed the first note on to the child that the scene is about.
+    List<Entry> begun = receives(first + "/begin");
+    return records.isBefore(begun.get(begun.size() - 1), receives(second + "/end").get(0));
   }
 
   private static List<Entry> receives(String id) {

@@ -75,7 +75,9 @@ enum Conduct {
     } else if (Framework.startsWithAny(name, ERRANDS)) {
       return ERRAND;
     }
-    return Framework.startsWithAny(name, KNOWN) && !Framework.startsWithAny(name, SERVICES) ? RELAY : SERVICE;
+    return Framework.startsWithAny(name, KNOWN) && !Framework.startsWithAny(name, SERVICES)
+        ? RELAY
+        : SERVICE;
   }
 
   /** Whether this message is the only cause of what a service of this class sends for it. */
