@@ -151,13 +151,18 @@ final class App implements AutoCloseable {
     Path folder =
         Path.of("target", "akka-test-classes", Long.toString(ProcessHandle.current().pid()));
     if (!Files.exists(folder)) {
-      Path target = Files.createDirectories(folder.resolve("testapp"));
-      try (Stream<Path> classes = Files.list(TEST_CLASSES.resolve("testapp"))) {
-        for (Path file : classes.toList()) {
-          Files.write(target.resolve(file.getFileName()), Rebrand.toAkka(Files.readAllBytes(file)));
-        }
-      }
+      rebrand(TEST_CLASSES.resolve("testapp"), folder.resolve("testapp"));
+      rebrand(TEST_CLASSES.resolve("org/apache/pekko/connector"), folder.resolve("akka/connector"));
     }
     return folder;
+  }
+
+  private static void rebrand(Path from, Path to) throws IOException {
+    Files.createDirectories(to);
+    try (Stream<Path> classes = Files.list(from)) {
+      for (Path file : classes.toList()) {
+        Files.write(to.resolve(file.getFileName()), Rebrand.toAkka(Files.readAllBytes(file)));
+      }
+    }
   }
 }
