@@ -1,6 +1,7 @@
 package io.causeline.engine;
 
 import io.causeline.engine.log.ActorIndex;
+import io.causeline.engine.log.Appender;
 import io.causeline.engine.log.StepLog;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Fleet;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * what watermarks and the roster say. One thread calls it. It starts with no partition.
  */
 public final class Engine {
+  /** A batch with a larger clock error is its node's loss, so that it cannot hold up the others. */
+  public static final int CLOCK_ERROR_MICROS_MAX = Appender.CLOCK_ERROR_MICROS_MAX;
+
   private final StepLog log;
   private final Coverage coverage = new Coverage();
   private final FleetGaps gaps;
@@ -102,6 +107,7 @@ public final class Engine {
     matcher.finishAdoptions();
     fleet.advance();
     gaps.noteBlindTime();
+    gaps.stateLosses();
     Findings findings = matcher.advance();
     expire();
     return findings;
@@ -148,6 +154,13 @@ public final class Engine {
   /** Takes the ledger's counts, which name the patterns that matched before this engine began. */
   public void stored(Map<String, RuleCounts> counts) {
     matcher.stored(counts);
+  }
+
+  /**
+   * Takes the ledger's open gaps of declared losses, so as to close those that others have left.
+   */
+  public void storedOpenLosses(Set<String> ids) {
+    gaps.stored(ids);
   }
 
   /** Judges everything in a partition that was settled after the last {@link #standBy} time. */

@@ -77,7 +77,9 @@ final class Ingestion {
         log.startsAfter(header.latestEarlier());
       }
       arrivals.add(new Arrival(header, batch));
-      coverage.clocks.add(header.watermark(), header.clockErrorMicros());
+      if (header.clockErrorMicros() <= Engine.CLOCK_ERROR_MICROS_MAX) {
+        coverage.clocks.add(header.watermark(), header.clockErrorMicros());
+      }
       for (Notice notice : header.notices()) {
         if (notice instanceof Notice.Loss loss) {
           gaps.loss(node, loss);

@@ -25,15 +25,21 @@ public final class Team {
 
   public void forEach(int items, Task task) {
     AtomicInteger next = new AtomicInteger();
-    CompletableFuture<?>[] helpers =
-        new CompletableFuture<?>[Math.max(0, Math.min(size, items) - 1)];
-    for (int helper = 0; helper < helpers.length; helper++) {
-      int thread = helper + 1;
-      helpers[helper] =
-          CompletableFuture.runAsync(() -> drain(thread, items, next, task), executor);
+    CompletableFuture<Void> helpers = CompletableFuture.completedFuture(null);
+    try {
+      for (int helper = 1; helper < Math.min(size, items); helper++) {
+        int thread = helper;
+        helpers =
+            CompletableFuture.allOf(
+                helpers,
+                CompletableFuture.runAsync(() -> drain(thread, items, next, task), executor));
+      }
+      drain(0, items, next, task);
+    } finally {
+      // After a failure the engine's memory goes to the next engine, so no thread may still use it.
+      helpers.exceptionally(failure -> null).join();
     }
-    drain(0, items, next, task);
-    CompletableFuture.allOf(helpers).join();
+    helpers.join();
   }
 
   private static void drain(int thread, int items, AtomicInteger next, Task task) {

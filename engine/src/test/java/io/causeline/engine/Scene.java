@@ -17,6 +17,7 @@ import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.Keys;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Two real recorders and an engine on a clock that the test moves. It plays the ledger too. */
 final class Scene {
@@ -143,11 +145,20 @@ final class Scene {
     cleared.addAll(findings.cleared());
     openSince = openSince.mergedWith(findings.openSince());
     engine.stored(openSince);
+    engine.storedOpenLosses(
+        gaps.values().stream()
+            .filter(gap -> gap.to() == null && gap.isOfDeclaredLoss())
+            .map(Gap::id)
+            .collect(Collectors.toSet()));
   }
 
   /** The ledger hears this from another monitor. */
   void learn(OpenSince more) {
     openSince = openSince.mergedWith(more);
+  }
+
+  void learn(Gap gap) {
+    gaps.merge(gap.id(), gap, Gap::mergedWith);
   }
 
   OpenSince openSince() {
@@ -214,6 +225,17 @@ final class Scene {
     void losesItsHashKey() {
       agent.dropHashKey();
       takePlan();
+    }
+
+    void isSwitched(boolean off) {
+      agent.use(plan, off);
+    }
+
+    /** Its next batch owns up to this error, as after its machine was suspended. */
+    void statesClockError(Duration error) {
+      agent.flush();
+      unsent.replaceAll(
+          batch -> FinishedBatch.withClockError(batch, (int) (error.toNanos() / 1_000)));
     }
 
     void takePlan() {

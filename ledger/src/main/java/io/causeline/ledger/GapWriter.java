@@ -4,9 +4,12 @@ import io.causeline.ledger.Layout.StoredGap;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +68,13 @@ final class GapWriter {
       head.openGaps -= old.gap().to() == null ? 1 : 0;
     }
     head.openGaps += gap.to() == null ? 1 : 0;
+    if (gap.isOfDeclaredLoss() && head.openLosses.contains(gap.id()) != (gap.to() == null)) {
+      Set<String> open = new TreeSet<>(head.openLosses);
+      if (!open.remove(gap.id())) {
+        open.add(gap.id());
+      }
+      head.openLosses = Collections.unmodifiableSet(open);
+    }
     writing.put(Layout.gap(gap.id()), new StoredGap(++head.sequence, gap, keyLists));
     writing.put(Layout.GAP_CHANGES + Layout.sortable(head.sequence), gap.id());
   }

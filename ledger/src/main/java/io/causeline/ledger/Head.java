@@ -27,6 +27,7 @@ final class Head implements Cloneable {
   long reports;
   long gaps;
   long openGaps;
+  Set<String> openLosses = Set.of();
   int lastNode;
   boolean fleetOff;
   Set<String> nodesOff = Set.of();

@@ -153,6 +153,7 @@ final class Store implements AutoCloseable {
             head.reports,
             head.gaps,
             head.openGaps,
+            head.openLosses,
             head.cursors,
             head.membership.members(),
             head.storage(),

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param checkedThrough by partition; starts at the cluster's birth
  * @param counts by rule name, since the rule was installed
  * @param sequence the latest change to a report or gap
+ * @param openLosses the ids of the open gaps of losses that nodes declare
  * @param cursors by consumer
  * @param members the admitted monitors, by name
  */
@@ -41,6 +42,7 @@ public record View(
     long reports,
     long gaps,
     long openGaps,
+    Set<String> openLosses,
     Map<String, Long> cursors,
     List<Member> members,
     Storage storage,

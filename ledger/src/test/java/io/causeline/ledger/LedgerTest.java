@@ -60,6 +60,22 @@ class LedgerTest {
   }
 
   @Test
+  void theViewNamesTheOpenGapsOfDeclaredLosses() throws Exception {
+    String id = Gap.DECLARED_LOSS + "a-1";
+    ledger
+        .submit(Samples.findings(List.of(), List.of(Samples.gap(id, null), Samples.gap("g", null))))
+        .get();
+    assertThat(ledger.view().openLosses()).containsExactly(id);
+
+    var end = Samples.START.plusSeconds(5);
+    Gap closing = new Gap(id, List.of(), end, end, "", List.of(), null, null, List.of());
+    ledger.submit(Samples.findings(List.of(), List.of(closing))).get();
+
+    assertThat(ledger.view().openLosses()).isEmpty();
+    assertThat(ledger.archive().gap(id)).contains(Samples.gap(id, end));
+  }
+
+  @Test
   void aSuspectLeavesItsGapForGoodOnceReportedOrCleared() throws Exception {
     Gap open = Samples.gap("g", null, Samples.report(1), Samples.report(2), Samples.report(3));
     ledger.submit(Samples.findings(List.of(), List.of(open))).get();

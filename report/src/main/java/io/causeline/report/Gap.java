@@ -1,5 +1,6 @@
 package io.causeline.report;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -28,6 +29,9 @@ public record Gap(
     @Nullable List<Integer> keyRanges,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Report> suspects) {
 
+  /** How the id begins for a loss that a node declares, which is open for as long as it does so. */
+  public static final String DECLARED_LOSS = "loss-";
+
   public Gap {
     suspects = suspects == null ? List.of() : suspects;
   }
@@ -47,6 +51,11 @@ public record Gap(
         widen(keys, later.keys),
         widen(keyRanges, later.keyRanges),
         List.copyOf(allSuspects.values()));
+  }
+
+  @JsonIgnore
+  public boolean isOfDeclaredLoss() {
+    return id.startsWith(DECLARED_LOSS);
   }
 
   public Gap withSuspects(List<Report> remaining) {

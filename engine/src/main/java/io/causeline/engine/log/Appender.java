@@ -18,6 +18,11 @@ import java.util.function.Consumer;
 
 /** Decodes batches into the step log. One thread uses it, for nodes that no other is writing. */
 public final class Appender {
+  public static final int CLOCK_ERROR_MICROS_MAX = 500_000;
+
+  private static final String CLOCK_PROBLEM =
+      "its clock's error was over " + CLOCK_ERROR_MICROS_MAX / 1000 + " ms";
+
   /** A batch may hold records a little later than its watermark. */
   private static final long AHEAD_OF_WATERMARK = 100_000;
 
@@ -79,11 +84,21 @@ public final class Appender {
     if (header.number() < node.nextBatch) {
       return false;
     }
+    String problem = node.misdated ? CLOCK_PROBLEM : "they came without the start of their epoch";
     if (header.number() > node.nextBatch || !node.readable) {
       resume(node, header);
     }
+    if (header.clockErrorMicros() > CLOCK_ERROR_MICROS_MAX) {
+      node.readable = false;
+      node.misdated = true;
+      problem = CLOCK_PROBLEM;
+    } else if (node.readable && node.misdated) {
+      // Records whose clock was behind may truly be as late as this batch.
+      trouble.hole(
+          node, node.watermark + 1, Math.max(node.watermark + 1, header.watermark()), problem);
+      node.misdated = false;
+    }
     node.nextBatch = header.number() + 1;
-    String problem = "they came without the start of their epoch";
     if (node.readable) {
       try {
         readRecords(node, header, batch);
@@ -120,7 +135,11 @@ public final class Appender {
     if (node.endSeq == 0 && header.latestEarlier() <= log.horizon()) {
       node.expiredSeq = header.firstSeq();
     } else if (header.latestEarlier() > node.watermark) {
-      trouble.hole(node, node.watermark + 1, header.latestEarlier(), "they were lost or skipped");
+      trouble.hole(
+          node,
+          node.watermark + 1,
+          header.latestEarlier(),
+          node.misdated ? CLOCK_PROBLEM : "they were lost or skipped");
     }
     node.watermark = Math.max(node.watermark, header.latestEarlier());
   }

@@ -46,6 +46,10 @@ public final class NodeLog {
 
   long nextBatch;
   boolean readable;
+
+  /** A batch was dropped for its clock's error, and none has been read since. */
+  boolean misdated;
+
   public long latestClock;
 
   /** Entities started and not stopped, where the stream was read from its beginning. */

@@ -130,7 +130,7 @@ public final class Coverage {
     return losses.add(Math.max(0, from - skew), Math.min(to, Long.MAX_VALUE - skew) + skew);
   }
 
-  void noteNewLoss(long from) {
+  public void noteNewLoss(long from) {
     newLosses.add(from);
     latestLossStart = Math.max(latestLossStart, from);
   }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +22,14 @@ import org.jspecify.annotations.Nullable;
 public final class FleetGaps {
   private static final long SECOND = 1_000_000;
   private static final int REMEMBERED_MAX = 20_000;
+  private static final int REASONS_MAX = 4096;
 
   private final StepLog log;
   private final Coverage coverage;
   private final Map<String, Gap> unsaid = new LinkedHashMap<>();
   private final Map<String, Gap> latest = new LinkedHashMap<>();
-  private final Map<String, long[]> lastingLosses = new HashMap<>();
+  private final DeclaredLosses declared;
+  private final TreeMap<Long, String> reasons = new TreeMap<>();
   private final Map<Integer, Long> blindThrough = new HashMap<>();
   private List<String> rules = List.of();
   private Map<Integer, NewRules> bySince = Map.of();
@@ -38,6 +41,7 @@ public final class FleetGaps {
   public FleetGaps(StepLog log, Coverage coverage) {
     this.log = log;
     this.coverage = coverage;
+    declared = new DeclaredLosses(coverage);
   }
 
   /** A gap that keeps growing is stated a little ahead, so that it changes once a second. */
@@ -82,28 +86,34 @@ public final class FleetGaps {
     coverage.loseEvents(from, to);
     boolean peer = loss.scope() == Notice.Scope.PEER;
     String reason = peer ? loss.reason() : node.name + ": " + loss.reason();
-    long[] span = lastingLosses.get(reason);
-    if (span == null || from > span[1] + SECOND || from < span[0]) {
-      if (lastingLosses.size() > REMEMBERED_MAX) {
-        lastingLosses.clear();
-      }
-      span = new long[] {from, to};
-      lastingLosses.put(reason, span);
-    } else {
-      span[1] = Math.max(span[1], to - span[0] > SECOND ? roundUp(to) : to);
+    noteReason(from, reason);
+    declared.add(reason, peer ? null : List.of(node.name), from, to);
+  }
+
+  /** Opens and closes the gaps of the losses that nodes have declared. */
+  public void stateLosses() {
+    declared.state(
+        (id, from, to, reason, nodes) -> state(id, rules, from, to, reason, nodes),
+        !rules.isEmpty());
+    // The ledger keeps all else of a gap as it was.
+    Instant end = Times.instant(coverage.complete());
+    for (String id : declared.takeAbandoned()) {
+      unsaid.merge(
+          id,
+          new Gap(id, List.of(), end, end, "", List.of(), null, null, List.of()),
+          Gap::mergedWith);
     }
-    state(
-        Ids.of("loss", reason, span[0] / SECOND),
-        rules,
-        span[0],
-        span[1],
-        reason,
-        peer ? null : List.of(node.name));
+  }
+
+  /** Takes the ids of the declared losses' gaps that the ledger has as open. */
+  public void stored(Set<String> openLosses) {
+    declared.stored(openLosses);
   }
 
   /** {@code to} is {@code Long.MAX_VALUE} for a silence that stays open. */
   void silence(NodeLog node, long from, long announced, long to) {
     String id = Ids.of("silence", node.id, announced != 0 ? announced : from);
+    noteReason(from, node.name + " fell silent");
     state(id, rules, from, Math.max(from, to), node.name + " fell silent", List.of(node.name));
   }
 
@@ -139,7 +149,7 @@ public final class FleetGaps {
                 group.names(),
                 group.installedAt(),
                 promptThrough,
-                "the rule was being installed",
+                "the rule was being installed or switched on",
                 prompt);
           }
         });
@@ -184,18 +194,26 @@ public final class FleetGaps {
     }
   }
 
-  /** Why records up to this time are missing, by the latest gap that says so. */
-  public @Nullable String latestReason(long clock) {
-    String reason = null;
-    for (Gap gap : latest.values()) {
-      reason = gap.from().isAfter(Times.instant(clock)) ? reason : gap.reason();
+  /** Notes why events from this time on are missing. */
+  public void noteReason(long from, String reason) {
+    reasons.put(from, reason);
+    if (reasons.size() > REASONS_MAX) {
+      reasons.pollFirstEntry();
     }
-    return reason;
+  }
+
+  /** Why events are missing, by the latest loss that began by this time. */
+  public @Nullable String latestReason(long clock) {
+    Map.Entry<Long, String> latestLoss = reasons.floorEntry(clock);
+    return latestLoss == null ? null : latestLoss.getValue();
   }
 
   public List<Gap> take() {
     List<Gap> gaps = List.copyOf(unsaid.values());
-    gaps.forEach(coverage.nodeGaps::add);
+    // A declared loss may turn out to have ended already, so its open gap stands for no trigger.
+    gaps.stream()
+        .filter(gap -> gap.to() != null || !gap.isOfDeclaredLoss())
+        .forEach(coverage.nodeGaps::add);
     unsaid.clear();
     return gaps;
   }

@@ -48,7 +48,7 @@ final class Adoptions {
       for (long seq = Math.max(from, node.expiredSeq()); seq < node.endSeq(); seq++) {
         if (log.load(Stamp.record(node.id, seq), record)) {
           if (record.clock > log.horizon()) {
-            router.route(record);
+            router.routeAgain(record);
           } else {
             tooOldBefore = seq + 1;
           }

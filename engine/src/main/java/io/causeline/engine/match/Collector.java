@@ -13,11 +13,15 @@ import io.causeline.rules.Selector;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Brings the threads' results together, on the engine's own thread. */
 final class Collector {
+
+  private static final int KEYS_NAMED_MAX = 100;
 
   private final Plan plan;
   private final Coverage coverage;
@@ -40,18 +44,55 @@ final class Collector {
     worker.router.problems.forEach(
         (problem, events) -> {
           Slot slot = problem.slot();
-          coverage.add(slot.unreadable, events.from, events.to);
+          noteLoss(slot, events);
           RuleCounts unchecked =
               new RuleCounts(
                   events.triggers, 0, 0, events.triggers, List.of(), List.of(problem.text()));
           slot.rules.forEach(rule -> add(rule, unchecked));
           if (slot.part == Slot.Part.TRIGGER && !slot.retired) {
-            gapBook.add(new Blanket(events.from, events.to, slot.rules, "", problem.text()), null);
+            gapBook.add(
+                new Blanket(events.from, events.to, slot.rules, "", problem.text()),
+                null,
+                keysOf(slot, events));
           }
         });
     worker.router.problems.clear();
     worker.router.firstMatches.forEach(this::noteMatch);
     worker.router.firstMatches.clear();
+  }
+
+  private void noteLoss(Slot slot, Router.Unreadable events) {
+    long skew = coverage.clocks.skewSince(events.from);
+    if (events.byKey == null) {
+      slot.unreadable.add(null, Math.max(0, events.from - skew), events.to + skew);
+    } else {
+      events.byKey.forEach(
+          (key, clocks) ->
+              slot.unreadable.add(
+                  UnreadableEvents.KeyPart.of(key, -1),
+                  Math.max(0, clocks.getMin() - skew),
+                  clocks.getMax() + skew));
+    }
+    coverage.noteNewLoss(events.from);
+  }
+
+  /** What could be read of some triggers' keys, or null if that narrows nothing. */
+  private static @Nullable List<Map<String, Object>> keysOf(Slot slot, Router.Unreadable triggers) {
+    if (triggers.byKey == null || triggers.byKey.size() > KEYS_NAMED_MAX || slot.check == null) {
+      return null;
+    }
+    List<Map<String, Object>> keys = new ArrayList<>();
+    for (List<@Nullable Object> values : triggers.byKey.keySet()) {
+      Map<String, Object> key = new LinkedHashMap<>();
+      for (int place = 0; place < values.size(); place++) {
+        Object value = values.get(place);
+        if (value != null && value != Route.UNBOUND) {
+          key.put(slot.check.rule.variables().get(slot.key.get(place)), value);
+        }
+      }
+      keys.add(key);
+    }
+    return keys.stream().anyMatch(Map::isEmpty) ? null : keys;
   }
 
   private void noteMatch(Route route) {

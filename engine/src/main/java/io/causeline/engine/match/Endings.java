@@ -1,7 +1,6 @@
 package io.causeline.engine.match;
 
 import io.causeline.engine.EndedRule;
-import io.causeline.engine.InstalledRule;
 import io.causeline.engine.log.StepLog;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Ids;
@@ -35,7 +34,7 @@ final class Endings {
     long coveredBefore = Math.max(partition.covered, partition.endingsThrough);
     for (EndedRule rule : ended) {
       if (rule.endedAt() > coveredBefore) {
-        state(rule, firstUnjudged(rule.installed(), partition), partition);
+        state(rule, firstUnjudged(rule, partition), partition);
         partition.endingsThrough = Math.max(partition.endingsThrough, rule.endedAt());
       }
     }
@@ -43,7 +42,7 @@ final class Endings {
   }
 
   /** A copy that was judging the rule flags its open matches by key. Any other may lack them. */
-  private long firstUnjudged(InstalledRule rule, Partition partition) {
+  private long firstUnjudged(EndedRule rule, Partition partition) {
     boolean hasOpenMatches =
         partition.blankets.isEmpty()
             && partition.judgedRules.stream().anyMatch(judged -> judged.serial() == rule.serial());
@@ -51,8 +50,8 @@ final class Endings {
         hasOpenMatches
             ? partition.covered
             : Math.max(
-                partition.covered - rule.rule().reachMicros(),
-                plan.openSince.get(rule.rule().name(), partition.number));
+                partition.covered - rule.reachMicros(),
+                plan.openSince.get(rule.name(), partition.number));
     return Math.max(from, rule.installedAt());
   }
 
@@ -65,11 +64,11 @@ final class Endings {
     long skew = coverage.clocks.skewSince(from);
     Gap gap =
         new Gap(
-            Ids.of("ended", rule.installed().serial(), from < partition.covered),
-            List.of(rule.installed().rule().name()),
+            Ids.of("ended", rule.serial(), from < partition.covered),
+            List.of(rule.name()),
             Times.instant(from - skew),
             Times.instant(to + skew),
-            "the rule was changed or removed before these triggers were checked",
+            "the rule was changed, removed or switched off before these triggers were checked",
             null,
             null,
             List.of(partition.number),

@@ -147,7 +147,7 @@ final class Flagger {
       output.unchecked.add(
           new Output.Unchecked(
               check.rule.name(),
-              cause,
+              cause == Cause.LOSS ? view.lossFound : cause,
               view.cells.clock(cell),
               view.partition.number,
               key.isEmpty() ? null : key,

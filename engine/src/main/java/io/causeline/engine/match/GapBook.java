@@ -46,7 +46,7 @@ final class GapBook {
 
   private String reason(Ruling.Cause cause) {
     String culprit =
-        cause == Ruling.Cause.LOSS ? fleetGaps.latestReason(coverage.frontier()) : null;
+        cause == Ruling.Cause.NODE_LOSS ? fleetGaps.latestReason(coverage.frontier()) : null;
     return cause.text + (culprit == null ? "" : " (latest loss: " + culprit + ")");
   }
 
@@ -54,7 +54,8 @@ final class GapBook {
    * Flags a blanket's triggers, but for each rule only as far back as a violation that is not yet
    * covered can have its trigger.
    */
-  void add(Blanket blanket, @Nullable Partition partition) {
+  void add(
+      Blanket blanket, @Nullable Partition partition, @Nullable List<Map<String, Object>> keys) {
     Map<Long, List<String>> rulesByStart = new TreeMap<>();
     for (InstalledRule rule : plan.rules()) {
       long reach = rule.rule().reachMicros() + coverage.clocks.skewSince(0);
@@ -82,7 +83,7 @@ final class GapBook {
                   Times.instant(blanket.to() + skew),
                   blanket.reason(),
                   blanket.node().isEmpty() ? null : List.of(blanket.node()),
-                  null,
+                  keys,
                   partition == null ? null : List.of(partition.number),
                   List.of());
           unsaid.merge(id, gap, Gap::mergedWith);

@@ -6,11 +6,14 @@ import io.causeline.engine.log.Graph;
 import io.causeline.engine.log.NodeLog;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.match.Ruling.Cause;
+import io.causeline.engine.order.Answer;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Cells;
 import io.causeline.report.Gap;
 import io.causeline.wire.Stamp;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The key that a thread is judging: its events, its history, and what may be missing from it. */
@@ -32,12 +35,17 @@ final class KeyView {
   /** Then its end may have come first, and freed the key's events. */
   private boolean startCameLate;
 
+  /** The kind of loss that {@link #unseen} last found for the trigger at hand. */
+  Cause lossFound = Cause.LOSS;
+
   private final Plan plan;
+  private final Routes routes;
   private final Graph graph;
   private final Coverage coverage;
   private final BitSet excerptsRead = new BitSet();
 
-  KeyView(Plan plan, Graph graph, Coverage coverage, Partition any) {
+  KeyView(Plan plan, Routes routes, Graph graph, Coverage coverage, Partition any) {
+    this.routes = routes;
     this.plan = plan;
     this.graph = graph;
     this.coverage = coverage;
@@ -124,11 +132,38 @@ final class KeyView {
 
   /** Whether an event of the slot could lie in this time unseen. */
   Doubt unseen(Check check, Slot slot, long from, long to) {
-    boolean lost =
-        (check.blindThrough != 0 && from <= check.blindThrough)
-            || slot.unreadable.overlaps(from, to)
-            || partition.hasLost(slot, from, to);
-    return lost ? Doubt.LOST : coverage.events(from, to);
+    Doubt doubt = coverage.events(from, to);
+    if (check.blindThrough != 0 && from <= check.blindThrough) {
+      lossFound = Cause.BEFORE_RULE;
+    } else if (doubt == Doubt.LOST) {
+      lossFound = Cause.NODE_LOSS;
+    } else if (slot.unreadable.mayMatch(from, to, () -> keyValues(check))) {
+      lossFound = Cause.UNREADABLE;
+    } else if (partition.hasLost(slot, from, to)) {
+      lossFound = Cause.FORGOTTEN;
+    } else {
+      return doubt;
+    }
+    return Doubt.LOST;
+  }
+
+  /** The values of the key at hand, as a trigger has them; null if none can be read any more. */
+  private @Nullable List<@Nullable Object> keyValues(Check check) {
+    for (int cell = 0; cell < cells.size(); cell++) {
+      Fact fact = cells.slot(cell) == check.trigger.id ? fact(cell) : null;
+      if (fact == null) {
+        continue;
+      }
+      for (Route route : routes.of(fact.vertex())) {
+        @Nullable Object[] bindings = Route.unbound(route.slot.variables);
+        if (route.slot == check.trigger
+            && route.bind(fact.actorId(), fact.values(), bindings) == Answer.YES
+            && (route.keyHash(bindings) ^ route.slot.space) == key) {
+          return route.keyValues(bindings);
+        }
+      }
+    }
+    return null;
   }
 
   /** Whether history leaves it in doubt that a trigger can see all of its key's earlier events. */

@@ -118,6 +118,7 @@ public final class Matcher {
   /** Notes records that this monitor lacks, though another may have them. */
   public void hole(long from, long to, String node, String reason) {
     coverage.loseEvents(from, to);
+    fleetGaps.noteReason(from, reason);
     Blanket hole = new Blanket(from, to, List.of(), node, reason);
     holes.add(hole);
     if (holes.size() > HOLES_REMEMBERED) {
@@ -186,7 +187,7 @@ public final class Matcher {
   private void stateBlankets(Partition partition) {
     for (Blanket blanket : partition.blankets) {
       if (blanket.mattersUntil() > partition.covered) {
-        gapBook.add(blanket, partition);
+        gapBook.add(blanket, partition, null);
         partition.recentGaps.note(blanket, coverage.frontier());
       }
     }

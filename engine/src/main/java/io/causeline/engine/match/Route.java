@@ -12,6 +12,7 @@ import io.causeline.wire.Keys;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Values;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -115,6 +116,15 @@ final class Route {
       hash = Keys.combine(hash, Keys.code(bindings[variable]));
     }
     return hash;
+  }
+
+  /** The key's values, of which those that could not be read are {@link #UNBOUND}. */
+  List<@Nullable Object> keyValues(@Nullable Object[] bindings) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (int variable : key) {
+      values.add(bindings[variable]);
+    }
+    return values;
   }
 
   /** Says why {@link #bind} could not tell. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   /** Words in each of {@link #routed}'s entries: block key, slot, record, clock. */
   static final int ENTRY = 4;
+
+  private static final int UNREADABLE_KEYS_PER_ROUND = 2_000;
 
   final LongArrayList[] routed = new LongArrayList[Keys.PARTITIONS];
   final List<Route> firstMatches = new ArrayList<>();
@@ -36,6 +39,9 @@ public final class Router {
     long from = Long.MAX_VALUE;
     long to;
     long triggers;
+
+    /** The times of each key's events, or null if there are too many keys to tell apart. */
+    @Nullable Map<List<@Nullable Object>, LongSummaryStatistics> byKey = new LinkedHashMap<>();
   }
 
   Router(Graph graph, Routes routes, Partition[] partitions) {
@@ -47,12 +53,23 @@ public final class Router {
 
   /** Takes a record that is in the step log. */
   public void route(Vertex record) {
+    route(record, true);
+  }
+
+  /** Takes a record that has been routed before, for the partitions that were not held then. */
+  void routeAgain(Vertex record) {
+    route(record, false);
+  }
+
+  private void route(Vertex record, boolean isNew) {
     Route[] candidates = routes.of(record);
     if (candidates.length == 0) {
       return;
     }
     @Nullable Object[] values = graph.values(record);
     Object actorId = Route.UNBOUND;
+    Slot matched = null;
+    Unreadable unreadable = null;
     for (Route route : candidates) {
       if (actorId == Route.UNBOUND && route.needsActorId()) {
         actorId = graph.actorId(record.id);
@@ -62,23 +79,43 @@ public final class Router {
       }
       Arrays.fill(bindings, 0, route.slot.variables, Route.UNBOUND);
       Answer answer = route.bind(actorId, values, bindings);
+      // A slot's routes are neighbours, and an event that fits several of them is one trigger.
+      boolean first = route.slot != matched;
       if (answer == Answer.YES) {
         file(route, record);
-      } else if (answer == Answer.UNKNOWN) {
-        noteUnreadable(new Problem(route.slot, route.problem(values)), record.clock);
+        if (!first && unreadable != null) {
+          unreadable.triggers--;
+        }
+        unreadable = null;
+      } else if (answer == Answer.UNKNOWN && isNew) {
+        Unreadable events = noteUnreadable(route, route.problem(values), record.clock);
+        if (first) {
+          unreadable = countsUnreadable(route.slot) ? events : null;
+          events.triggers += unreadable == null ? 0 : 1;
+        }
       }
+      matched = answer == Answer.NO ? matched : route.slot;
     }
   }
 
-  private void noteUnreadable(Problem problem, long clock) {
-    Unreadable events = problems.computeIfAbsent(problem, unused -> new Unreadable());
+  private Unreadable noteUnreadable(Route route, String text, long clock) {
+    Unreadable events =
+        problems.computeIfAbsent(new Problem(route.slot, text), unused -> new Unreadable());
     events.from = Math.min(events.from, clock);
     events.to = Math.max(events.to, clock);
-    // It has no key, and every monitor sees it, so one partition counts it for all.
-    Slot slot = problem.slot();
-    if (slot.part == Slot.Part.TRIGGER && partitions[Keys.partition(slot.emptyKeyHash)].acting) {
-      events.triggers++;
+    if (events.byKey != null) {
+      events
+          .byKey
+          .computeIfAbsent(route.keyValues(bindings), unused -> new LongSummaryStatistics())
+          .accept(clock);
+      events.byKey = events.byKey.size() > UNREADABLE_KEYS_PER_ROUND ? null : events.byKey;
     }
+    return events;
+  }
+
+  /** Every monitor sees an unreadable trigger, so one partition counts it for all. */
+  private boolean countsUnreadable(Slot slot) {
+    return slot.part == Slot.Part.TRIGGER && partitions[Keys.partition(slot.emptyKeyHash)].acting;
   }
 
   private void file(Route route, Vertex record) {

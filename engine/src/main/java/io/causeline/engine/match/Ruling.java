@@ -22,6 +22,10 @@ final class Ruling {
   /** Why a trigger is unchecked. */
   enum Cause {
     LOSS("records that could change the verdict are missing"),
+    NODE_LOSS("records that could change the verdict are missing"),
+    BEFORE_RULE("the window reaches back to before the rule was installed or switched on"),
+    UNREADABLE("an event that could change the verdict has an unreadable field or id"),
+    FORGOTTEN("events that could change the verdict were shed, or not kept by any monitor"),
     ORDER("the order of two events could not be found"),
     SEARCH("the search for the order of two events ran over its budget"),
     EXPIRED("the path between two events, if there is one, has left the step log"),
@@ -34,7 +38,7 @@ final class Ruling {
     LATE("the trigger arrived after its key's earlier events had been dropped"),
     BUDGET("the rule is over its budget"),
     FLOOD("the rule is broken too often for every violation to be reported"),
-    REMOVED("the rule was changed or removed while the match was open");
+    REMOVED("the rule was changed, removed or switched off while the match was open");
 
     final String text;
 

@@ -1,6 +1,5 @@
 package io.causeline.engine.match;
 
-import io.causeline.engine.loss.Intervals;
 import io.causeline.rules.Selector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,7 @@ final class Slot {
   final long lookBack;
 
   /** When events could not be read, and so may have matched. */
-  final Intervals unreadable = new Intervals();
+  final UnreadableEvents unreadable = new UnreadableEvents();
 
   /** Null for a history's slots, which rules share. */
   @Nullable Check check;

@@ -73,7 +73,7 @@ final class Snapshots {
     out.varint(plan.slots().size());
     for (Slot slot : plan.slots()) {
       Intervals losses = new Intervals();
-      losses.addAll(slot.unreadable);
+      losses.addAll(slot.unreadable.times);
       losses.addAll(partition.lossesBySlot.getOrDefault(slot.name, new Intervals()));
       if (slot.check != null && slot.check.blindThrough != 0) {
         losses.add(0, slot.check.blindThrough);

@@ -122,6 +122,7 @@ final class Visit {
   private long trigger(Slot slot, Check check, int cell, Reason reason, boolean news) {
     Cells cells = view.cells;
     long clock = cells.clock(cell);
+    view.lossFound = Cause.LOSS;
     if (slot.retired) {
       return prosecutor.abandon(check, cell, Cause.REMOVED);
     }

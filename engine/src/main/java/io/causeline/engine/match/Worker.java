@@ -44,9 +44,10 @@ final class Worker {
     HandOffs handOffs = new HandOffs(graph, index, coverage);
     Search search = new Search(graph, handOffs, coverage, searchBudget);
     Orders orders = new Orders(graph, search, new Causes(graph, searchBudget), new Effects(graph));
-    KeyView view = new KeyView(plan, graph, coverage, partitions[0]);
-    StepWindow stepWindow = new StepWindow(graph, index, handOffs, search, coverage);
     routes = new Routes(plan, graph);
+    KeyView view = new KeyView(plan, routes, graph, coverage, partitions[0]);
+    StepWindow stepWindow = new StepWindow(graph, index, handOffs, search, coverage);
+
     router = new Router(graph, routes, partitions);
     visit =
         new Visit(

@@ -132,18 +132,19 @@ public final class Checker {
   public boolean tick() {
     View view = around.ledger().view();
     boolean ready = view.health().ready() && around.clock().known() && peers.inTouchFor(0);
-    if (run == null && ready) {
-      HeadStart early = headStart;
-      headStart = null;
-      fresh = false;
-      run = new Run(view, early);
-    }
     boolean more = false;
     try {
+      if (run == null && ready) {
+        HeadStart early = headStart;
+        headStart = null;
+        fresh = false;
+        run = new Run(view, early);
+      }
       more = run == null ? getAhead() : drive(run, view, ready);
-    } catch (RuntimeException e) {
-      around.counters().bug(e);
+    } catch (Throwable failure) {
+      // Whatever it was, the engine may have stopped between two steps that belong together.
       abandonAfterFailure();
+      around.counters().bug(failure);
     }
     boolean stale = ready && around.clock().now() - view.rosterTime() > ROSTER_STALE_MICROS;
     outbox.send(around.monotonic().getAsLong(), stale);

@@ -1,5 +1,6 @@
 package io.causeline.monitor.check;
 
+import io.causeline.engine.Engine;
 import io.causeline.engine.loss.Ids;
 import io.causeline.report.Event;
 import io.causeline.report.Gap;
@@ -25,8 +26,8 @@ final class Flood {
   /** A rule that has been quiet may use this much of its allowance at once. */
   private static final long SAVED_UP_MICROS = 25_000_000;
 
-  /** More than the clocks' error. */
-  private static final Duration MARGIN = Duration.ofMillis(250);
+  /** No clock whose records are judged has a larger error. */
+  private static final Duration MARGIN = Duration.ofNanos(1_000L * Engine.CLOCK_ERROR_MICROS_MAX);
 
   private static final long GAP_SECONDS = 10;
   private static final int ADMITTED_REMEMBERED = 20_000;

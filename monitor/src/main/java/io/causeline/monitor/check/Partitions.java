@@ -160,6 +160,7 @@ final class Partitions {
   void standBy(View view) {
     engine.stored(view.openSince());
     engine.stored(view.counts());
+    engine.storedOpenLosses(view.openLosses());
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       if (Standing.has(held & ~acting, partition)) {
         engine.standBy(partition, view.checkedThrough().get(partition));

@@ -8,6 +8,7 @@ import io.causeline.engine.InstalledRule;
 import io.causeline.ledger.RuleSet.Installed;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.Counters;
+import io.causeline.rules.Clause;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
@@ -79,21 +80,33 @@ public final class Rulebook {
         at >= 0 && next.appliedAt() > view.overallCheckedThrough();
         at--) {
       var earlier = view.earlierRules().get(at);
-      try {
-        for (InstalledRule rule :
-            switchedOn(RuleCompiler.compile(SOURCE, earlier.text()), earlier)) {
-          if (next.rules().stream()
-              .noneMatch(kept -> kept.on() && kept.serial() == rule.serial())) {
-            ended.add(new EndedRule(rule, next.appliedAt()));
-          }
+      Map<String, Long> reaches = reaches(earlier.text());
+      for (Installed rule : earlier.rules()) {
+        if (rule.on()
+            && next.rules().stream()
+                .noneMatch(kept -> kept.on() && kept.serial() == rule.serial())) {
+          long reach = reaches.getOrDefault(rule.name(), Clause.FOREVER);
+          ended.add(
+              new EndedRule(
+                  rule.name(), rule.serial(), rule.installedAt(), reach, next.appliedAt()));
         }
-      } catch (RuleException e) {
-        // A file that has been replaced must not keep the new one from being checked.
-        counters.bug(e);
       }
       next = earlier;
     }
     return ended;
+  }
+
+  /**
+   * Empty for a file that only another release can read: any of its triggers may have been open.
+   */
+  private Map<String, Long> reaches(String text) {
+    try {
+      return RuleCompiler.compile(SOURCE, text).rules().stream()
+          .collect(toMap(Rule::name, Rule::reachMicros));
+    } catch (RuleException e) {
+      counters.bug(e);
+      return Map.of();
+    }
   }
 
   private static List<InstalledRule> switchedOn(

@@ -2,6 +2,7 @@ package io.causeline.monitor.intake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causeline.engine.Engine;
 import io.causeline.engine.InstalledRule;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
@@ -39,8 +40,8 @@ public final class Watchdog {
   /** A gap reaches this much further than it must, so that it need not be stated again at once. */
   private static final long AHEAD_MICROS = 500_000;
 
-  /** More than the clocks' error. */
-  private static final long MARGIN_MICROS = 250_000;
+  /** No clock whose records are judged has a larger error. */
+  private static final long MARGIN_MICROS = Engine.CLOCK_ERROR_MICROS_MAX;
 
   private final Ledger ledger;
   private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);

@@ -30,7 +30,7 @@ class RulebookTest {
 
     assertThat(rulebook.current().rules()).extracting(InstalledRule::serial).containsExactly(2, 5);
     assertThat(rulebook.current().ended())
-        .extracting(rule -> rule.installed().serial(), EndedRule::endedAt)
+        .extracting(EndedRule::serial, EndedRule::endedAt)
         .containsExactlyInAnyOrder(tuple(3, 300L), tuple(4, 400L));
   }
 
@@ -50,5 +50,15 @@ class RulebookTest {
 
   private static View view(RuleSet latest, List<RuleSet> earlier, long checkedThrough) {
     return Samples.view(1, 0, latest, earlier, List.of(), List.of(checkedThrough));
+  }
+
+  @Test
+  void aReplacedFileThatNoLongerCompilesStillEndsItsRules() {
+    var unreadable = new RuleSet(1, 100, "a syntax of another release", List.of(on("old", 1)), 0);
+    var rulebook = new Rulebook(Runnable::run, new Counters());
+
+    rulebook.follow(view(file(2, on("new", 2)), List.of(unreadable), 150));
+
+    assertThat(rulebook.current().ended()).extracting(EndedRule::endedAt).containsExactly(200L);
   }
 }

@@ -67,6 +67,7 @@ final class Samples {
         0,
         0,
         0,
+        Set.of(),
         Map.of(),
         List.of(),
         View.Storage.ROOMY,

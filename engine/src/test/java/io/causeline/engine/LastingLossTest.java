@@ -1,0 +1,81 @@
+package io.causeline.engine;
+
+import static io.causeline.engine.Freight.PAID;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.report.Gap;
+import io.causeline.rules.RuleException;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A loss that a node declares in batch after batch is one gap, which is open while it lasts. */
+class LastingLossTest {
+  private final Scene scene = new Scene(PAID);
+
+  LastingLossTest() throws RuleException {}
+
+  private Gap switchOff() {
+    scene.west.isSwitched(true);
+    scene.pass(ofSeconds(10));
+    assertThat(scene.gaps()).singleElement().matches(gap -> gap.to() == null, "is open");
+    return scene.gaps().get(0);
+  }
+
+  @Test
+  void itsGapClosesWhereItEnded() {
+    switchOff();
+    scene.west.isSwitched(false);
+    Instant on = scene.now();
+    scene.pass(ofSeconds(3));
+
+    assertThat(scene.gaps()).hasSize(1);
+    assertThat(scene.gaps().get(0).to()).isBetween(on, on.plusSeconds(1));
+  }
+
+  @Test
+  void aSecondOneOpensAnotherGap() {
+    itsGapClosesWhereItEnded();
+    scene.west.isSwitched(true);
+    scene.pass(ofSeconds(3));
+
+    assertThat(scene.gaps()).extracting(gap -> gap.to() == null).containsExactly(false, true);
+  }
+
+  @Test
+  void anEngineClosesAGapThatAnotherLeftOpen() throws RuleException {
+    Gap left = switchOff();
+    Scene later = new Scene(PAID);
+    later.learn(left);
+    later.pass(ofSeconds(5));
+
+    assertThat(later.gaps()).singleElement().matches(gap -> gap.to() != null, "is closed");
+    assertThat(later.gaps().get(0).nodes()).containsExactly("west");
+  }
+
+  @Test
+  void aLossStaysUnderAGapThatAnotherEngineClosedTooSoon() {
+    Gap open = switchOff();
+    scene.learn(
+        new Gap(
+            open.id(), List.of(), open.from(), scene.now(), "", List.of(), null, null, List.of()));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.isUnderGap("paid", 7, scene.now())).isTrue();
+  }
+
+  @Test
+  void itsGapIsOpenThoughItBeganBeforeTheFirstRule() throws RuleException {
+    Scene early = new Scene("");
+    early.west.isSwitched(true);
+    early.pass(ofSeconds(10));
+    early.apply(PAID);
+    early.pass(ofSeconds(10));
+
+    assertThat(early.gaps())
+        .filteredOn(gap -> gap.reason().contains("switched off"))
+        .singleElement()
+        .matches(gap -> gap.to() == null, "is open");
+  }
+}

@@ -1,0 +1,38 @@
+package io.causeline.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+class TeamTest {
+  /** The next engine gets the same memory, so no thread of a failed one may still write to it. */
+  @Test
+  void aFailureIsThrownOnlyOnceEveryThreadHasStopped() {
+    Thread caller = Thread.currentThread();
+    CompletableFuture<Void> helperBegan = new CompletableFuture<>();
+    CompletableFuture<Void> callerFailed = new CompletableFuture<>();
+    AtomicBoolean helperEnded = new AtomicBoolean();
+    Team.Task task =
+        (thread, item) -> {
+          if (thread == 0) {
+            helperBegan.join();
+            callerFailed.complete(null);
+            throw new StackOverflowError();
+          }
+          helperBegan.complete(null);
+          callerFailed.join();
+          while (caller.getState() != Thread.State.WAITING && !helperEnded.get()) {
+            LockSupport.parkNanos(100_000);
+          }
+          helperEnded.set(true);
+        };
+
+    assertThatThrownBy(() -> new Team(2, work -> new Thread(work).start()).forEach(2, task))
+        .isInstanceOf(StackOverflowError.class);
+    assertThat(helperEnded.getAndSet(true)).isTrue();
+  }
+}
