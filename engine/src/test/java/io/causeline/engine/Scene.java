@@ -1,8 +1,10 @@
 package io.causeline.engine;
 
 import io.causeline.recorder.ActorState;
+import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.MemoryNode;
+import io.causeline.recorder.Recorder;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -252,6 +254,21 @@ final class Scene {
       state = new NodeState(state.id(), state.name(), START, Status.SILENT, watermark);
     }
 
+    /** Begins a new strand of a thread. */
+    Strand thread(String name) {
+      Strand strand = new Strand(agent.recorder());
+      strand.recorder.thread(strand.own, name);
+      return strand;
+    }
+
+    /** Begins a task that was given to an executor. */
+    Strand task(Sent given) {
+      Strand strand = new Strand(agent.recorder());
+      now++;
+      strand.recorder.strand(strand.own, null, BuiltIn.TASK, given.id(), given.bits());
+      return strand;
+    }
+
     Entity start(String kind, long id) {
       now++;
       ActorState actor = new ActorState(kind, Long.toString(id), null, () -> "");
@@ -266,6 +283,42 @@ final class Scene {
       actor.makePersistent(identity);
       agent.recorder().start(context, actor, spawn.id(), spawn.bits());
       return new Entity(agent, actor);
+    }
+  }
+
+  /** A thread's or a task's own order. */
+  final class Strand {
+    private final Recorder recorder;
+    private final Context own = new Context();
+
+    private Strand(Recorder recorder) {
+      this.recorder = recorder;
+    }
+
+    Sent sends(Object message) {
+      now++;
+      recorder.send(own, message);
+      return new Sent(message, own.stampId(), own.stampBits());
+    }
+
+    /** Reads the result of a future that it made. */
+    Strand joins(Sent result) {
+      now++;
+      recorder.join(own, result.message(), result.id(), result.bits());
+      return this;
+    }
+
+    /** Reads the result of a future that another made. */
+    Strand waitsFor(Sent result) {
+      now++;
+      recorder.waited(own, result.message(), result.id(), result.bits());
+      return this;
+    }
+
+    Strand overruns() {
+      now++;
+      recorder.overrun(own, "pool");
+      return this;
     }
   }
 

@@ -1,0 +1,97 @@
+package io.causeline.engine;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.Scene.Strand;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.report.RuleCounts;
+import io.causeline.rules.RuleException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What threads, waits and long tasks order, and what they cause. */
+class WaitTest {
+  private final Scene scene =
+      new Scene(
+          """
+      rule preceded { when any sends Release(shipment: s) must be preceded by any sends Ack(shipment: s) within 1m }
+      rule through { when any sends Release(shipment: s) must be preceded by any sends Ack(shipment: s) through Clerk within 1m }
+      rule caused { when any sends Release(shipment: s) must be caused by any sends Ack(shipment: s) }
+      """);
+
+  WaitTest() throws RuleException {}
+
+  private Sent ack() {
+    return scene.west.start("Payment", 7).wakes().sends(new Ack(7));
+  }
+
+  private void assertVerdicts(String preceded, String through, String caused) {
+    scene.pass(ofSeconds(2));
+    assertThat(Stream.of("preceded", "through", "caused").map(scene::counts).map(WaitTest::verdict))
+        .containsExactly(preceded, through, caused);
+  }
+
+  private static String verdict(RuleCounts counts) {
+    assertThat(counts.triggers()).isEqualTo(1);
+    assertThat(counts.open()).isZero();
+    return counts.held() == 1 ? "held" : counts.violated() == 1 ? "violated" : "unchecked";
+  }
+
+  @Test
+  void aThreadsSendsAreInOrderAcrossEpochsButCauseNothingOfEachOther() {
+    Strand main = scene.east.thread("main");
+    main.sends(new Ack(7));
+    scene.pass(ofSeconds(3));
+    main.sends("between");
+    scene.pass(ofSeconds(3));
+    main.joins(scene.fromOutside("reply")).sends(new Release(7));
+
+    assertVerdicts("held", "held", "violated");
+  }
+
+  @Test
+  void aThreadsOwnFutureCausesWhatFollows() {
+    scene
+        .east
+        .thread("main")
+        .joins(ack())
+        .waitsFor(scene.fromOutside("other"))
+        .sends(new Release(7));
+
+    assertVerdicts("held", "held", "held");
+  }
+
+  @Test
+  void aCachedFutureOnlyOrders() {
+    scene
+        .east
+        .thread("main")
+        .waitsFor(ack())
+        .joins(scene.fromOutside("reply"))
+        .sends(new Release(7));
+
+    assertVerdicts("held", "held", "violated");
+  }
+
+  @Test
+  void throughPassesNoOtherStrandOfTheSameThread() {
+    Sent passed = scene.east.thread("pool").joins(ack()).sends("on");
+    scene.east.thread("pool").joins(passed).sends(new Release(7));
+
+    assertVerdicts("held", "violated", "held");
+  }
+
+  @Test
+  void whetherItsGiverCausesALongTasksSendIsUnknown() {
+    Sent given = scene.east.start("Clerk", 1).receives(ack()).sends(BuiltIn.TASK);
+    scene.east.task(given).overruns().sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(verdict(scene.counts("preceded"))).isEqualTo("held");
+    assertThat(verdict(scene.counts("caused"))).isEqualTo("unchecked");
+  }
+}
