@@ -3,6 +3,7 @@ package io.causeline.agent;
 import io.causeline.agent.hooks.AllHooks;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.weave.Weaver;
+import io.causeline.recorder.Modules;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.Sender;
 import java.io.IOException;
@@ -25,15 +26,23 @@ public final class Installer {
       Node.warn("the agent is attached twice; only the first -javaagent argument counts");
       return;
     }
-    Sender sender = Sender.start();
-    open(sender, options);
-    installed = true;
+    Modules.openWith(instrumentation);
+    Weaver weaver = new Weaver(AllHooks.list());
     try {
-      runLastAtExit(sender::close, instrumentation);
-      Weaver.install(AllHooks.list(), instrumentation);
+      weaver.install(instrumentation);
     } catch (Throwable failure) {
       Node.unhooked("the hooks could not be installed: " + failure);
     }
+    Sender sender = Sender.start();
+    try {
+      open(sender, options);
+    } catch (Throwable failure) {
+      // The JDK's hooks stay, but record nothing unless the framework's have run.
+      instrumentation.removeTransformer(weaver);
+      throw failure;
+    }
+    installed = true;
+    runLastAtExit(sender::close, instrumentation);
   }
 
   /** A JVM that cannot be recorded still joins, so that the monitors show it as a gap. */

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.Search;
+import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
+import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
+import io.causeline.report.Times;
 import io.javalin.Javalin;
 import io.javalin.http.Handler;
 import java.io.BufferedReader;
@@ -23,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -248,6 +253,24 @@ class ApiTest {
   }
 
   @Test
+  void metricsShowAssumptionsOpenMatchesAndTheClock() throws Exception {
+    var rule = new RuleSet.Definition("paid", "paid");
+    monitor.ledger().applyRules("paid", List.of(rule)).join();
+    var open = OpenSince.of("paid", 0, Times.micros(Samples.START.plusMillis(500)));
+    monitor
+        .ledger()
+        .submit(new Findings(List.of(), List.of(), List.of(), Map.of(), Map.of(), open))
+        .join();
+
+    assertThat(ask("GET /metrics", ""))
+        .contains(
+            "causeline_assumed_violations_total{rule=\"paid\"} 1.0",
+            "causeline_oldest_open_match_seconds{rule=\"paid\"} 1.5",
+            "causeline_webhook_given_up_total 0.0",
+            "\ncauseline_wall_clock_distance_seconds ");
+  }
+
+  @Test
   void refusesOtherSitesAndReboundNames() throws IOException {
     String rules = "{\"name\": \"x\", \"text\": \"# from another site\"}";
 
@@ -301,6 +324,15 @@ class ApiTest {
       stopped.close();
       assertThat(answer(send(api.port(), "HEAD /api/v1/ready", ""))).contains(" 503 ");
     }
+  }
+
+  @Test
+  void aMonitorIsReadyBeforeItIsSteady() throws IOException {
+    monitor.state = "catching up";
+    assertThat(ask("GET /api/v1/ready", "")).contains(" 200 ");
+    assertThat(ask("GET /api/v1/steady", "")).contains(" 503 ", "catching up");
+    monitor.state = "checking";
+    assertThat(ask("GET /api/v1/steady", "")).contains(" 200 ");
   }
 
   @Test

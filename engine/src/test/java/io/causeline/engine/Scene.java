@@ -1,8 +1,10 @@
 package io.causeline.engine;
 
 import io.causeline.recorder.ActorState;
+import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.MemoryNode;
+import io.causeline.recorder.Recorder;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -17,6 +19,7 @@ import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.Keys;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Two real recorders and an engine on a clock that the test moves. It plays the ledger too. */
 final class Scene {
@@ -40,6 +44,9 @@ final class Scene {
 
   /** As for a monitor that dies before the ledger has them. */
   boolean findingsAreLost;
+
+  /** As for an engine that is too busy reading. */
+  boolean judgesNothing;
 
   private final List<Node> nodes;
   private final Context context = new Context();
@@ -124,6 +131,9 @@ final class Scene {
     }
     engine.roster(nodes.stream().map(node -> node.state).toList(), now);
     engine.ingest(batches);
+    if (judgesNothing) {
+      return;
+    }
     Findings findings = engine.advance();
     if (!findingsAreLost) {
       store(findings);
@@ -137,11 +147,20 @@ final class Scene {
     cleared.addAll(findings.cleared());
     openSince = openSince.mergedWith(findings.openSince());
     engine.stored(openSince);
+    engine.storedOpenLosses(
+        gaps.values().stream()
+            .filter(gap -> gap.to() == null && gap.isOfDeclaredLoss())
+            .map(Gap::id)
+            .collect(Collectors.toSet()));
   }
 
   /** The ledger hears this from another monitor. */
   void learn(OpenSince more) {
     openSince = openSince.mergedWith(more);
+  }
+
+  void learn(Gap gap) {
+    gaps.merge(gap.id(), gap, Gap::mergedWith);
   }
 
   OpenSince openSince() {
@@ -205,6 +224,22 @@ final class Scene {
       unsent.clear();
     }
 
+    void losesItsHashKey() {
+      agent.dropHashKey();
+      takePlan();
+    }
+
+    void isSwitched(boolean off) {
+      agent.use(plan, off);
+    }
+
+    /** Its next batch owns up to this error, as after its machine was suspended. */
+    void statesClockError(Duration error) {
+      agent.flush();
+      unsent.replaceAll(
+          batch -> FinishedBatch.withClockError(batch, (int) (error.toNanos() / 1_000)));
+    }
+
     void takePlan() {
       agent.use(plan, false);
     }
@@ -217,6 +252,21 @@ final class Scene {
     /** As a ledger says it: silent since the watermark of its last batch. */
     void fallsSilent() {
       state = new NodeState(state.id(), state.name(), START, Status.SILENT, watermark);
+    }
+
+    /** Begins a new strand of a thread. */
+    Strand thread(String name) {
+      Strand strand = new Strand(agent.recorder());
+      strand.recorder.thread(strand.own, name);
+      return strand;
+    }
+
+    /** Begins a task that was given to an executor. */
+    Strand task(Sent given) {
+      Strand strand = new Strand(agent.recorder());
+      now++;
+      strand.recorder.strand(strand.own, null, BuiltIn.TASK, given.id(), given.bits());
+      return strand;
     }
 
     Entity start(String kind, long id) {
@@ -233,6 +283,42 @@ final class Scene {
       actor.makePersistent(identity);
       agent.recorder().start(context, actor, spawn.id(), spawn.bits());
       return new Entity(agent, actor);
+    }
+  }
+
+  /** A thread's or a task's own order. */
+  final class Strand {
+    private final Recorder recorder;
+    private final Context own = new Context();
+
+    private Strand(Recorder recorder) {
+      this.recorder = recorder;
+    }
+
+    Sent sends(Object message) {
+      now++;
+      recorder.send(own, message);
+      return new Sent(message, own.stampId(), own.stampBits());
+    }
+
+    /** Reads the result of a future that it made. */
+    Strand joins(Sent result) {
+      now++;
+      recorder.join(own, result.message(), result.id(), result.bits());
+      return this;
+    }
+
+    /** Reads the result of a future that another made. */
+    Strand waitsFor(Sent result) {
+      now++;
+      recorder.waited(own, result.message(), result.id(), result.bits());
+      return this;
+    }
+
+    Strand overruns() {
+      now++;
+      recorder.overrun(own, "pool");
+      return this;
     }
   }
 

@@ -60,6 +60,22 @@ class LedgerTest {
   }
 
   @Test
+  void theViewNamesTheOpenGapsOfDeclaredLosses() throws Exception {
+    String id = Gap.DECLARED_LOSS + "a-1";
+    ledger
+        .submit(Samples.findings(List.of(), List.of(Samples.gap(id, null), Samples.gap("g", null))))
+        .get();
+    assertThat(ledger.view().openLosses()).containsExactly(id);
+
+    var end = Samples.START.plusSeconds(5);
+    Gap closing = new Gap(id, List.of(), end, end, "", List.of(), null, null, List.of());
+    ledger.submit(Samples.findings(List.of(), List.of(closing))).get();
+
+    assertThat(ledger.view().openLosses()).isEmpty();
+    assertThat(ledger.archive().gap(id)).contains(Samples.gap(id, end));
+  }
+
+  @Test
   void aSuspectLeavesItsGapForGoodOnceReportedOrCleared() throws Exception {
     Gap open = Samples.gap("g", null, Samples.report(1), Samples.report(2), Samples.report(3));
     ledger.submit(Samples.findings(List.of(), List.of(open))).get();
@@ -239,7 +255,11 @@ class LedgerTest {
   @Test
   void aBadWriteIsRefusedAndTheLedgerGoesOn() throws Exception {
     Findings bad = new Findings(List.of(), List.of(), List.of(), Map.of(60, 1L), Map.of());
-    assertThatThrownBy(() -> ledger.submit(bad).get()).hasCauseInstanceOf(RefusedException.class);
+    ledger.applyRules("", List.of(new RuleSet.Definition("a", ""))).get();
+    ledger.submit(bad).get();
+    assertThat(ledger.archive().gapsAfter(0, 9))
+        .flatMap(gap -> gap.value().rules())
+        .containsExactly("a");
     assertThatThrownBy(() -> ledger.applyRules("x".repeat(4 << 20), List.of()).get())
         .hasMessageContaining("larger than 3 MB");
     assertThatThrownBy(() -> ledger.removeMonitor("m0").get()).hasMessageContaining("only monitor");

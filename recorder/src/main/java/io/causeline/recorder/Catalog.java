@@ -31,6 +31,8 @@ final class Catalog {
   /** With no rules, nobody has said which ids are secret, and nothing needs any of them. */
   private final boolean noRules;
 
+  private final long idScheme;
+
   private final Map<BuiltIn, Shape> builtIns = new EnumMap<>(BuiltIn.class);
   private final Map<RoleKey, RoleReader> roles = new ConcurrentHashMap<>();
   private final ClassTable<Reading> plain = new ClassTable<>();
@@ -64,6 +66,7 @@ final class Catalog {
 
   Catalog(CapturePlan plan, KeyedHash hash) {
     this.hash = hash;
+    idScheme = plan.hashedKinds().isEmpty() ? 0 : plan.idScheme(hash.keyPrint());
     this.plan = plan;
     noRules =
         plan.captures().isEmpty()
@@ -141,7 +144,7 @@ final class Catalog {
     }
     boolean nameless = noRules && key.nature() != Role.Nature.OPAQUE;
     Role.Nature nature = nameless ? Role.Nature.PLAIN : key.nature();
-    return new Role(ownKind, List.copyOf(kinds), className, nature, plan.version());
+    return new Role(ownKind, List.copyOf(kinds), className, nature, plan.version(), idScheme, true);
   }
 
   Shape shapeOf(BuiltIn builtIn) {
@@ -186,9 +189,12 @@ final class Catalog {
     return new Reading(role, isWatched, shape, fields, hashed);
   }
 
-  /** An enum constant with a body has a class of its own, which has no name. */
+  /** Enum constants and specialized classes have classes of their own, which no source names. */
   private static String nameOf(Class<?> type) {
     Class<?> parent = type.getSuperclass();
-    return TypeNames.simpleName((parent != null && parent.isEnum() ? parent : type).getName());
+    boolean made =
+        parent != null
+            && (parent.isEnum() || Constants.isEnumCase(type) || type.getName().endsWith("$sp"));
+    return TypeNames.simpleName((made && parent != null ? parent : type).getName());
   }
 }

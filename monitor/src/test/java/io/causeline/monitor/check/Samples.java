@@ -67,8 +67,10 @@ final class Samples {
         0,
         0,
         0,
+        Set.of(),
         Map.of(),
         List.of(),
+        View.Storage.ROOMY,
         new View.Health(null, List.of(), null, null));
   }
 
