@@ -1,230 +1,228 @@
-package io.causeline.engine;
-
-import io.causeline.engine.log.ActorIndex;
-import io.causeline.engine.log.Appender;
-import io.causeline.engine.log.StepLog;
-import io.causeline.engine.loss.Coverage;
-import io.causeline.engine.loss.Fleet;
-import io.causeline.engine.loss.FleetGaps;
-import io.causeline.engine.match.Matcher;
-import io.causeline.report.Findings;
-import io.causeline.report.NodeState;
-import io.causeline.report.OpenSince;
-import io.causeline.report.RuleCounts;
-import io.causeline.wire.Keys;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-
 /**
- * Turns the batches of all nodes into reports and gaps. It does no I/O and reads no clock: time is
- * what watermarks and the roster say. One thread calls it. It starts with no partition.
+ * A whole cluster's checking in one process, on one thread, with no clock: time is what the roster
+ * says. Rule tests, replays and benchmarks use it. Its monitors are the real ones, and talk through
+ * the same messages.
  */
 public final class Engine {
-  /** A batch with a larger clock error is its node's loss, so that it cannot hold up the others. */
-  public static final int CLOCK_ERROR_MICROS_MAX = Appender.CLOCK_ERROR_MICROS_MAX;
+  private final EngineConfig config;
+  private final List<Monitor> monitors = new ArrayList<>();
+  private final PieceIndex pieces = new PieceIndex();
+  private final List<Long> checkedThrough = new ArrayList<>(Collections.nCopies(Keys.PARTITIONS, 0L));
+  private RuleEdition rules = RuleEdition.NONE;
+  private List<NodeState> roster = List.of();
+  private OpenSince openSince = OpenSince.UNKNOWN;
+  private Map<String, RuleCounts> counts = Map.of();
+  private Set<String> openLosses = Set.of();
+  private long time;
+  private long droppedBefore;
+  private boolean hasLedger;
+  private Network network = (from, to, delivery) -> delivery.run();
 
-  private final StepLog log;
-  private final Coverage coverage = new Coverage();
-  private final FleetGaps gaps;
-  private final Fleet fleet;
-  private final Matcher matcher;
-  private final Ingestion ingestion;
-  private long purgedAt;
+  /** Carries messages between the monitors. A test may hold them back, or lose them. */
+  public interface Network {
+    void carry(int from, int to, Runnable delivery);
+  }
+
+  private record InMemory(BatchHeader header, byte[] bytes) implements Piece {}
+
+  private final class Monitor implements Post, PieceSource {
+    final int number;
+    final String name;
+    SliceOwner slices = new SliceOwner(config, this, this);
+    KeyOwner keys = new KeyOwner(config, this);
+    boolean sent;
+
+    Monitor(int number) {
+      this.number = number;
+      name = Integer.toString(number);
+    }
+
+    @Override
+    public void toSliceOwner(String monitor, byte[] message) {
+      int to = Integer.parseInt(monitor);
+      sent = true;
+      network.carry(number, to, () -> monitors.get(to).slices.receive(name, message));
+    }
+
+    @Override
+    public void toKeyOwner(String monitor, byte[] message) {
+      int to = Integer.parseInt(monitor);
+      sent = true;
+      network.carry(number, to, () -> monitors.get(to).keys.receive(name, message));
+    }
+
+    @Override
+    public PieceIndex index() {
+      return pieces;
+    }
+
+    @Override
+    public boolean fetchMissing(long slice) {
+      return true;
+    }
+
+    @Override
+    public long retentionMicros() {
+      return 2 * config.searchMicros + 6 * Timing.PROMISE;
+    }
+  }
+
+  private final Owners owners =
+      new Owners() {
+        @Override
+        public String ofSlice(long slice) {
+          return monitors.get((int) (slice % monitors.size())).name;
+        }
+
+        @Override
+        public String ofPartition(int partition) {
+          return ownerOf(partition).name;
+        }
+
+        @Override
+        public boolean isLive(String monitor) {
+          return true;
+        }
+      };
 
   public Engine(EngineConfig config) {
-    Team team = new Team(config.threads, config.executor);
-    log = new StepLog(config.stepLogBytes, config.stepLogMicros);
-    ActorIndex index = new ActorIndex(log, team.size());
-    gaps = new FleetGaps(log, coverage);
-    fleet = new Fleet(log, coverage, gaps);
-    matcher = new Matcher(config, team, log, index, coverage, gaps);
-    ingestion = new Ingestion(log, index, coverage, gaps, matcher, team);
+    this(config, 1);
+  }
+
+  public Engine(EngineConfig config, int monitorCount) {
+    this.config = config;
+    for (int number = 0; number < monitorCount; number++) {
+      monitors.add(new Monitor(number));
+    }
+  }
+
+  public void useNetwork(Network carrier) {
+    network = carrier;
   }
 
   /** Sets rules that take the place of no others. */
-  public void install(List<InstalledRule> rules) {
-    install(rules, List.of());
+  public void install(List<InstalledRule> installed) {
+    install(installed, List.of());
   }
 
-  /**
-   * Sets the rules that are on. Call it before the first batch that was read under them.
-   *
-   * @param ended at least those that ended after some partition's {@code checkedThrough}
-   */
-  public void install(List<InstalledRule> rules, List<EndedRule> ended) {
-    matcher.finishAdoptions();
-    matcher.install(rules, ended);
-    ingestion.planChanged();
-    Map<Integer, FleetGaps.NewRules> bySince = new HashMap<>();
-    for (InstalledRule rule : rules) {
-      bySince
-          .computeIfAbsent(
-              rule.since(), unused -> new FleetGaps.NewRules(rule.installedAt(), new ArrayList<>()))
-          .names()
-          .add(rule.rule().name());
-    }
-    gaps.rules(bySince);
+  /** Sets the rules that are on. Call it before the roster's time passes their installation. */
+  public void install(List<InstalledRule> installed, List<EndedRule> ended) {
+    int newest = installed.stream().mapToInt(InstalledRule::since).max().orElse(0);
+    rules = new RuleEdition(Math.max(rules.version() + 1, newest), List.copyOf(installed), List.copyOf(ended));
   }
 
-  /**
-   * Sets the nodes. No node that is missing here has a record at or before {@code rosterTime}, and
-   * nothing later than that is judged. Cheap when {@code nodes} is the same list as last time.
-   */
+  /** Sets the nodes, and the time. No node that is missing here has a record up to that time. */
   public void roster(List<NodeState> nodes, long rosterTime) {
-    fleet.roster(nodes, rosterTime);
+    roster = nodes;
+    time = Math.max(time, rosterTime);
   }
 
-  /**
-   * Takes batches of nodes in the roster, each node's in order. Batches that were skipped, or that
-   * cannot be read, become a loss, which lasts until the node's next epoch starts.
-   */
+  /** Takes what the ledger has stored of the findings. Without it, all are taken to be stored. */
+  public void stored(OpenSince since, Map<String, RuleCounts> ruleCounts, Set<String> losses) {
+    openSince = since;
+    counts = ruleCounts;
+    openLosses = losses;
+    hasLedger = true;
+  }
+
+  /** Takes batches of nodes in the roster, in any order. */
   public void ingest(List<byte[]> batches) {
-    matcher.finishAdoptions();
-    expire();
-    ingestion.ingest(batches);
+    batches.forEach(batch -> pieces.add(new InMemory(BatchHeader.read(batch), batch)));
   }
 
-  /** Says, before the first batch, that the streams of the roster's nodes begin after this time. */
-  public void startsAfter(long time) {
-    fleet.skipUnreadThrough(time);
-  }
-
-  /**
-   * Says that time is being skipped, so that most triggers before this one end unchecked. Their
-   * gaps then have no suspects, and name keys only if those are few: both would cost more than
-   * checking.
-   */
-  public void hurryUntil(long time) {
-    matcher.hurryUntil(time);
-  }
-
-  /** Judges what has become due, and says what the partitions that act have found. */
+  /** Lets the monitors work until none has anything to do, and returns what they have found. */
   public Findings advance() {
-    matcher.finishAdoptions();
-    fleet.advance();
-    gaps.noteBlindTime();
-    gaps.stateLosses();
-    Findings findings = matcher.advance();
-    expire();
-    return findings;
-  }
-
-  /**
-   * Starts to hold a partition, standing by. The engine brings the snapshot up to date from its own
-   * step log; whatever neither of them has is a loss.
-   *
-   * @return false if the snapshot is of another format or damaged, and so counts as lost
-   */
-  public boolean adopt(int partition, byte @Nullable [] snapshot, long checkedThrough) {
-    ingestion.hasJoined();
-    return matcher.adopt(partition, snapshot, checkedThrough);
-  }
-
-  /** Adopts every partition and acts for it, for an engine that works alone. */
-  public void actForAll() {
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      adopt(partition, null, 0);
-      act(partition);
+    Merged merged = new Merged();
+    for (boolean busy = true; busy; ) {
+      busy = false;
+      for (Monitor monitor : monitors) {
+        monitor.sent = false;
+        Situation situation = situation();
+        for (int partition = monitor.number; partition < Keys.PARTITIONS; partition += monitors.size()) {
+          if (!monitor.keys.holds(partition)) {
+            monitor.keys.adopt(partition, List.of(), situation);
+          }
+        }
+        merged.add(monitor.keys.tick(situation));
+        busy |= monitor.slices.tick(situation()) | monitor.keys.hasWork() | monitor.sent;
+      }
     }
+    long needed = monitors.stream().mapToLong(monitor -> monitor.keys.needsFrom()).min().orElse(0);
+    long oldest = Slices.of(needed - monitors.get(0).retentionMicros());
+    if (oldest > droppedBefore + 10) {
+      droppedBefore = oldest;
+      pieces.dropBefore(oldest);
+    }
+    return merged.all();
   }
 
-  public byte[] export(int partition) {
-    matcher.finishAdoptions();
-    return matcher.export(partition);
+  /** The state of a partition, as {@link KeyOwner#checkpoint} gives it. */
+  public Checkpoint checkpoint(int partition, boolean whole) {
+    return ownerOf(partition).keys.checkpoint(partition, whole);
   }
 
-  public void release(int partition) {
-    matcher.release(partition);
+  /** Starts a monitor afresh. Its partitions must then be given to it with {@link #adopt}. */
+  public void restart(int number) {
+    Monitor monitor = monitors.get(number);
+    monitor.slices = new SliceOwner(config, monitor, monitor);
+    monitor.keys = new KeyOwner(config, monitor);
   }
 
-  /** Keeps a partition's events and judges nothing. Call it again as the ledger's time moves on. */
-  public void standBy(int partition, long checkedThrough) {
-    matcher.standBy(partition, checkedThrough);
+  /** As {@link KeyOwner#adopt}, with the time through which the ledger has the partition. */
+  public boolean adopt(int partition, List<byte[]> checkpoints, long storedThrough) {
+    checkedThrough.set(partition, storedThrough);
+    return ownerOf(partition).keys.adopt(partition, checkpoints, situation());
   }
 
-  /** Takes what the ledger has stored of all monitors' findings. It keeps new gaps narrow. */
-  public void stored(OpenSince openSince) {
-    matcher.stored(openSince);
+  /** Makes a monitor put aside what it has not yet taken, up to a time, as if it were overloaded. */
+  public void skip(int monitor, long to) {
+    monitors.get(monitor).keys.skipTo(Slices.of(to));
   }
 
-  /** Takes the ledger's counts, which name the patterns that matched before this engine began. */
-  public void stored(Map<String, RuleCounts> counts) {
-    matcher.stored(counts);
-  }
-
-  /**
-   * Takes the ledger's open gaps of declared losses, so as to close those that others have left.
-   */
-  public void storedOpenLosses(Set<String> ids) {
-    gaps.stored(ids);
-  }
-
-  /** Judges everything in a partition that was settled after the last {@link #standBy} time. */
-  public void act(int partition) {
-    matcher.act(partition);
-  }
-
-  /** While a partition is shed, its events are ignored, and if it acts its key range is a gap. */
-  public void shed(int partition, boolean shed) {
-    matcher.shed(partition, shed);
-  }
-
-  /** The time through which this engine could vouch for a partition that it acts for. */
-  public long progress() {
-    return matcher.progress();
-  }
-
-  /** How many receives have been ingested. */
+  /** How many receives have been linked. */
   public long messages() {
-    return ingestion.messages();
-  }
-
-  /** Whether a held partition can act with no gap: the ledger has what its last holder found. */
-  public boolean ready(int partition) {
-    return matcher.ready(partition);
-  }
-
-  /** Whether this copy of a partition has dropped events for lack of room. */
-  public boolean forgot(int partition) {
-    return matcher.forgot(partition);
+    return monitors.stream().mapToLong(monitor -> monitor.slices.messages()).sum();
   }
 
   /** The bytes that open matches, look-back events and their excerpts take up. */
   public long stateBytes() {
-    return matcher.stateBytes();
+    return monitors.stream().mapToLong(monitor -> monitor.keys.stateBytes()).sum();
   }
 
-  /**
-   * Takes a little of the memory that a burst would need. Its first use costs processor time, so
-   * call this when there is time to spare.
-   */
-  public void reserveMemory() {
-    log.reserve();
+  private Monitor ownerOf(int partition) {
+    return monitors.get(partition % monitors.size());
   }
 
-  public long stepLogBytes() {
-    return log.bytes();
+  private Situation situation() {
+    return new Situation(time, time, roster, rules, checkedThrough, openSince, counts, openLosses, owners);
   }
 
-  /** How long a record stays in the step log at the present rate. */
-  public long stepLogMicros() {
-    return log.retentionMicros();
-  }
+  /** The findings of several turns. */
+  private final class Merged {
+    final List<Report> reports = new ArrayList<>();
+    final Map<String, Gap> gaps = new LinkedHashMap<>();
+    final List<String> cleared = new ArrayList<>();
+    final Map<Integer, Long> through = new HashMap<>();
+    final Map<String, RuleCounts> added = new HashMap<>();
+    OpenSince since = OpenSince.UNKNOWN;
 
-  private void expire() {
-    long before = log.horizon();
-    log.expire(coverage.complete());
-    if (log.horizon() > Math.max(before, coverage.complete())) {
-      // Memory ran out before these records could be judged.
-      coverage.loseLinks(coverage.complete(), log.horizon());
+    void add(Findings findings) {
+      reports.addAll(findings.reports());
+      findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));
+      cleared.addAll(findings.cleared());
+      through.putAll(findings.checkedThrough());
+      findings.counts().forEach((rule, more) -> added.merge(rule, more, RuleCounts::plus));
+      since = since.mergedWith(findings.openSince());
     }
-    if (log.horizon() - purgedAt > Math.max(1_000_000, log.retentionMicros() / 3)) {
-      purgedAt = log.horizon();
-      ingestion.purge();
+
+    Findings all() {
+      if (!hasLedger) {
+        openSince = openSince.mergedWith(since);
+        Set<String> open = new HashSet<>(openLosses);
+        gaps.values().stream().filter(Gap::isOfDeclaredLoss).forEach(gap -> { if (gap.to() == null) { open.add(gap.id()); } else { open.remove(gap.id()); } });
+        openLosses = open;
+      }
+      return new Findings(reports, List.copyOf(gaps.values()), cleared, through, added, since);
     }
   }
 }

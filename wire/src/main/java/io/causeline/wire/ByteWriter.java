@@ -23,6 +23,11 @@ public final class ByteWriter {
     return size;
   }
 
+  /** The array that holds what has been written, until more is. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
   public void clear() {
     size = 0;
   }

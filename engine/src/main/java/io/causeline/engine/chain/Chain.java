@@ -36,6 +36,7 @@ public final class Chain {
   public static final int EVENTS_MAX = 1_000;
 
   private final Graph graph;
+  private final long clock;
   private final Map<String, Placed> events = new HashMap<>();
   private final Set<Link> links = new LinkedHashSet<>();
   private final LongOpenHashSet explained = new LongOpenHashSet();
@@ -44,15 +45,39 @@ public final class Chain {
 
   private record Placed(Event event, long record, int index) {}
 
-  public Chain(Graph graph) {
+  /** {@code clock} is that of the event which the chain is for. */
+  public Chain(Graph graph, long clock) {
     this.graph = graph;
+    this.clock = clock;
+  }
+
+  /** Fetches some events' causes side by side, before any event is built from them. */
+  public static void fetch(Graph graph, long[] events, long clock) {
+    NotYet asked = null;
+    for (long id : events) {
+      try {
+        Vertex event = graph.findForChain(id, clock);
+        if (event != null) {
+          Causes.nearest(graph, event, 2 * EVENTS_MAX);
+        }
+      } catch (NotYet question) {
+        asked = question;
+      }
+    }
+    if (asked != null) {
+      throw asked;
+    }
+  }
+
+  private @Nullable Vertex find(long record) {
+    return graph.findForChain(record, clock);
   }
 
   public boolean isComplete() {
     return complete;
   }
 
-  /** Whether an event that was asked for has gone from the step log and from all excerpts. */
+  /** Whether an event that was asked for is lost, or no longer kept. */
   public boolean lacksEvents() {
     return lacksEvents;
   }
@@ -85,10 +110,10 @@ public final class Chain {
 
   /** Adds a record's own event. Returns null if the record is gone. */
   public @Nullable Event event(long record) {
-    Fact fact = graph.fact(record);
-    require(fact != null);
-    lacksEvents |= fact == null;
-    return fact == null ? null : place(fact, 0, kindOf(fact.vertex()), fact);
+    Vertex found = find(record);
+    require(found != null);
+    lacksEvents |= found == null;
+    return found == null ? null : place(found, 0, kindOf(found), found);
   }
 
   /** Adds an event's causes, nearest first. */
@@ -97,7 +122,7 @@ public final class Chain {
     LongArrayFIFOQueue queue = new LongArrayFIFOQueue();
     queue.enqueue(record);
     while (!queue.isEmpty()) {
-      Vertex at = graph.vertex(queue.dequeueLong());
+      Vertex at = find(queue.dequeueLong());
       if (at == null || !explained.add(at.id)) {
         continue;
       }
@@ -106,7 +131,7 @@ public final class Chain {
         return;
       }
       Event effect = event(at.id);
-      if (at.kind == RecordKind.JOIN) {
+      if (at.kind() == RecordKind.JOIN) {
         addHead(at.previous, effect, queue);
       }
       if (!at.receivesMessage()) {
@@ -127,7 +152,7 @@ public final class Chain {
    * two chains pass through one actor. Call it when both events' causes have been added.
    */
   public void relate(long match, Chain triggersCauses) {
-    Chain own = new Chain(graph);
+    Chain own = new Chain(graph, clock);
     own.addCauses(match);
     Event shown = event(match);
     if (shown != null && !own.complete) {
@@ -159,8 +184,8 @@ public final class Chain {
         Stamp.node(earlier.record()) == Stamp.node(later.record())
             && earlier.record() < later.record()
             && Objects.equals(earlier.event().actor(), later.event().actor());
-    Vertex one = mayPrecede ? graph.vertex(earlier.record()) : null;
-    Vertex other = one == null ? null : graph.vertex(later.record());
+    Vertex one = mayPrecede ? find(earlier.record()) : null;
+    Vertex other = one == null ? null : find(later.record());
     return one != null
         && other != null
         && one.actor == other.actor
@@ -172,18 +197,18 @@ public final class Chain {
   private void addHead(long within, @Nullable Event effect, LongArrayFIFOQueue queue) {
     long record = within;
     while (record != Stamp.NONE) {
-      Vertex at = graph.vertex(record);
+      Vertex at = find(record);
       if (at == null
-          || (at.kind == RecordKind.STEP && graph.role(at).nature() == Role.Nature.OPAQUE)) {
+          || at.type.hidesCauses()) {
         complete = false;
         return;
       }
-      if (at.causesWhatFollows() && isEvent(at)) {
+      if (at.type.causesWhatFollows() && isEvent(at)) {
         link(event(record), effect, Link.Kind.SAME_ACTOR);
         queue.enqueue(record);
         return;
       }
-      record = at.kind == RecordKind.WAIT ? at.previous : at.cause;
+      record = at.kind() == RecordKind.WAIT ? at.previous : at.cause;
     }
   }
 
@@ -191,7 +216,7 @@ public final class Chain {
   public void addPath(LongArrayList path) {
     Event last = path.isEmpty() ? null : event(path.getLong(0));
     for (int at = 1; at < path.size(); at++) {
-      Vertex to = graph.vertex(path.getLong(at));
+      Vertex to = find(path.getLong(at));
       if (to != null && to.receivesMessage() && to.cause == path.getLong(at - 1)) {
         Event send = to.causeIndex == 0 ? event(to.cause) : plainSend(to);
         link(last, send, Link.Kind.SAME_ACTOR);
@@ -204,14 +229,12 @@ public final class Chain {
   }
 
   /** Adds steps of one actor, linked where they are in order. Across nodes that must be sure. */
-  public void addSteps(LongArrayList steps, boolean orderIsSure) {
+  public void addSteps(List<Vertex> steps, boolean orderIsSure) {
     Vertex last = null;
-    for (long step : steps) {
-      Vertex next = graph.vertex(step);
-      Event shown = event(step);
+    for (Vertex next : steps) {
+      Event shown = event(next.id);
       // Two actors may have had the same name.
       if (last != null
-          && next != null
           && last.actor == next.actor
           && (Stamp.node(last.id) == Stamp.node(next.id)
               ? last.id < next.id
@@ -230,8 +253,8 @@ public final class Chain {
 
   /** The sender's record says who and when. Only the receive says what. */
   private @Nullable Event plainSend(Vertex receive) {
-    Fact sender = graph.fact(receive.cause);
-    Fact message = graph.fact(receive.id);
+    Vertex sender = find(receive.cause);
+    Vertex message = find(receive.id);
     require(sender != null && message != null);
     lacksEvents |= sender == null || message == null;
     return sender == null || message == null
@@ -239,57 +262,55 @@ public final class Chain {
         : place(sender, receive.causeIndex, Event.Kind.SEND, message);
   }
 
-  private Event place(Fact on, int index, Event.Kind kind, Fact message) {
-    Vertex record = on.vertex();
+  private Event place(Vertex record, int index, Event.Kind kind, Vertex message) {
     String id =
         Stamp.node(record.id) + "-" + Stamp.seq(record.id) + (index == 0 ? "" : "." + index);
     return events
         .computeIfAbsent(
-            id, unused -> new Placed(describe(id, on, kind, message), record.id, index))
+            id, unused -> new Placed(describe(id, record, kind, message), record.id, index))
         .event();
   }
 
-  private Event describe(String id, Fact on, Event.Kind kind, Fact message) {
-    Vertex record = on.vertex();
-    Role role = graph.role(record);
-    Shape shape = graph.shape(message.vertex());
-    NodeLog node = graph.log().find(Stamp.node(record.id));
+  private Event describe(String id, Vertex record, Event.Kind kind, Vertex message) {
+    Role role = record.type.role;
+    Shape shape = message.type.shape;
     boolean thread = role.nature() == Role.Nature.THREAD;
     Map<String, Object> fields = new LinkedHashMap<>();
-    for (int field = 0; field < message.values().length; field++) {
-      Object value = message.values()[field];
+    @Nullable Object[] values = message.values();
+    for (int field = 0; field + 1 < values.length; field++) {
+      Object value = values[field + 1];
       if (value != null && value != Values.UNREADABLE) {
-        fields.put(shape.fields().get(field), value);
+        fields.put(message.type.fields().get(field), value);
       }
     }
     String name =
-        message.vertex().shape != 0
+        shape != null
             ? shape.name()
-            : kind == Event.Kind.SEND && message.vertex().kind == RecordKind.START
+            : kind == Event.Kind.SEND && message.kind() == RecordKind.START
                 ? "(spawn)"
                 : null;
     return new Event(
         id,
         kind,
-        node == null ? "node-" + Stamp.node(record.id) : node.name,
+        graph.roster.nameOf(record.node()),
         thread
             ? null
-            : role.kind() + "/" + (on.actorId() == Values.UNREADABLE ? "?" : on.actorId()),
+            : role.kind() + "/" + (record.actorId() == Values.UNREADABLE ? "?" : record.actorId()),
         thread ? null : role.className(),
-        thread ? String.valueOf(on.actorId()) : null,
+        thread ? String.valueOf(record.actorId()) : null,
         thread ? null : record.step,
-        record.onStrand && record.kind != RecordKind.ROOT && record.kind != RecordKind.DEAD_LETTER,
+        record.onStrand && record.kind() != RecordKind.ROOT && record.kind() != RecordKind.DEAD_LETTER,
         name,
         fields,
         Times.instant(record.clock));
   }
 
   private static boolean isEvent(Vertex record) {
-    return record.kind != RecordKind.ASIDE || record.receivesMessage();
+    return record.kind() != RecordKind.ASIDE || record.receivesMessage();
   }
 
   private static Event.Kind kindOf(Vertex record) {
-    EventKind kind = record.kind.event();
+    EventKind kind = record.kind().event();
     return kind == null ? Event.Kind.RECEIVE : Event.Kind.valueOf(kind.name());
   }
 }

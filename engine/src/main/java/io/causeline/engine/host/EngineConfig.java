@@ -20,6 +20,9 @@ public final class EngineConfig {
   /** How many slices a key owner asks for ahead of the one that it needs. */
   public int slicesAhead = 20;
 
+  /** False where time is simulated, since its leaps would read as overload. */
+  public boolean skipsWhenLate;
+
   public StateMemory stateMemory = LongBuffer::allocate;
 
   /** How many tasks each half of the engine may give {@link #executor} at once. */

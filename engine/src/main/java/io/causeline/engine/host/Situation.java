@@ -12,6 +12,7 @@ import java.util.Map;
  *
  * @param rosterTime every node that joined, and every rule that changed, by this time is here
  * @param checkedThrough by partition, as the ledger has it
+ * @param openLosses the ids of the gaps of declared losses that the ledger has as open
  * @param counts by rule name, as the ledger has them
  */
 public record Situation(
@@ -22,4 +23,5 @@ public record Situation(
     List<Long> checkedThrough,
     OpenSince openSince,
     Map<String, RuleCounts> counts,
+    Set<String> openLosses,
     Owners owners) {}

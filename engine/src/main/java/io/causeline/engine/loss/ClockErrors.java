@@ -25,6 +25,19 @@ public final class ClockErrors {
     }
   }
 
+  void write(ByteWriter out) {
+    out.varint(times.size());
+    for (int at = 0; at < times.size(); at++) {
+      out.varint(times.getLong(at)).varint(errors.getLong(at));
+    }
+  }
+
+  void read(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      add(in.varint(), in.varint());
+    }
+  }
+
   /** How far apart the clocks of two simultaneous events since {@code time} can be. */
   public long skewSince(long time) {
     int at = times.size() - 1;

@@ -1,149 +1,214 @@
-package io.causeline.engine.loss;
-
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.HashMap;
-import java.util.Map;
-
-/** What the engine has seen of the run, and so what its silence about an event is worth. */
+/** The losses that one partition has met. Each is widened by the clocks' error. */
 public final class Coverage {
   public final ClockErrors clocks = new ClockErrors();
-  public final NodeGaps nodeGaps = new NodeGaps();
-  public final IdChanges idChanges = new IdChanges();
-
-  /** By kind, when an actor took a step that no step window can tell from its own actor's. */
-  private final Map<String, Intervals> stepsWithoutId = new HashMap<>();
 
   /** Where an event that a rule names may be missing. */
-  final Intervals lostEvents = new Intervals();
+  private final Intervals lostEvents = new Intervals();
 
-  private final Intervals lostLinks = new Intervals();
-  private final Intervals closeHandOffs = new Intervals();
+  private final Intervals lostSteps = new Intervals();
+  private final Intervals unknownCauses = new Intervals();
   private final Intervals abandonedEntities = new Intervals();
+  private final Intervals entitiesWithoutId = new Intervals();
 
-  /** The unread times of nodes that are no longer waited for. They may still arrive. */
-  Intervals silences = new Intervals();
+  /** The slices that this partition did not take, and of which it knows nothing at all. */
+  private final Intervals skipped = new Intervals();
 
-  long complete;
-  long frontier;
+  /** Events that this partition had, and dropped for lack of room. */
+  private final Intervals forgotten = new Intervals();
+
+  private final Map<String, Intervals> forgottenBySlot = new TreeMap<>();
+  private final Map<String, Intervals> stepsWithoutIdByKind = new TreeMap<>();
+  private final Map<String, UnreadableKeys> unreadableBySlot = new TreeMap<>();
+
+  /** The first and last time at which entities started or stopped, by the form of their ids. */
+  private final Map<Long, long[]> idSchemes = new TreeMap<>();
+
+  /** By version, the latest time at which an event may have been read under that plan. */
+  private final NavigableMap<Integer, Long> planUsedThrough = new TreeMap<>();
+
+  private long earliestNewLoss = Long.MAX_VALUE;
   private long latestLossStart;
-  private LongArrayList newLosses = new LongArrayList();
 
-  /**
-   * Everything that can have come before an event of this time has been read, or is known as a
-   * loss. Across a close hand-off, that includes events whose clock is a little later.
-   */
-  public long complete() {
-    return complete;
-  }
-
-  /** Events up to this time are judged. It passes {@link #complete} when a node lags. */
-  public long frontier() {
-    return frontier;
-  }
-
-  public Doubt events(long from, long to) {
-    if (lostEvents.overlaps(from, to) || silences.overlaps(from, to)) {
-      return Doubt.LOST;
+  /** Takes what a slice's outline says. */
+  public void add(Remark remark) {
+    long from = remark.from();
+    long to = remark.to();
+    switch (remark.kind()) {
+      case MISSING_PIECES, LOST_EVENTS, UNMONITORED_PEER -> addLoss(lostEvents, from, to);
+      case LOST_STEPS -> addLoss(lostSteps, from, to);
+      case UNKNOWN_CAUSE -> widen(unknownCauses, from, to);
+      case HIDDEN_HAND_OFF -> widen(remark.node() == 0 ? entitiesWithoutId : abandonedEntities, from, to);
+      case STEPS_WITHOUT_ID -> addLoss(of(stepsWithoutIdByKind, remark.subject()), from, to);
+      case ID_SCHEME -> {
+        long[] span = idSchemes.computeIfAbsent(remark.number(), unused -> new long[] {from, to});
+        span[0] = Math.min(span[0], from);
+        span[1] = Math.max(span[1], to);
+      }
+      case PLAN_USED -> planUsedThrough.merge((int) remark.number(), to, Math::max);
+      case UNREADABLE_KEY -> {
+        long skew = clocks.skewSince(from);
+        unreadableBySlot
+            .computeIfAbsent(remark.subject(), unused -> new UnreadableKeys())
+            .add(remark.key(), Math.max(0, from - skew), to + skew);
+        noteNewLoss(from);
+      }
+      case UNREADABLE_VALUE, MATCHED -> {}
     }
-    return to > complete ? Doubt.PENDING : Doubt.NONE;
   }
 
-  public Doubt links(long from, long to) {
-    return lostLinks.overlaps(from, to) ? Doubt.LOST : events(from, to);
+  public void skip(long from, long to) {
+    addLoss(skipped, from, to);
   }
 
-  /**
-   * Whether an entity may have moved on in this time with no record of its stop, or under another
-   * id.
-   */
-  public boolean hidesHandOff(long from, long to) {
-    return abandonedEntities.overlaps(from, to - 1) || idsHideHandOff(from, to);
+  public void forget(long from, long to) {
+    addLoss(forgotten, from, to);
   }
 
+  public void forget(String slot, long from, long to) {
+    addLoss(of(forgottenBySlot, slot), from, to);
+  }
+
+  /** Why an event of a slot could lie in this time unseen, or null if none can. */
+  public @Nullable Doubt unseen(
+      Check check, Slot slot, long from, long to, Supplier<@Nullable List<@Nullable Object>> key) {
+    if (from <= blindThrough(check.installed.since())) {
+      return Doubt.BEFORE_RULE;
+    } else if (lostEvents.overlaps(from, to)) {
+      return Doubt.LOSS;
+    }
+    UnreadableKeys unreadable = unreadableBySlot.isEmpty() ? null : unreadableBySlot.get(slot.name);
+    if (unreadable != null && unreadable.mayMatch(from, to, key)) {
+      return Doubt.UNREADABLE;
+    }
+    boolean dropped =
+        skipped.overlaps(from, to)
+            || forgotten.overlaps(from, to)
+            || overlaps(forgottenBySlot, slot.name, from, to);
+    return dropped ? Doubt.FORGOTTEN : null;
+  }
+
+  /** The last time at which some node ran a plan from before this version. */
+  private long blindThrough(int since) {
+    if (planUsedThrough.isEmpty() || planUsedThrough.firstKey() >= since) {
+      return Long.MIN_VALUE;
+    }
+    return Collections.max(planUsedThrough.headMap(since).values());
+  }
+
+  public boolean wasSkipped(long from, long to) {
+    return skipped.overlaps(from, to);
+  }
+
+  /** Whether a record of any kind may be missing. */
+  public boolean lacksRecords(long from, long to) {
+    return lostEvents.overlaps(from, to) || lostSteps.overlaps(from, to) || skipped.overlaps(from, to);
+  }
+
+  /** Whether a path in this time may have a link that was not seen. */
+  public boolean lacksLinks(long from, long to) {
+    return lacksRecords(from, to)
+        || unknownCauses.overlaps(from, to)
+        || abandonedEntities.overlaps(from, to - 1)
+        || idsHideHandOff(from, to);
+  }
+
+  /** Whether an entity may have moved in this time with no id, or under another form of it. */
   public boolean idsHideHandOff(long from, long to) {
     long skew = clocks.skewSince(Math.min(from, to));
-    return from - skew <= to && idChanges.hideHandOff(from - skew, to + skew);
+    return entitiesWithoutId.overlaps(from - skew, to + skew)
+        || (idSchemes.size() > 1
+            && idSchemes.values().stream()
+                    .filter(span -> span[0] <= to + skew && span[1] >= from - skew)
+                    .count()
+                > 1);
   }
 
-  public void noteStepsWithoutId(String kind, long from, long to) {
-    add(stepsWithoutId.computeIfAbsent(kind, unused -> new Intervals()), from, to);
+  /** Why the steps of some actor of a kind cannot be counted in this time, or null if they can. */
+  public @Nullable Doubt uncountable(String kind, long from, long to) {
+    return lacksStepIds(kind, from, to) ? Doubt.ID : lacksRecords(from, to) ? Doubt.LOSS : null;
   }
 
-  public boolean hasStepsWithoutId(String kind, long from, long to) {
-    Intervals steps = stepsWithoutId.isEmpty() ? null : stepsWithoutId.get(kind);
-    return steps != null && steps.overlaps(from, to);
+  /** Whether an actor of a kind took a step in this time that no window can tell for its own. */
+  public boolean lacksStepIds(String kind, long from, long to) {
+    return overlaps(stepsWithoutIdByKind, kind, from, to);
   }
 
-  public void noteCloseHandOff(long clock) {
-    closeHandOffs.add(clock, clock);
+  /** The start of the earliest loss since the last call, which open matches must be held against. */
+  public long takeEarliestNewLoss() {
+    long earliest = earliestNewLoss;
+    earliestNewLoss = Long.MAX_VALUE;
+    return earliest;
   }
 
-  /**
-   * Whether a path between two clocks could run through a hand-off within the clocks' error. No
-   * message carries the clock across one, so along such a path it can even fall.
-   */
-  public boolean mayCrossCloseHandOff(long from, long to) {
-    long skew = clocks.skewSince(Math.min(from, to));
-    return from - skew <= to && closeHandOffs.overlaps(from - skew, to + skew);
-  }
-
-  /** How far the clock can fall along a path through this time: 0 unless a hand-off was close. */
-  public long fall(long clock, long skew) {
-    return closeHandOffs.overlaps(clock - skew, clock + skew) ? skew : 0;
-  }
-
-  public boolean awaitsSilentNode(long from, long to) {
-    return silences.overlaps(from, to);
-  }
-
-  /** The doubt that a search or a record which came to nothing leaves about this time. */
-  public Doubt unknownAt(long clock) {
-    return clock > complete ? Doubt.PENDING : Doubt.LOST;
-  }
-
-  public Intervals lostEvents() {
-    return lostEvents;
-  }
-
-  public void loseEvents(long from, long to) {
-    add(lostEvents, from, to);
-  }
-
-  public void loseLinks(long from, long to) {
-    add(lostLinks, from, to);
-  }
-
-  public void abandonEntities(long clock) {
-    abandonedEntities.add(clock, clock);
-  }
-
-  /** Adds a loss. Matches that were open and clean before it must then be judged again. */
-  public void add(Intervals losses, long from, long to) {
-    if (addWidened(losses, from, to)) {
-      noteNewLoss(from);
-    }
-  }
-
-  /** What was lost may hold a close hand-off, which would order it against the times around it. */
-  boolean addWidened(Intervals losses, long from, long to) {
-    long skew = clocks.skewSince(from);
-    return losses.add(Math.max(0, from - skew), Math.min(to, Long.MAX_VALUE - skew) + skew);
-  }
-
-  public void noteNewLoss(long from) {
-    newLosses.add(from);
-    latestLossStart = Math.max(latestLossStart, from);
-  }
-
-  /** It may lie ahead of the frontier. */
+  /** It may lie ahead of what has been judged. */
   public long latestLossStart() {
     return latestLossStart;
   }
 
-  /** The starts of the losses that are new since the last call. */
-  public LongArrayList takeNewLosses() {
-    LongArrayList starts = newLosses;
-    newLosses = new LongArrayList();
-    return starts;
+  private void addLoss(Intervals losses, long from, long to) {
+    if (widen(losses, from, to)) {
+      noteNewLoss(from);
+    }
+  }
+
+  private boolean widen(Intervals losses, long from, long to) {
+    long skew = clocks.skewSince(from);
+    return losses.add(Math.max(0, from - skew), Math.min(to, Long.MAX_VALUE - skew) + skew);
+  }
+
+  private void noteNewLoss(long from) {
+    earliestNewLoss = Math.min(earliestNewLoss, from);
+    latestLossStart = Math.max(latestLossStart, from);
+  }
+
+  private static Intervals of(Map<String, Intervals> losses, String name) {
+    return losses.computeIfAbsent(name, unused -> new Intervals());
+  }
+
+  private static boolean overlaps(Map<String, Intervals> losses, String name, long from, long to) {
+    Intervals own = losses.isEmpty() ? null : losses.get(name);
+    return own != null && own.overlaps(from, to);
+  }
+
+  private List<Intervals> fleetWide() {
+    return List.of(
+        lostEvents, lostSteps, unknownCauses, abandonedEntities, entitiesWithoutId, skipped, forgotten);
+  }
+
+  public void write(ByteWriter out) {
+    clocks.write(out.varint(latestLossStart));
+    fleetWide().forEach(losses -> losses.write(out));
+    for (Map<String, Intervals> named : List.of(forgottenBySlot, stepsWithoutIdByKind)) {
+      out.varint(named.size());
+      named.forEach((name, losses) -> losses.write(out.text(name)));
+    }
+    out.varint(unreadableBySlot.size());
+    unreadableBySlot.forEach((slot, keys) -> keys.write(out.text(slot)));
+    out.varint(idSchemes.size());
+    idSchemes.forEach((scheme, span) -> out.int64(scheme).varint(span[0]).varint(span[1]));
+    out.varint(planUsedThrough.size());
+    planUsedThrough.forEach((version, through) -> out.varint(version).varint(through));
+  }
+
+  public static Coverage read(ByteReader in) {
+    Coverage coverage = new Coverage();
+    coverage.latestLossStart = in.varint();
+    coverage.clocks.read(in);
+    coverage.fleetWide().forEach(losses -> losses.read(in));
+    for (var named : List.of(coverage.forgottenBySlot, coverage.stepsWithoutIdByKind)) {
+      for (int left = in.count(); left > 0; left--) {
+        of(named, in.text()).read(in);
+      }
+    }
+    for (int left = in.count(); left > 0; left--) {
+      coverage.unreadableBySlot.computeIfAbsent(in.text(), unused -> new UnreadableKeys()).read(in);
+    }
+    for (int left = in.count(); left > 0; left--) {
+      coverage.idSchemes.put(in.int64(), new long[] {in.varint(), in.varint()});
+    }
+    for (int left = in.count(); left > 0; left--) {
+      coverage.planUsedThrough.put(in.count(), in.varint());
+    }
+    return coverage;
   }
 }

@@ -1,14 +1,25 @@
-package io.causeline.engine.loss;
-
-/** Why something is not known, from least to most final. */
+/** Why something is not known. A gap gives the text as its reason. */
 public enum Doubt {
-  NONE,
-  /** A node's records are a little late. Waiting will tell. */
-  PENDING,
-  /** It must be flagged. */
-  LOST;
+  LOSS("records that could change the verdict are missing"),
+  BEFORE_RULE("the window reaches back to before the rule was installed or switched on"),
+  UNREADABLE("an event that could change the verdict has an unreadable field or id"),
+  FORGOTTEN("events that could change the verdict were put aside, or not kept by any monitor"),
+  ORDER("the order of two events could not be found"),
+  SEARCH("the search for the order of two events ran over its budget"),
+  EXPIRED("the path between two events, if there is one, is older than what is kept"),
+  HAND_OFF("an entity moved within the clocks' error, or lived twice at once"),
+  ID("an actor's id has expired, is absent, or is hashed in two ways"),
+  EVIDENCE("the events that would show a violation are no longer kept"),
+  CLOCK("an event lies within the clocks' error of a deadline"),
+  VALUE("a value or condition could not be evaluated"),
+  HISTORY("the trigger lies outside its key's known history"),
+  BUDGET("the rule is over its budget"),
+  FLOOD("the rule is broken too often for every violation to be reported"),
+  REMOVED("the rule was changed, removed or switched off while the match was open");
 
-  public Doubt or(Doubt other) {
-    return compareTo(other) >= 0 ? this : other;
+  public final String text;
+
+  Doubt(String text) {
+    this.text = text;
   }
 }

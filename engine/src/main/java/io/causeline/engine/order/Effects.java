@@ -1,99 +1,56 @@
-package io.causeline.engine.order;
-
-import io.causeline.engine.log.Graph;
-import io.causeline.engine.log.Vertex;
-import io.causeline.wire.Stamp;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.function.Predicate;
-
-/** Follows what a record set off: its receives, what their steps sent, and so on, nearest first. */
+/** Follows what a record set off: its receives, what their steps sent, and so on. */
 public final class Effects {
-  private final Graph graph;
-  private final LongArrayList reached = new LongArrayList();
-  private final IntArrayList parents = new IntArrayList();
-  private final Vertex record = new Vertex();
-  private final Vertex effect = new Vertex();
-  private boolean cutShort;
+  /** A loop of timers goes through a slice a round, and need not end. */
+  private static final int ROUNDS_MAX = 150;
 
-  public Effects(Graph graph) {
-    this.graph = graph;
-  }
+  private record Key(long first, Walk walk, long until) {}
 
-  /**
-   * A record and its first effects. These are its footholds: whatever later comes from one of their
-   * actors is after it, however long ago it was.
-   */
-  public LongArrayList first(long id, int limit) {
-    walk(id, limit, 0, unused -> false);
-    return reached;
-  }
+  private static final class Growth {
+    final Cone cone;
+    int checks;
 
-  /**
-   * The path to the nearest effect that is a goal; empty if none is among the first few. A step's
-   * persistence callback is sought among {@code lookAhead} later records of its actor. With 0,
-   * neither that nor a receive that came after its send's excerpt is sought.
-   */
-  public LongArrayList pathTo(long id, int limit, int lookAhead, Predicate<Vertex> goal) {
-    LongArrayList path = new LongArrayList();
-    for (int at = walk(id, limit, lookAhead, goal); at >= 0; at = parents.getInt(at)) {
-      path.add(reached.getLong(at));
+    Growth(Cone cone) {
+      this.cone = cone;
     }
+  }
+
+  /**
+   * The way to an effect.
+   *
+   * @param path empty if none was found
+   * @param cutShort there may be one all the same
+   */
+  public record Way(LongArrayList path, boolean cutShort) {}
+
+  private Effects() {}
+
+  /** A record and its first effects. Whatever later comes from one of their actors is after it. */
+  public static List<Vertex> first(Graph graph, Vertex record, int limit) {
+    Cone cone = grow(graph, record, Walk.CAUSES, graph.moment.frontier(), Integer.MAX_VALUE, grown -> grown.reached.size() >= limit);
+    return cone.reached.inOrder.stream().limit(limit).map(visit -> visit.record).toList();
+  }
+
+  /** The path to the nearest effect that is a goal, among the first few. */
+  public static Way wayTo(Graph graph, Vertex record, long until, int limit, Predicate<Vertex> goal) {
+    Function<Cone, Optional<Reached.Visit>> found =
+        cone -> cone.reached.inOrder.stream().filter(visit -> goal.test(visit.record)).findFirst();
+    Cone cone = grow(graph, record, Walk.CAUSES, until, 2, grown -> grown.reached.size() >= limit || found.apply(grown).isPresent());
+    LongArrayList path = found.apply(cone).map(Reached.Visit::trace).orElseGet(LongArrayList::new);
     LongArrays.reverse(path.elements(), 0, path.size());
-    return path;
+    return new Way(path, path.isEmpty() && (cone.partial || cone.front() != Long.MAX_VALUE));
   }
 
-  /** After a walk that found no goal: whether it stopped at its limit. */
-  public boolean wasCutShort() {
-    return cutShort;
+  /** The steps that an actor took from one of its records on, in that incarnation. */
+  public static List<Vertex> stepsFrom(Graph graph, Vertex first, long until, int limit) {
+    Function<Cone, List<Vertex>> steps =
+        cone -> cone.reached.inOrder.stream().map(visit -> visit.record).filter(record -> record.kind() == RecordKind.STEP).limit(limit).toList();
+    return steps.apply(grow(graph, first, Walk.OWN, until, Integer.MAX_VALUE, grown -> steps.apply(grown).size() >= limit));
   }
 
-  private int walk(long id, int limit, int lookAhead, Predicate<Vertex> goal) {
-    reached.clear();
-    parents.clear();
-    add(id, -1);
-    for (int at = 0; at < reached.size() && graph.load(reached.getLong(at), record); at++) {
-      if (goal.test(record)) {
-        return at;
-      }
-      for (long child = record.firstChild;
-          reached.size() < limit && graph.loadChild(record, child, effect);
-          child = effect.nextSibling) {
-        add(child, at);
-      }
-      if (reached.size() < limit
-          && graph.load(record.next, effect)
-          && (effect.causeIndex == Stamp.OWN || effect.onStrand || effect.readsResult())) {
-        add(effect.id, at);
-      }
-      if (lookAhead > 0 && reached.size() < limit) {
-        addCallbacks(at, lookAhead);
-        if (record.kept) {
-          addLateChildren(at);
-        }
-      }
-    }
-    cutShort = reached.size() >= limit;
-    return -1;
-  }
-
-  private void addCallbacks(int parent, int lookAhead) {
-    long later = record.next;
-    for (int left = lookAhead; left > 0 && graph.load(later, effect); left--) {
-      if (later != record.next && effect.causeIndex == Stamp.OWN && effect.cause == record.id) {
-        add(later, parent);
-      }
-      later = effect.next;
-    }
-  }
-
-  private void addLateChildren(int parent) {
-    graph.lateChildren(record.id).forEach((long child) -> add(child, parent));
-  }
-
-  private void add(long id, int parent) {
-    reached.add(id);
-    parents.add(parent);
+  private static Cone grow(Graph graph, Vertex first, Walk walk, long until, long span, Predicate<Cone> enough) {
+    long end = Math.min(until, graph.moment.frontier());
+    Growth growth = graph.resume(new Key(first.id, walk, end), () -> new Growth(new Cone(graph, first, walk, end, span, any -> true)));
+    growth.cone.growUntil(() -> enough.test(growth.cone) || growth.checks++ > ROUNDS_MAX);
+    return growth.cone;
   }
 }

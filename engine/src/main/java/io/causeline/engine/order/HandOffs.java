@@ -1,134 +1,151 @@
-package io.causeline.engine.order;
-
-import io.causeline.engine.log.ActorIndex;
-import io.causeline.engine.log.Graph;
-import io.causeline.engine.log.Incarnations;
-import io.causeline.engine.log.NodeLog;
-import io.causeline.engine.log.Vertex;
-import io.causeline.engine.loss.Coverage;
-import io.causeline.wire.RecordKind;
-import io.causeline.wire.Stamp;
-import java.util.List;
-
 /** Orders an entity's incarnations: one precedes another only if it surely ended first. */
 public final class HandOffs {
-  private final Graph graph;
-  private final ActorIndex index;
-  private final Coverage coverage;
+  /** The starts and stops of some entities in one stretch of time. */
+  private record Asked(long from, long to, Lookup lookup) {}
 
-  public HandOffs(Graph graph, ActorIndex index, Coverage coverage) {
+  private record Overlap(long actor) {}
+
+  private final Graph graph;
+  private final Long2ObjectMap<List<Asked>> byActor = new Long2ObjectOpenHashMap<>(0);
+
+  HandOffs(Graph graph) {
     this.graph = graph;
-    this.index = index;
-    this.coverage = coverage;
+  }
+
+  /** Asks at once about all these entities. Returns whether everything about them is here. */
+  boolean want(LongArrayList actors, long from, long to) {
+    LongSet unasked = new LongLinkedOpenHashSet();
+    actors.forEach((long actor) -> { if (asked(actor, from, to) == null) { unasked.add(actor); } });
+    if (!unasked.isEmpty()) {
+      var question = new Question(Question.Kind.INCARNATIONS, Walk.OWN, new long[0], unasked.toLongArray(), from, to, 0);
+      Asked asked = new Asked(from, to, graph.ask(question, graph.firstReaching(from), Slices.of(to)));
+      unasked.forEach((long actor) -> byActor.computeIfAbsent(actor, unused -> new ArrayList<>()).add(asked));
+    }
+    return actors.longStream().allMatch(actor -> isHere(actor, from, to));
+  }
+
+  boolean isHere(long actor, long from, long to) {
+    Asked asked = asked(actor, from, to);
+    return asked != null && asked.lookup.done;
+  }
+
+  private @Nullable Asked asked(long actor, long from, long to) {
+    for (Asked asked : byActor.getOrDefault(actor, List.of())) {
+      if (asked.from <= from && asked.to >= to) {
+        return asked;
+      }
+    }
+    return null;
+  }
+
+  /** An entity's starts and stops around this time, by clock. Null if some may be missing. */
+  private @Nullable List<Vertex> edges(long actor, long from, long to) {
+    Reply reply = reply(actor, from, to);
+    return reply.partial ? null : of(actor, reply);
+  }
+
+  private Reply reply(long actor, long from, long to) {
+    want(LongArrayList.of(actor), from, to);
+    return Objects.requireNonNull(asked(actor, from, to)).lookup.await();
+  }
+
+  private static List<Vertex> of(long actor, Reply reply) {
+    return reply.records.stream().filter(edge -> edge.actor == actor).sorted(Vertex.BY_CLOCK).toList();
   }
 
   /**
    * For a stop, the start that follows it; for a start, the stop before it. The result is {@link
-   * Stamp#NONE} if the log has none, and {@link Stamp#UNKNOWN} if their order is in doubt.
-   *
-   * @param since incarnations on a node that had ended by this time are of no concern
+   * Stamp#NONE} if there is none in this time, and {@link Stamp#UNKNOWN} if that is in doubt.
    */
-  public long across(Vertex edge, long since) {
-    Incarnations incarnations = index.incarnations(index.stripe(edge.actor));
-    if (!graph.isEntity(edge) || incarnations.livedOnce(edge.actor)) {
-      return Stamp.NONE;
-    }
-    List<Vertex> known = incarnations.of(edge.actor);
-    known.removeIf(other -> hadEnded(other, since));
-    boolean forward = edge.kind == RecordKind.STOP;
+  long across(Vertex edge, long from, long to) {
+    Reply reply = reply(edge.actor, from, to);
+    List<Vertex> known = of(edge.actor, reply);
+    long skew = graph.skewSince(from);
+    known = known.stream().filter(other -> graph.roster.endedAt(other.node()) >= from - skew).toList();
+    boolean forward = edge.kind() == RecordKind.STOP;
     Vertex nearest = null;
     for (Vertex other : known) {
       if (other.id == edge.id) {
         continue;
       }
-      if (Incarnations.clocksMislead(other, edge, skew(other, edge))) {
+      if (clocksMislead(other, edge, skew)) {
         return Stamp.UNKNOWN;
       }
-      boolean later = other.clock != edge.clock ? other.clock > edge.clock : other.id > edge.id;
+      boolean later = Vertex.BY_CLOCK.compare(other, edge) > 0;
       if (forward ? later && nearest == null : !later) {
         nearest = other;
       }
     }
-    if (overlap(known)) {
+    if (overlap(known) || (nearest == null ? reply.partial : nearest.kind() == edge.kind())) {
       return Stamp.UNKNOWN;
     }
-    return nearest == null ? Stamp.NONE : nearest.kind != edge.kind ? nearest.id : Stamp.UNKNOWN;
+    return nearest == null ? Stamp.NONE : nearest.id;
   }
 
-  private boolean hadEnded(Vertex edge, long by) {
-    NodeLog node = graph.log().find(Stamp.node(edge.id));
-    return node != null
-        && Math.max(node.endedAt, node.latestClock) < by - coverage.clocks.skewSince(edge.clock);
-  }
-
-  /** Whether a record's actor moved, about these times, faster than the clocks can order. */
-  public boolean movedUnordered(long record, long from, long to) {
-    Vertex on = graph.vertex(record);
-    long skew = coverage.clocks.skewSince(from);
-    return on != null
-        && edges(on.actor).stream()
-            .filter(edge -> edge.kind == RecordKind.STOP)
-            .filter(stop -> stop.clock >= from - skew && stop.clock - skew <= to)
-            .anyMatch(stop -> across(stop, 0) == Stamp.UNKNOWN);
-  }
-
-  /** The known starts and stops of an entity that has lived more than once. */
-  public List<Vertex> edges(long entity) {
-    Incarnations incarnations = index.incarnations(index.stripe(entity));
-    return incarnations.livedOnce(entity) ? List.of() : incarnations.of(entity);
+  /** Whether an entity may have moved, about this time, faster than the clocks can order. */
+  boolean mayHaveMovedUnordered(long actor, long from, long to) {
+    List<Vertex> known = edges(actor, from, to);
+    return known == null
+        || known.stream().anyMatch(edge -> edge.kind() == RecordKind.STOP && across(edge, from, to) == Stamp.UNKNOWN);
   }
 
   /** Whether one record of an actor is, or comes before, another in the actor's own order. */
   public Answer inOrder(Vertex earlier, Vertex later) {
-    if (Stamp.node(earlier.id) == Stamp.node(later.id)) {
+    if (earlier.node() == later.node()) {
       return Answer.of(earlier.id <= later.id);
     }
-    long skew = skew(earlier, later);
+    long skew = graph.skewSince(Math.min(earlier.clock, later.clock));
     if (earlier.clock > later.clock + skew) {
       return Answer.NO;
     }
-    Incarnations incarnations = index.incarnations(index.stripe(earlier.actor));
-    NodeLog node = graph.log().find(Stamp.node(earlier.id));
-    long ended = node == null ? Long.MAX_VALUE : node.endedAt;
+    long ended = graph.roster.endedAt(earlier.node());
     long began = 0;
-    List<Vertex> known = incarnations.of(earlier.actor);
+    List<Vertex> known = of(earlier.actor, reply(earlier.actor, earlier.clock - skew, later.clock + skew));
+    boolean endSeen = false;
     for (Vertex edge : known) {
-      if (edge.kind == RecordKind.STOP && isAtOrAfter(edge, earlier)) {
+      if (edge.kind() == RecordKind.STOP && isAtOrAfter(edge, earlier)) {
         ended = Math.min(ended, edge.clock);
-      } else if (edge.kind == RecordKind.START && isAtOrAfter(later, edge)) {
+      } else if (edge.kind() == RecordKind.START && isAtOrAfter(later, edge)) {
         began = edge.clock;
       }
+      endSeen |= isAtOrAfter(edge, earlier) && edge.id != earlier.id;
     }
     if (ended < began - skew) {
       return Answer.YES;
     }
-    // The hand-off has expired, and while it was in the log no two incarnations overlapped.
-    boolean endExpired =
-        earlier.clock <= graph.log().horizon()
-            && !overlap(known)
-            && !incarnations.everOverlapped(earlier.actor)
-            && known.stream()
-                .noneMatch(edge -> isAtOrAfter(edge, earlier) && edge.id != earlier.id);
-    return endExpired && earlier.clock < (began != 0 ? began : later.clock) - skew
+    // The hand-off may have expired. Then it counts unless two incarnations ever overlapped.
+    boolean expired = earlier.clock <= graph.moment.horizon() && !endSeen && !overlap(known);
+    return expired && earlier.clock < (began != 0 ? began : later.clock) - skew && !mayHaveOverlapped(earlier, later)
         ? Answer.YES
         : Answer.UNKNOWN;
   }
 
+  private boolean mayHaveOverlapped(Vertex earlier, Vertex later) {
+    var question = new Question(Question.Kind.OVERLAP, Walk.OWN, new long[0], new long[] {earlier.actor}, 0, graph.moment.frontier(), 0);
+    return graph.resume(new Overlap(later.actor), () -> graph.ask(question)).await().partial;
+  }
+
+  /**
+   * Whether the clocks of two starts or stops may not show their order. Even on one node they can
+   * fall, since a stamp may have pushed the earlier incarnation's clock ahead.
+   */
+  private static boolean clocksMislead(Vertex one, Vertex other, long skew) {
+    if (one.node() != other.node()) {
+      return Math.abs(one.clock - other.clock) <= skew;
+    }
+    return one.id < other.id ? one.clock > other.clock : one.clock < other.clock;
+  }
+
   private static boolean isAtOrAfter(Vertex one, Vertex other) {
-    return Stamp.node(one.id) == Stamp.node(other.id) && one.id >= other.id;
+    return one.node() == other.node() && one.id >= other.id;
   }
 
   private static boolean overlap(List<Vertex> known) {
     for (int at = 1; at < known.size(); at++) {
-      if (known.get(at).kind == RecordKind.STOP
-          && Stamp.node(known.get(at).id) != Stamp.node(known.get(at - 1).id)) {
+      if (known.get(at).kind() == RecordKind.STOP && known.get(at).node() != known.get(at - 1).node()) {
         return true;
       }
     }
     return false;
-  }
-
-  private long skew(Vertex one, Vertex other) {
-    return coverage.clocks.skewSince(Math.min(one.clock, other.clock));
   }
 }

@@ -1,101 +1,71 @@
-package io.causeline.engine.order;
-
-import io.causeline.engine.log.Graph;
-import io.causeline.engine.log.Vertex;
-import io.causeline.wire.Role;
-import io.causeline.wire.Stamp;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-
 /** Says whether a path under a {@code through} may pass a record. */
 final class Passage {
   private static final int STRAND_RECORDS_MAX = 10_000;
 
-  private final Graph graph;
-  private final Vertex from = new Vertex();
-  private final Vertex to = new Vertex();
-  private @Nullable Function<Vertex, Answer> named;
+  private record Strand(long first, long until) {}
 
-  /** The records between the two events on their own threads' strands, once they are needed. */
-  private @Nullable LongSet ownStrands;
+  private final Vertex from;
+  private final Vertex to;
+  private final @Nullable Through through;
 
-  private boolean ownStrandsAreWhole;
+  /** The records between the two events on their own threads' strands. */
+  private final LongSet ownStrands = new LongOpenHashSet(0);
 
-  Passage(Graph graph) {
-    this.graph = graph;
-  }
+  private boolean ownStrandsAreWhole = true;
 
-  /**
-   * {@code through} says whether a record is of a named actor, and is null if all may be passed.
-   */
-  void between(Vertex earlier, Vertex later, @Nullable Function<Vertex, Answer> through) {
-    named = through;
-    if (through != null) {
-      from.set(earlier);
-      to.set(later);
-      ownStrands = null;
+  /** Whether a record was refused only because an id is unknown. */
+  boolean metUnknownId;
+
+  /** With no {@code through}, every record may be passed. */
+  Passage(Graph graph, Vertex from, Vertex to, @Nullable Through through) {
+    this.from = from;
+    this.to = to;
+    this.through = through;
+    if (through != null && isThreads(from)) {
+      Cone strand =
+          graph.resume(
+              new Strand(from.id, to.clock),
+              () -> new Cone(graph, from, Walk.OWN, to.clock, Integer.MAX_VALUE, any -> true));
+      strand.growUntil(() -> strand.reached.size() > STRAND_RECORDS_MAX);
+      strand.reached.inOrder.forEach(visit -> ownStrands.add(visit.record.id));
+      ownStrandsAreWhole = !strand.partial && strand.front() == Long.MAX_VALUE;
+    }
+    Vertex at = through != null && isThreads(to) ? to : null;
+    for (int left = STRAND_RECORDS_MAX; at != null && at.clock >= from.clock; left--) {
+      ownStrands.add(at.id);
+      long previous = at.previous;
+      at = left == 0 ? null : graph.find(previous, Walk.OWN, from.clock);
+      ownStrandsAreWhole &= at != null || (left > 0 && !graph.isLost(previous, from.clock));
     }
   }
 
-  Answer admits(Vertex record) {
-    if (named == null) {
-      return Answer.YES;
+  boolean admits(Vertex record) {
+    if (through == null) {
+      return true;
     }
     Answer own =
         isThreads(record)
-            ? isOnOwnStrand(record)
+            ? ownStrands.contains(record.id) ? Answer.YES : ownStrandsAreWhole ? Answer.NO : Answer.UNKNOWN
             : sameActor(record, from).or(sameActor(record, to));
-    return own == Answer.YES ? own : own.or(named.apply(record));
+    Answer admitted = own == Answer.YES ? own : own.or(through.names(record));
+    metUnknownId |= admitted == Answer.UNKNOWN;
+    return admitted == Answer.YES;
   }
 
   /** An entity is known by its id, whose form may have changed between the two records. */
-  private Answer sameActor(Vertex record, Vertex end) {
+  private static Answer sameActor(Vertex record, Vertex end) {
     if (record.actor == end.actor) {
       return Answer.YES;
     }
-    Role one = graph.role(record);
-    Role other = graph.role(end);
-    boolean comparable =
-        one.idComparable() && other.idComparable() && one.idScheme() == other.idScheme();
-    boolean entities = graph.isEntity(record) && graph.isEntity(end);
+    Role one = record.type.role;
+    Role other = end.type.role;
+    boolean comparable = one.idComparable() && other.idComparable() && one.idScheme() == other.idScheme();
+    boolean entities = one.nature() == Role.Nature.ENTITY && other.nature() == Role.Nature.ENTITY;
     return !comparable && entities && one.kind().equals(other.kind()) ? Answer.UNKNOWN : Answer.NO;
   }
 
-  private boolean isThreads(Vertex record) {
-    return record.onStrand && graph.role(record).nature() == Role.Nature.THREAD;
-  }
-
   /** One thread runs many strands, so only the links between its records tell them apart. */
-  private Answer isOnOwnStrand(Vertex record) {
-    if (ownStrands == null) {
-      ownStrands = new LongOpenHashSet();
-      ownStrandsAreWhole = true;
-      addStrand(from, true, ownStrands);
-      addStrand(to, false, ownStrands);
-    }
-    return ownStrands.contains(record.id)
-        ? Answer.YES
-        : ownStrandsAreWhole ? Answer.NO : Answer.UNKNOWN;
-  }
-
-  private void addStrand(Vertex end, boolean forward, LongSet into) {
-    Vertex at = new Vertex();
-    long id = isThreads(end) ? end.id : Stamp.NONE;
-    for (int left = STRAND_RECORDS_MAX; id != Stamp.NONE; left--) {
-      if (left == 0 || !graph.load(id, at)) {
-        ownStrandsAreWhole &=
-            left > 0 && graph.log().isExpired(id) && from.clock > graph.log().horizon();
-        return;
-      }
-      if (at.clock < from.clock || at.clock > to.clock) {
-        return;
-      }
-      into.add(id);
-      // An excerpt may end before its strand did.
-      ownStrandsAreWhole &= !(forward && at.kept);
-      id = forward ? at.next : at.previous;
-    }
+  private static boolean isThreads(Vertex record) {
+    return record.onStrand && record.type.role.nature() == Role.Nature.THREAD;
   }
 }

@@ -1,276 +1,267 @@
-package io.causeline.engine.order;
-
-import io.causeline.engine.log.Graph;
-import io.causeline.engine.log.Vertex;
-import io.causeline.engine.loss.Coverage;
-import io.causeline.engine.loss.Doubt;
-import io.causeline.wire.RecordKind;
-import io.causeline.wire.Stamp;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-
 /**
  * Decides happened-before by searching from both ends, between the two clocks.
  *
  * <p>The sides meet on a record, or on an actor that the forward side reached no later than the
- * backward side left it. The first moves are the likely witness: the earlier event's receives, and
- * the later event's causes. "No" needs one of two proofs: nothing was lost between the clocks and
- * the sides have passed each other, or the later event's whole past since then has been seen.
+ * backward side left it. "No" needs one of two proofs: nothing was lost between the clocks and the
+ * sides have passed each other, or the later event's whole past since then has been seen. No message
+ * carries the clock across a hand-off, so along a path it can fall by the clocks' error, and every
+ * bound here is wider by that much.
  */
 public final class Search {
-  private static final int CAUSES_TRIED_FIRST = 64;
-
   /** A search that cannot end in "no" by crossing gets this share of the budget. */
   private static final int SHARE_WHEN_IN_DOUBT = 32;
 
-  /** A foothold is met soon or not at all. */
+  /** An excerpt's records are met soon or not at all. */
   private static final int SHARE_WHEN_EXPIRED = 256;
 
+  private static final int FIRST_LIMIT = 32;
+  private static final int LIMIT_MAX = 4096;
+  private static final int ROUNDS_MAX = 400;
+
+  private record Key(long a, long b, @Nullable Through through) {}
+
+  /** A record that the backward side has yet to reach, from one that it has. */
+  private record Link(long record, Reached.Visit from) {}
+
+  /** Two records of one entity on different nodes, which join the sides if they are in order. */
+  private record Meeting(Reached.Visit forward, Reached.Visit backward) {}
+
   private final Graph graph;
-  private final HandOffs handOffs;
-  private final Coverage coverage;
-  private final int budget;
-  private final Side forward = new Side(1);
-  private final Side backward = new Side(-1);
-  private final Vertex from = new Vertex();
-  private final Vertex to = new Vertex();
-  private final Vertex expanding = new Vertex();
-  private final Vertex offered = new Vertex();
-  private final Vertex opposite = new Vertex();
-
+  private final Vertex from;
+  private final Vertex to;
+  private final long skew;
   private final Passage passage;
-  private boolean idInDoubt;
-  private boolean pastIsWhole;
-  private boolean edgeInDoubt;
-  private int forwardEnd;
-  private int backwardEnd;
-  private int offeredVisit;
-  private long work;
-  private Obstacle obstacle = Obstacle.NONE;
+  private final Cone forward;
+  private final Reached backward = new Reached(-1);
+  private final ArrayDeque<Link> links = new ArrayDeque<>();
+  private final List<Link> elsewhere = new ArrayList<>();
+  private final List<Reached.Visit> edges = new ArrayList<>();
+  private final ArrayDeque<Meeting> meetings = new ArrayDeque<>();
+  private int forwardSeen;
+  private int limit = FIRST_LIMIT;
+  private int rounds;
+  private boolean pastIsWhole = true;
 
-  public Search(Graph graph, HandOffs handOffs, Coverage coverage, int budget) {
+  /** A record could not be fetched, though no loss is known that it could lie in. */
+  private boolean lostLink;
+
+  private boolean handOffInDoubt;
+  private @Nullable Order result;
+
+  private Search(Graph graph, Vertex from, Vertex to, @Nullable Through through) {
     this.graph = graph;
-    this.handOffs = handOffs;
-    this.coverage = coverage;
-    this.budget = budget;
-    passage = new Passage(graph);
-  }
-
-  /** How many records all searches so far have visited. */
-  public long work() {
-    return work;
+    this.from = from;
+    this.to = to;
+    skew = graph.skewSince(Math.min(from.clock, to.clock));
+    passage = new Passage(graph, from, to, through);
+    forward = new Cone(graph, from, Walk.ORDER, to.clock + skew, 2, passage::admits);
+    seeForward();
+    reachBack(to, null);
   }
 
   /**
-   * What has kept searches from an answer since the last call; the latest, if there were several.
+   * Whether {@code a} happened before the record {@code b}, by way of the named actors and their own
+   * two. Nothing that led to {@code a} is used, so it may be made from a cell.
    */
-  public Obstacle takeObstacle() {
-    Obstacle met = obstacle;
-    obstacle = Obstacle.NONE;
-    return met;
-  }
-
-  /** Whether {@code a} happened before {@code b}, by way of allowed actors and their own two. */
-  public Answer before(long a, long b, @Nullable Function<Vertex, Answer> through) {
-    if (Stamp.node(a) == Stamp.node(b) && a >= b) {
-      return Answer.NO;
+  public static Order before(Graph graph, Vertex a, long b, @Nullable Through through) {
+    if (a.node() == Stamp.node(b) && a.id >= b) {
+      return Order.NO;
     }
-    if (!graph.load(a, from) || !graph.load(b, to)) {
-      return unknown(
-          graph.log().isExpired(a) || graph.log().isExpired(b) ? Obstacle.EXPIRY : Obstacle.NONE);
+    long notBefore = a.clock - graph.skewSince(a.clock);
+    Vertex later = graph.find(b, Walk.ORDER, notBefore);
+    if (later == null) {
+      return graph.isLost(b, notBefore) ? Order.unknown(a.clock <= graph.moment.horizon() ? Doubt.EXPIRED : Doubt.ORDER) : Order.NO;
     }
-    if (from.clock > to.clock) {
-      return coverage.idsHideHandOff(from.clock, to.clock) ? unknown(Obstacle.ID) : no();
+    if (a.clock > later.clock + graph.skewSince(later.clock)) {
+      return Order.NO;
     }
-    begin(through);
-    Answer answer =
-        offer(backward, b, Side.NO_VISIT) || expand(forward) || tryCauses()
-            ? Answer.YES
-            : explore();
-    work += forward.size() + backward.size();
-    return answer;
+    return graph.resume(new Key(a.id, b, through), () -> new Search(graph, a, later, through)).run();
   }
 
-  /** The records of the path that the last search found, from its first event to its last. */
-  public LongArrayList path() {
-    LongArrayList path = new LongArrayList();
-    forward.trace(forwardEnd, path);
-    LongArrays.reverse(path.elements(), 0, path.size());
-    path.size(path.size() - (path.topLong() == backward.record(backwardEnd) ? 1 : 0));
-    backward.trace(backwardEnd, path);
-    return path;
-  }
-
-  private void begin(@Nullable Function<Vertex, Answer> through) {
-    passage.between(from, to, through);
-    idInDoubt = false;
-    pastIsWhole = true;
-    edgeInDoubt = false;
-    forward.clear();
-    backward.clear();
-    forward.add(from, Side.NO_VISIT);
-  }
-
-  private boolean tryCauses() {
-    int visit = 0;
-    long cause = to.cause;
-    for (int left = CAUSES_TRIED_FIRST; left > 0 && Stamp.isRecord(cause); left--) {
-      if (offer(backward, cause, visit)) {
-        return true;
-      }
-      visit = offeredVisit;
-      cause = visit == Side.NO_VISIT ? Stamp.NONE : offered.cause;
-    }
-    return false;
-  }
-
-  private Answer explore() {
-    boolean inLog = from.clock > graph.log().horizon();
-    boolean nothingLost =
-        inLog
-            && coverage.links(from.clock, to.clock) == Doubt.NONE
-            && !coverage.hidesHandOff(from.clock, to.clock);
-    int share = nothingLost ? 1 : inLog ? SHARE_WHEN_IN_DOUBT : SHARE_WHEN_EXPIRED;
-    Obstacle missing =
-        !inLog
-            ? Obstacle.EXPIRY
-            : !nothingLost && coverage.idsHideHandOff(from.clock, to.clock)
-                ? Obstacle.ID
-                : Obstacle.NONE;
-    int limit = Math.max(budget / share, Math.min(budget, 1000));
-    while (!backward.isExhausted()) {
-      boolean crossed = forward.isExhausted() || forward.nextClock() > backward.nextClock();
-      if (crossed && nothingLost) {
-        break;
-      }
-      if ((crossed && inLog && !pastIsWhole) || forward.size() + backward.size() > limit) {
-        return unknown(nothingLost ? Obstacle.BUDGET : missing);
-      }
-      if (expand(crossed || backward.size() <= forward.size() ? backward : forward)) {
-        return Answer.YES;
+  private Order run() {
+    links.addAll(elsewhere);
+    elsewhere.clear();
+    while (result == null) {
+      boolean forwardIsHere = forward.absorb();
+      seeForward();
+      followLinks();
+      if (result == null && !(crossHandOffs() || meetOnEntity())) {
+        if (!forwardIsHere) {
+          throw NotYet.INSTANCE;
+        }
+        result = conclude();
+        if (result == null) {
+          ask();
+        }
       }
     }
-    if ((nothingLost || pastIsWhole) && !edgeInDoubt) {
-      return idInDoubt ? unknown(Obstacle.ID) : no();
-    }
-    return unknown(nothingLost ? Obstacle.HAND_OFF : missing);
+    return result;
   }
 
-  private Answer no() {
-    return coverage.mayCrossCloseHandOff(from.clock, to.clock)
-        ? unknown(Obstacle.HAND_OFF)
-        : Answer.NO;
-  }
-
-  private Answer unknown(Obstacle met) {
-    obstacle = met;
-    return Answer.UNKNOWN;
-  }
-
-  private boolean expand(Side side) {
-    int visit = side.takeNext();
-    graph.load(side.record(visit), expanding);
-    return side == forward ? expandForward(visit) : expandBackward(visit);
-  }
-
-  private boolean expandForward(int visit) {
-    return offerReceives(expanding, visit)
-        || offer(forward, expanding.next, visit)
-        || (expanding.kind == RecordKind.STOP && offerHandOff(forward, visit));
-  }
-
-  private boolean offerReceives(Vertex sender, int visit) {
-    for (long child = sender.firstChild; child != Stamp.NONE; child = offered.nextSibling) {
-      if (!graph.loadChild(sender, child, offered)) {
-        // The rest of the list is out of reach.
-        edgeInDoubt |= from.clock > graph.log().horizon();
-        return false;
-      }
-      if (accept(forward, visit)) {
-        return true;
+  private void seeForward() {
+    for (; forwardSeen < forward.reached.size() && result == null; forwardSeen++) {
+      Reached.Visit visit = forward.reached.inOrder.get(forwardSeen);
+      meet(visit, backward, true);
+      if (visit.record.kind() == RecordKind.STOP && visit.record.type.boundsIncarnation()) {
+        edges.add(visit);
       }
     }
-    return false;
   }
 
-  private boolean expandBackward(int visit) {
-    if (expanding.kind == RecordKind.START && graph.isEntity(expanding)) {
+  private void followLinks() {
+    while (!links.isEmpty() && result == null) {
+      Link link = links.element();
+      Graph.Place place = graph.placeOf(link.record, from.clock - skew);
+      links.remove();
+      Vertex record = graph.peek(link.record);
+      if (link.record == from.id) {
+        reachBack(from, link.from);
+      } else if (place == Graph.Place.ELSEWHERE) {
+        elsewhere.add(link);
+      } else if (record == null) {
+        pastIsWhole &= place == Graph.Place.EARLIER;
+        lostLink |= place == Graph.Place.LOST && graph.isAnswerMissing(link.record);
+      } else if (record.clock >= from.clock - skew && passage.admits(record)) {
+        reachBack(record, link.from);
+      }
+    }
+  }
+
+  private void reachBack(Vertex record, Reached.@Nullable Visit via) {
+    if (backward.of(record.id) != null) {
+      return;
+    }
+    Reached.Visit visit = backward.add(record, via);
+    meet(visit, forward.reached, false);
+    if (record.kind() == RecordKind.START && record.type.boundsIncarnation()) {
       // An earlier incarnation may lie in whatever was lost.
       pastIsWhole = false;
-      if (offerHandOff(backward, visit)) {
-        return true;
+      edges.add(visit);
+    }
+    if (record.receivesMessage() || record.cause == Stamp.UNKNOWN) {
+      links.addFirst(new Link(record.cause, visit));
+    }
+    if (record.previous != Stamp.NONE) {
+      links.add(new Link(record.previous, visit));
+    }
+  }
+
+  private void meet(Reached.Visit visit, Reached other, boolean isForward) {
+    Vertex record = visit.record;
+    Reached.Visit same = other.of(record.id);
+    Reached.Visit opposite = same != null || record.onStrand ? same : other.bestOf(record.actor);
+    if (opposite != null) {
+      Meeting meeting = isForward ? new Meeting(visit, opposite) : new Meeting(opposite, visit);
+      if (opposite.record.node() != record.node()) {
+        meetings.add(meeting);
+      } else if (meeting.forward.record.id <= meeting.backward.record.id) {
+        join(meeting);
       }
     }
-    return offer(backward, expanding.previous, visit)
-        || (expanding.causeIndex != Stamp.OWN && offer(backward, expanding.cause, visit));
   }
 
-  private boolean offerHandOff(Side side, int visit) {
-    long other = handOffs.across(expanding, from.clock);
-    edgeInDoubt |= other == Stamp.UNKNOWN;
-    return offer(side, other, visit);
+  private void join(Meeting meeting) {
+    LongArrayList path = meeting.forward.trace();
+    LongArrays.reverse(path.elements(), 0, path.size());
+    path.size(path.size() - (path.topLong() == meeting.backward.record.id ? 1 : 0));
+    path.addAll(meeting.backward.trace());
+    result = Order.along(path);
   }
 
-  /** Adds a record to a side, and returns whether the sides have met. */
-  private boolean offer(Side side, long record, int parent) {
-    offeredVisit = Side.NO_VISIT;
-    if (record == Stamp.NONE) {
-      return false;
+  /** Returns whether it has reached more. */
+  private boolean crossHandOffs() {
+    boolean crossed = false;
+    for (Iterator<Reached.Visit> all = edges.iterator(); all.hasNext() && result == null; ) {
+      Reached.Visit edge = all.next();
+      if (graph.handOffs.isHere(edge.record.actor, from.clock - skew, to.clock + skew)) {
+        all.remove();
+        long other = graph.handOffs.across(edge.record, from.clock - skew, to.clock + skew);
+        Vertex record = graph.peek(other);
+        handOffInDoubt |= other == Stamp.UNKNOWN;
+        crossed |= record != null;
+        if (record != null && edge.record.kind() == RecordKind.START) {
+          links.add(new Link(other, edge));
+        } else if (record != null && record.clock <= to.clock + skew && forward.reached.of(other) == null) {
+          forward.add(record, edge);
+        }
+      }
     }
-    if (record == Stamp.UNKNOWN || !graph.load(record, offered)) {
-      boolean tooEarly =
-          record != Stamp.UNKNOWN
-              && graph.log().isExpired(record)
-              && from.clock > graph.log().horizon();
-      pastIsWhole &= side == forward || tooEarly;
-      return false;
-    }
-    return accept(side, parent);
+    return crossed;
   }
 
-  private boolean accept(Side side, int parent) {
-    if (offered.clock < from.clock
-        || offered.clock > to.clock
-        || side.visitOf(offered.id) != Side.NO_VISIT) {
-      return false;
+  /** Returns whether the sides have met. */
+  private boolean meetOnEntity() {
+    for (; !meetings.isEmpty() && result == null; meetings.remove()) {
+      Meeting meeting = meetings.element();
+      Answer inOrder = graph.handOffs.inOrder(meeting.forward.record, meeting.backward.record);
+      handOffInDoubt |= inOrder == Answer.UNKNOWN;
+      if (inOrder == Answer.YES) {
+        join(meeting);
+      }
     }
-    Answer admitted = passage.admits(offered);
-    if (admitted != Answer.YES) {
-      idInDoubt |= admitted == Answer.UNKNOWN;
-      return false;
-    }
-    offeredVisit = side.add(offered, parent);
-    Side other = side == forward ? backward : forward;
-    int meeting = other.visitOf(offered.id);
-    if (meeting == Side.NO_VISIT && !offered.onStrand) {
-      meeting = meetOnActor(other);
-    }
-    if (meeting != Side.NO_VISIT) {
-      forwardEnd = side == forward ? offeredVisit : meeting;
-      backwardEnd = side == forward ? meeting : offeredVisit;
-    }
-    return meeting != Side.NO_VISIT;
+    return result != null;
   }
 
-  private int meetOnActor(Side other) {
-    int visit = other.bestVisitOf(offered.actor);
-    if (visit == Side.NO_VISIT) {
-      return visit;
+  /** Null while more must be asked. */
+  private @Nullable Order conclude() {
+    boolean kept = from.clock - skew > graph.moment.horizon();
+    boolean noLoss = kept && !lostLink && !graph.coverage.lacksLinks(from.clock, to.clock);
+    boolean nothingLost = noLoss && !forward.partial;
+    long back = backwardFront();
+    boolean exhausted = back == Long.MIN_VALUE;
+    boolean crossed = exhausted || (kept && forwardFront() - skew > back);
+    if ((exhausted && (pastIsWhole || noLoss)) || (crossed && nothingLost)) {
+      return handOffInDoubt ? Order.unknown(Doubt.HAND_OFF) : passage.metUnknownId ? Order.unknown(Doubt.ID) : Order.NO;
     }
-    long record = other.record(visit);
-    Answer inOrder;
-    if (Stamp.node(record) == Stamp.node(offered.id)) {
-      inOrder = Answer.of(other == forward ? record < offered.id : offered.id < record);
-    } else {
-      graph.load(record, opposite);
-      inOrder =
-          other == forward
-              ? handOffs.inOrder(opposite, offered)
-              : handOffs.inOrder(offered, opposite);
+    Doubt missing = !kept ? Doubt.EXPIRED : graph.coverage.idsHideHandOff(from.clock, to.clock) ? Doubt.ID : Doubt.ORDER;
+    int share = nothingLost ? 1 : kept ? SHARE_WHEN_IN_DOUBT : SHARE_WHEN_EXPIRED;
+    long work = forward.work + forward.reached.size() + backward.size();
+    if (work > Math.max(graph.budget / share, Math.min(graph.budget, 1000)) || rounds > ROUNDS_MAX) {
+      return Order.unknown(nothingLost ? Doubt.SEARCH : missing);
     }
-    edgeInDoubt |= inOrder == Answer.UNKNOWN;
-    return inOrder == Answer.YES ? visit : Side.NO_VISIT;
+    return exhausted || (crossed && !pastIsWhole) ? Order.unknown(missing) : null;
+  }
+
+  /** Every record that leads to the later event, and has a later clock than this, is reached. */
+  private long backwardFront() {
+    return LongStream.concat(
+            elsewhere.stream().mapToLong(link -> link.from.record.clock),
+            edgeClocks(RecordKind.START))
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
+  private long forwardFront() {
+    return Math.min(forward.front(), edgeClocks(RecordKind.STOP).min().orElse(Long.MAX_VALUE));
+  }
+
+  private LongStream edgeClocks(RecordKind kind) {
+    return edges.stream().filter(edge -> edge.record.kind() == kind).mapToLong(edge -> edge.record.clock);
+  }
+
+  /** Both sides grow at once, unless one is much the smaller and so likelier to end the search. */
+  private void ask() {
+    rounds++;
+    int ahead = forward.reached.size();
+    int behind = backward.size();
+    boolean mayGoForward = from.clock > graph.moment.horizon() && forward.front() - skew <= backwardFront();
+    LongArrayList actors = new LongArrayList();
+    edges.forEach(edge -> actors.add(edge.record.actor));
+    boolean edgesAreHere = !actors.isEmpty() && graph.handOffs.want(actors, from.clock - skew, to.clock + skew);
+    if (mayGoForward && (ahead <= 4 * behind + 256 || elsewhere.isEmpty())) {
+      forward.ask();
+    }
+    if (!elsewhere.isEmpty() && (!mayGoForward || behind <= 4 * ahead + 256)) {
+      // The latest links come first, since they hold the front back.
+      elsewhere.sort(Comparator.comparingLong(link -> -link.from.record.clock));
+      LongArrayList ids = new LongArrayList();
+      elsewhere.stream().limit(limit).forEach(link -> ids.add(link.record));
+      graph.fetch(ids, Walk.ORDER, from.clock - skew, limit);
+      limit = Math.min(2 * limit, LIMIT_MAX);
+      throw NotYet.INSTANCE;
+    }
+    if (!actors.isEmpty() && !edgesAreHere) {
+      throw NotYet.INSTANCE;
+    }
   }
 }

@@ -1,0 +1,2 @@
+/** Turns records into the events, links and summary that a report shows. */
+package io.causeline.engine.chain;

@@ -1,0 +1,113 @@
+/** Takes everything that a monitor's partitions leave unchecked, and gives the gaps for it. */
+public final class GapBook {
+  private static final long SECOND = 1_000_000;
+
+  private record Subject(String rule, Doubt doubt) {}
+
+  private final Plan plan;
+  private final Roster roster;
+  private final Progress progress = new Progress();
+  private final Gaps gaps = new Gaps(progress);
+  private final NodeGaps nodeGaps;
+  private final Map<Subject, TriggerGaps> triggers = new LinkedHashMap<>();
+
+  public GapBook(Plan plan, Roster roster) {
+    this.plan = plan;
+    this.roster = roster;
+    nodeGaps = new NodeGaps(gaps, progress, roster);
+  }
+
+  public void rulesChanged() {
+    nodeGaps.rules(plan.edition().rules());
+  }
+
+  /** Call it before the outlines of a turn. */
+  public void followRoster() {
+    nodeGaps.followRoster();
+  }
+
+  /** Takes an outline that a partition has taken. Taking one twice does no harm. */
+  public void add(Outline outline) {
+    long end = Slices.lastMicro(outline.extent().lastSlice());
+    progress.clocks.add(end, outline.clockError());
+    for (Remark remark : outline.remarks()) {
+      nodeGaps.add(remark);
+      Slot slot = remark.kind() == Remark.Kind.UNREADABLE_KEY ? plan.named(remark.subject()) : null;
+      if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null && !slot.retired) {
+        addUnreadableTriggers(slot.check, remark);
+      }
+    }
+    progress.reach(end);
+  }
+
+  private void addUnreadableTriggers(Check check, Remark remark) {
+    Map<String, Object> key = new LinkedHashMap<>();
+    for (int place = 0; place < remark.key().size(); place++) {
+      Object value = remark.key().get(place);
+      if (value != null && value != Values.UNREADABLE) {
+        key.put(check.rule.variables().get(check.trigger.key.get(place)), value);
+      }
+    }
+    String id = Ids.of(remark.reason(), check.rule.name(), key.isEmpty(), remark.to() / (2 * SECOND));
+    var extent = new Gaps.Extent(null, key.isEmpty() ? null : List.of(key), null);
+    gaps.state(id, List.of(check.rule.name()), remark.from(), remark.to(), remark.reason(), extent, List.of());
+  }
+
+  public void add(Unchecked trigger) {
+    Doubt doubt = trigger.doubt();
+    triggers
+        .computeIfAbsent(new Subject(trigger.rule(), doubt), subject -> new TriggerGaps(subject.rule(), doubt, progress, gaps, () -> reason(doubt)))
+        .add(trigger);
+  }
+
+  private String reason(Doubt doubt) {
+    String culprit = doubt == Doubt.LOSS ? nodeGaps.latestReason() : null;
+    return doubt.text + (culprit == null ? "" : " (latest loss: " + culprit + ")");
+  }
+
+  /**
+   * Flags a stretch's triggers, but for each rule only as far back as a violation that is not yet
+   * covered can have its trigger.
+   *
+   * @param covered violations of the partition that were settled by then have a report or a gap
+   */
+  public void add(Unjudged stretch, int partition, long covered, OpenSince openSince) {
+    Map<Long, List<String>> rulesByStart = new TreeMap<>();
+    for (InstalledRule rule : plan.edition().rules()) {
+      String name = rule.rule().name();
+      long reach = rule.rule().reachMicros() + progress.skewSince(0);
+      long uncoveredFrom = Math.max(covered - reach, openSince.get(name, partition));
+      long from = Math.max(stretch.from(), Math.max(rule.installedAt(), uncoveredFrom));
+      if (from <= stretch.to() && (stretch.rules().isEmpty() || stretch.rules().contains(name))) {
+        rulesByStart.computeIfAbsent(from, unused -> new ArrayList<>()).add(name);
+      }
+    }
+    rulesByStart.forEach(
+        (from, rules) -> {
+          if (roster.anyRanBetween(from, stretch.to())) {
+            String id = Ids.of(stretch.reason(), rules, stretch.to() / (2 * SECOND));
+            gaps.state(id, rules, from, stretch.to(), stretch.reason(), Gaps.Extent.ofPartition(partition), List.of());
+          }
+        });
+  }
+
+  /** Flags what a partition had not yet judged when a rule ended, since checking trails the run. */
+  public void addEnded(EndedRule rule, long from, int partition, boolean reachesBack) {
+    if (from <= rule.endedAt() && roster.anyRanBetween(from, rule.endedAt())) {
+      String reason = "the rule was changed, removed or switched off before these triggers were checked";
+      gaps.state(Ids.of("ended", rule.serial(), reachesBack), List.of(rule.name()), from, rule.endedAt(), reason, Gaps.Extent.ofPartition(partition), List.of());
+    }
+  }
+
+  /** Flags triggers of a rule that has gone, which a checkpoint still had open. */
+  public void addRemoved(String rule, long from, long to, int partition) {
+    gaps.state(Ids.of("removed", rule, to / SECOND), List.of(rule), from, to, Doubt.REMOVED.text, Gaps.Extent.ofPartition(partition), List.of());
+  }
+
+  /** The gaps that are new or have grown. */
+  public List<Gap> take(Set<String> openLosses) {
+    nodeGaps.stateDeclared(openLosses);
+    triggers.values().removeIf(subject -> !subject.state());
+    return gaps.take();
+  }
+}

@@ -1,0 +1,161 @@
+/**
+ * The gaps for triggers that no monitor could have seen. Every monitor works out the same ones from
+ * the slices' outlines and the roster, with the same ids.
+ */
+final class NodeGaps {
+  private static final long SECOND = 1_000_000;
+  private static final int REMEMBERED_MAX = 20_000;
+  private static final int REASONS_MAX = 4096;
+
+  private final Gaps gaps;
+  private final Progress progress;
+  private final Roster roster;
+  private final DeclaredLosses declared;
+  private final Map<String, Gap> latest = new LinkedHashMap<>();
+  private final NavigableMap<Long, String> reasons = new TreeMap<>();
+  private final Map<Integer, Silence> silences = new HashMap<>();
+
+  /** By node, the start and the end of the latest run of pieces that are missing. */
+  private final Map<Integer, long[]> holes = new HashMap<>();
+
+  private List<InstalledRule> installed = List.of();
+  private List<String> rules = List.of();
+  private List<NodeState> followed = List.of();
+
+  /** A silence as the ledger has it. {@code to} is {@code Long.MAX_VALUE} while it lasts. */
+  private record Silence(long since, long to) {}
+
+  NodeGaps(Gaps gaps, Progress progress, Roster roster) {
+    this.gaps = gaps;
+    this.progress = progress;
+    this.roster = roster;
+    declared = new DeclaredLosses(progress::reached);
+  }
+
+  /** A gap that keeps growing is stated a little ahead, so that it changes once a second. */
+  static long roundUp(long time) {
+    return (time / SECOND + 1) * SECOND;
+  }
+
+  void rules(List<InstalledRule> on) {
+    installed = on;
+    rules = on.stream().map(rule -> rule.rule().name()).toList();
+    // A gap that is still open concerns the new rules too.
+    latest.replaceAll((id, gap) -> gap.to() == null && !rules.isEmpty() ? gaps.restate(gap, rules) : gap);
+    followed = List.of();
+  }
+
+  /** Opens and closes the gap of each silence as the ledger says, so that all monitors agree. */
+  @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
+  void followRoster() {
+    if (followed == roster.all()) {
+      return;
+    }
+    followed = roster.all();
+    for (NodeState node : followed) {
+      boolean silent = node.status() == NodeState.Status.SILENT;
+      Silence known = silences.get(node.id());
+      if (known != null && known.to == Long.MAX_VALUE && !(silent && known.since == node.since())) {
+        // This monitor has vouched up to where it is on the strength of the open gap.
+        boolean gone = node.status() == NodeState.Status.GONE;
+        stateSilence(node, new Silence(known.since, gone ? node.since() : Math.max(node.since(), progress.reached())));
+      }
+      if (silent) {
+        stateSilence(node, new Silence(node.since(), Long.MAX_VALUE));
+      }
+    }
+  }
+
+  private void stateSilence(NodeState node, Silence silence) {
+    silences.put(node.id(), silence);
+    String reason = node.name() + " fell silent";
+    noteReason(silence.since + 1, reason);
+    state(Ids.of("silence", node.id(), silence.since), rules, silence.since + 1, Math.max(silence.since + 1, silence.to), reason, List.of(node.name()));
+  }
+
+  void add(Remark remark) {
+    String node = roster.nameOf(remark.node());
+    switch (remark.kind()) {
+      case MISSING_PIECES -> addHole(remark, node);
+      case LOST_EVENTS -> addDeclared(node + ": " + remark.reason(), List.of(node), remark);
+      case UNMONITORED_PEER -> addDeclared(remark.reason(), null, remark);
+      case PLAN_USED -> installed.stream().filter(rule -> remark.node() != 0 && rule.since() > remark.number() && remark.to() >= rule.installedAt()).forEach(rule -> addOldPlan(rule, node, remark));
+      default -> {}
+    }
+  }
+
+  private void addDeclared(String reason, @Nullable List<String> nodes, Remark remark) {
+    noteReason(remark.from(), reason);
+    declared.add(reason, nodes, remark.from(), remark.to());
+  }
+
+  private void addHole(Remark hole, String node) {
+    Silence silence = silences.get(hole.node());
+    if (silence != null && hole.from() > silence.since && hole.to() <= silence.to) {
+      return;
+    }
+    long[] run = holes.get(hole.node());
+    if (run == null || hole.from() < run[0] || hole.from() > run[1] + 1) {
+      run = new long[] {hole.from(), hole.to()};
+      holes.put(hole.node(), run);
+    }
+    run[1] = Math.max(run[1], hole.to());
+    boolean ended = roster.endedAt(hole.node()) != Long.MAX_VALUE;
+    String reason = ended ? node + " fell silent" : "records of " + node + " are missing: " + hole.reason();
+    noteReason(run[0], reason);
+    long to = ended ? Math.max(run[1], Math.min(roundUp(run[1]), roster.endedAt(hole.node()))) : run[1] - run[0] > SECOND ? roundUp(run[1]) : run[1];
+    state(Ids.of("missing", hole.node(), run[0] / SECOND), rules, run[0], to, reason, List.of(node));
+  }
+
+  /** Flags the time that a node took to start capturing for a new rule. */
+  private void addOldPlan(InstalledRule rule, String node, Remark used) {
+    List<String> name = List.of(rule.rule().name());
+    if (used.to() > rule.installedAt() + SECOND) {
+      String reason = node + " did not yet run this version of the rule";
+      state(Ids.of("blind", rule.since(), used.node()), name, rule.installedAt(), used.to(), reason, List.of(node));
+    } else {
+      String reason = "the rule was being installed or switched on";
+      state(Ids.of("blind", rule.since()), name, rule.installedAt(), used.to(), reason, List.of(node));
+    }
+  }
+
+  /** Opens and closes the gaps of the losses that nodes have declared. */
+  void stateDeclared(Set<String> openInLedger) {
+    declared.stored(openInLedger);
+    declared.state((id, from, to, reason, nodes) -> state(id, rules, from, to, reason, nodes), !rules.isEmpty());
+    for (String id : declared.takeAbandoned()) {
+      // The ledger keeps all else of a gap as it was.
+      gaps.state(id, List.of(), progress.reached(), progress.reached(), "", Gaps.Extent.ofNodes(List.of()), List.of());
+    }
+  }
+
+  private void state(String id, List<String> names, long from, long to, String reason, @Nullable List<String> nodes) {
+    Gap known = latest.get(id);
+    // The skew changes from slice to slice, which alone is no reason to state the gap again.
+    boolean covered =
+        known != null
+            && known.rules().containsAll(names)
+            && !known.from().isAfter(Times.instant(from))
+            && (nodes == null || (known.nodes() != null && known.nodes().containsAll(nodes)))
+            && (to == Long.MAX_VALUE || (known.to() != null && !known.to().isBefore(Times.instant(to))));
+    if (!covered && !names.isEmpty()) {
+      latest.merge(id, gaps.state(id, names, from, to, reason, Gaps.Extent.ofNodes(nodes), List.of()), Gap::mergedWith);
+      if (latest.size() > REMEMBERED_MAX) {
+        latest.remove(latest.keySet().iterator().next());
+      }
+    }
+  }
+
+  private void noteReason(long from, String reason) {
+    reasons.put(from, reason);
+    if (reasons.size() > REASONS_MAX) {
+      reasons.pollFirstEntry();
+    }
+  }
+
+  /** Why events are missing, by the latest loss that has begun. */
+  @Nullable String latestReason() {
+    Map.Entry<Long, String> latestLoss = reasons.floorEntry(progress.reached());
+    return latestLoss == null ? null : latestLoss.getValue();
+  }
+}

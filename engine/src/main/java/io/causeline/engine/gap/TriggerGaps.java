@@ -1,0 +1,195 @@
+package io.causeline.engine.match;
+
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.Ids;
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers one rule's triggers that are unchecked for one cause into gaps. Each new statement of a
+ * gap makes the ledger and its clients handle all of it again, so only small gaps grow.
+ */
+final class TriggerGaps {
+  private static final long SECOND = 1_000_000;
+
+  /** A round with more keys, or with keys from more seconds, lists them in gaps that never grow. */
+  private static final int TRICKLE_KEYS = 200;
+
+  private static final int TRICKLE_SECONDS = 8;
+  private static final int KEYS_PER_LIST = 5_000;
+
+  /** Past this many keys that trickle in for one second, their key ranges stand for them. */
+  private static final int KEYS_PER_SECOND = 1_000;
+
+  private static final int SPANS_PER_ROUND = 16;
+  private static final long GROWS_FOR = 10 * SECOND;
+  private static final int SUSPECTS_MAX = 20;
+
+  private final String rule;
+  private final Doubt cause;
+  private final Progress progress;
+  private final Gaps gaps;
+  private final Supplier<String> reason;
+  private final List<Unchecked> round = new ArrayList<>();
+  private final Map<Long, Tally> keysBySecond = new LinkedHashMap<>();
+
+  /** Gaps that name key ranges instead of keys. */
+  private final List<Tally> spans = new ArrayList<>();
+
+  private final Set<Tally> changed = new LinkedHashSet<>();
+
+  /** One gap. The keys and suspects are only those that have not been said yet. */
+  private final class Tally {
+    final String id;
+    final String text = reason.get();
+    final long openedAt = progress.reached();
+    final @Nullable Set<Map<String, Object>> keys;
+    final BitSet ranges = new BitSet();
+    final List<Report> suspects = new ArrayList<>();
+    long from = Long.MAX_VALUE;
+    long to;
+    int triggers;
+    int suspectCount;
+
+    Tally(boolean keyed, Object name) {
+      id = Ids.of(rule, cause, keyed, name);
+      keys = keyed ? new LinkedHashSet<>() : null;
+    }
+
+    void add(Unchecked trigger) {
+      from = Math.min(from, trigger.clock());
+      to = Math.max(to, trigger.clock());
+      triggers++;
+      ranges.set(trigger.partition());
+      if (keys != null) {
+        keys.add(trigger.key());
+      }
+      if (trigger.suspect() != null && suspectCount++ < SUSPECTS_MAX) {
+        suspects.add(trigger.suspect());
+      }
+      changed.add(this);
+    }
+
+    boolean isWithin(long distance, long clock) {
+      return clock >= from - distance && clock - distance <= to;
+    }
+
+    void state() {
+      var extent = keys == null ? new Gaps.Extent(null, null, ranges.stream().boxed().toList()) : new Gaps.Extent(null, List.copyOf(keys), null);
+      gaps.state(id, List.of(rule), from, to, text, extent, List.copyOf(suspects));
+      suspects.clear();
+      if (keys != null) {
+        keys.clear();
+      }
+    }
+  }
+
+  TriggerGaps(String rule, Doubt cause, Progress progress, Gaps gaps, Supplier<String> reason) {
+    this.rule = rule;
+    this.cause = cause;
+    this.progress = progress;
+    this.gaps = gaps;
+    this.reason = reason;
+  }
+
+  void add(Unchecked trigger) {
+    round.add(trigger);
+  }
+
+  /** States the gaps that are new or have grown. Returns false if none can grow any more. */
+  boolean state() {
+    long oldest = progress.reached() - GROWS_FOR;
+    spans.removeIf(span -> span.openedAt < oldest);
+    keysBySecond.values().removeIf(tally -> tally.openedAt < oldest);
+    if (!round.isEmpty()) {
+      round.sort(Comparator.comparingLong(Unchecked::clock));
+      addToSpans(round.stream().filter(trigger -> trigger.key() == null).toList());
+      addKeys(round.stream().filter(trigger -> trigger.key() != null).toList());
+      round.clear();
+      changed.forEach(Tally::state);
+      changed.clear();
+    }
+    return !spans.isEmpty() || !keysBySecond.isEmpty();
+  }
+
+  private void addKeys(List<Unchecked> keyed) {
+    List<Unchecked> left = new ArrayList<>();
+    for (Unchecked trigger : keyed) {
+      Tally span = spanNear(trigger.clock(), 0);
+      if (span != null && span.ranges.get(trigger.partition())) {
+        span.add(trigger);
+      } else {
+        left.add(trigger);
+      }
+    }
+    long seconds = left.stream().mapToLong(trigger -> trigger.clock() / SECOND).distinct().count();
+    if (left.size() > TRICKLE_KEYS || seconds > TRICKLE_SECONDS) {
+      list(left);
+      return;
+    }
+    List<Unchecked> surplus = new ArrayList<>();
+    for (Unchecked trigger : left) {
+      Tally tally =
+          keysBySecond.computeIfAbsent(trigger.clock() / SECOND, second -> new Tally(true, second));
+      if (tally.triggers < KEYS_PER_SECOND) {
+        tally.add(trigger);
+      } else {
+        surplus.add(trigger);
+      }
+    }
+    addToSpans(surplus);
+  }
+
+  private void list(List<Unchecked> keyed) {
+    for (int at = 0; at < keyed.size(); at += KEYS_PER_LIST) {
+      Unchecked first = keyed.get(at);
+      Tally tally = new Tally(true, List.of(first.clock(), first.partition()));
+      keyed.subList(at, Math.min(keyed.size(), at + KEYS_PER_LIST)).forEach(tally::add);
+    }
+  }
+
+  /** Triggers less than a second apart share a gap, and further apart if there would be many. */
+  private void addToSpans(List<Unchecked> unkeyed) {
+    long distance = SECOND;
+    while (pauses(unkeyed, distance) > SPANS_PER_ROUND) {
+      distance *= 2;
+    }
+    for (Unchecked trigger : unkeyed) {
+      Tally span = spanNear(trigger.clock(), distance);
+      if (span == null) {
+        span = new Tally(false, trigger.clock() / SECOND);
+        spans.add(span);
+      }
+      span.add(trigger);
+    }
+  }
+
+  private @Nullable Tally spanNear(long clock, long distance) {
+    for (int at = spans.size() - 1; at >= 0; at--) {
+      if (spans.get(at).isWithin(distance, clock)) {
+        return spans.get(at);
+      }
+    }
+    return null;
+  }
+
+  /** How often triggers, in order of time, are further apart than this. */
+  private static int pauses(List<Unchecked> triggers, long distance) {
+    int pauses = 0;
+    for (int at = 1; at < triggers.size(); at++) {
+      pauses += triggers.get(at).clock() - triggers.get(at - 1).clock() > distance ? 1 : 0;
+    }
+    return pauses;
+  }
+}

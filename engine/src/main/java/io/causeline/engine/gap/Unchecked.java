@@ -1,0 +1,7 @@
+/**
+ * One trigger that has no verdict.
+ *
+ * @param key null where the trigger's values are unknown or say nothing
+ */
+public record Unchecked(
+    String rule, Doubt doubt, long clock, int partition, @Nullable Map<String, Object> key, @Nullable Report suspect) {}

@@ -1,0 +1,207 @@
+/** Makes a violation's report from the records that show it. */
+final class Evidence {
+  private static final int MATCHES_SHOWN = 3;
+
+  private final Key key;
+  private final Row row;
+  private final Orders orders;
+  private final Ways ways;
+
+  Evidence(Key key, Orders orders, Ways ways) {
+    this.key = key;
+    this.orders = orders;
+    this.ways = ways;
+    row = key.row;
+  }
+
+  /** {@code partner} is the other event of a concurrent pair, or {@link Row#NO_CELL}. */
+  String reportId(Trial trial, int partner) {
+    Check check = trial.check;
+    List<Object> parts = new ArrayList<>(List.of(check.rule.name(), check.rule.whenTokens(), check.clause.tokens()));
+    if (partner != Row.NO_CELL) {
+      parts.add(Math.min(trial.record, row.id(partner)));
+      parts.add(Math.max(trial.record, row.id(partner)));
+    } else {
+      parts.add(trial.record);
+      for (int variable = 0; variable < check.rule.whenVariableCount(); variable++) {
+        parts.add(Keys.code(trial.bindings[variable]));
+      }
+    }
+    return Ids.of(parts.toArray());
+  }
+
+  /** The values of some variables, by name. A variable with no value is left out. */
+  static Map<String, Object> named(Trial trial, List<Integer> variables) {
+    Map<String, Object> values = new LinkedHashMap<>();
+    for (int variable : variables) {
+      Object value = trial.bindings[variable];
+      if (value != null && value != Route.UNBOUND) {
+        values.put(trial.check.rule.variables().get(variable), value);
+      }
+    }
+    return values;
+  }
+
+  /**
+   * The cells that a report names as its matches: those that count and, where too few do, the
+   * nearest that do not and the first that turned up after the verdict.
+   */
+  IntArrayList matches(Trial trial, Ruling ruling) {
+    IntArrayList shown = new IntArrayList(ruling.counted);
+    if (!trial.check.clause.negated()) {
+      IntArrayList others = matching(trial, ruling.settledAt);
+      others.removeAll(shown);
+      others.sort((int one, int other) -> Long.compare(Math.abs(row.clock(one) - trial.clock), Math.abs(row.clock(other) - trial.clock)));
+      // Where there were too few to reach the clause's count, none was tried, and all may count.
+      int earlier = MATCHES_SHOWN + (shown.isEmpty() ? trial.check.clause.count() - 1 : 0);
+      others.intStream().filter(cell -> row.clock(cell) <= ruling.settledAt).limit(earlier).forEach(shown::add);
+      others.intStream().filter(cell -> row.clock(cell) > ruling.settledAt).limit(MATCHES_SHOWN).forEach(shown::add);
+      shown.sort((int one, int other) -> Long.compare(row.clock(one), row.clock(other)));
+    }
+    return shown;
+  }
+
+  /** Null if the trigger is gone, or a forbidden event or the path to it. */
+  @Nullable Report report(String id, Trial trial, Ruling ruling, IntArrayList matches, long settledAt) {
+    Check check = trial.check;
+    Clause clause = check.clause;
+    Graph graph = key.graph();
+    List<LongArrayList> paths = forbiddenPaths(trial, ruling);
+    List<LongArrayList> sequence = ways.ofSequence(trial);
+    Chain.fetch(graph, IntStream.concat(IntStream.of(trial.cell), matches.intStream()).mapToLong(key::record).toArray(), trial.clock);
+    Ways.Way way = check.relation.forward() && !clause.negated() ? ways.toActor(trial, ruling) : null;
+    List<String> assumptions = assumptions(trial, ruling, matches);
+
+    Chain chain = new Chain(graph, trial.clock);
+    Event trigger = chain.event(trial.record);
+    if (trigger == null || (clause.negated() && !canShow(trial, matches, paths))) {
+      return null;
+    }
+    chain.addCauses(trial.record);
+    for (LongArrayList path : sequence) {
+      chain.require(!path.isEmpty());
+      chain.addPath(path);
+    }
+    paths.forEach(chain::addPath);
+    if (way != null) {
+      chain.addPath(way.path());
+      chain.addSteps(way.steps(), way.stepsAreInOrder());
+      chain.require(way.whole());
+    }
+    List<Event> matched = addMatches(chain, trial, matches);
+    return new Report(
+        id,
+        check.rule.name(),
+        clause.number(),
+        clause.text(),
+        Summary.of(trigger, clause, matched, ruling.steps != null && ruling.steps.closes(check)),
+        named(trial, IntStream.range(0, check.rule.whenVariableCount()).boxed().toList()),
+        trigger.id(),
+        matched.stream().map(Event::id).toList(),
+        clause.negated() ? null : clause.target().text(),
+        chain.isComplete(),
+        assumptions.isEmpty() ? null : assumptions.get(0),
+        Times.instant(settledAt),
+        null,
+        chain.events(),
+        chain.links(),
+        assumptions,
+        !clause.negated() && !check.target.hasMatched,
+        check.rule.text());
+  }
+
+  private List<Event> addMatches(Chain chain, Trial trial, IntArrayList matches) {
+    List<Event> matched = new ArrayList<>();
+    LongArrayList shown = new LongArrayList();
+    for (int cell : matches) {
+      Event event = !trial.check.clause.negated() && chain.isFull() ? null : chain.event(row.id(cell));
+      chain.require(event != null);
+      if (event != null) {
+        matched.add(event);
+        shown.add(row.id(cell));
+        chain.addCauses(row.id(cell));
+      }
+    }
+    if (!shown.isEmpty()) {
+      Chain triggersCauses = new Chain(key.graph(), trial.clock);
+      triggersCauses.addCauses(trial.record);
+      shown.forEach((long match) -> chain.relate(match, triggersCauses));
+    }
+    return matched;
+  }
+
+  /** The witnesses show that there is a path, and not which, so each is searched for here. */
+  private List<LongArrayList> forbiddenPaths(Trial trial, Ruling ruling) {
+    Relation relation = trial.check.relation;
+    List<LongArrayList> paths = new ArrayList<>();
+    if (trial.check.clause.negated() && relation != Relation.CONCURRENT_WITH) {
+      for (int at = 0; at < ruling.counted.size(); at++) {
+        int earlier = relation.backward() ? ruling.counted.getInt(at) : trial.cell;
+        int later = relation.backward() ? trial.cell : ruling.counted.getInt(at);
+        Through through = Through.of(trial.check.clause.through(), ruling.countedWith.get(at));
+        paths.add((relation.causal() ? orders.walkCauses(earlier, later, through) : orders.search(earlier, later, through)).path());
+      }
+    }
+    return paths;
+  }
+
+  private boolean canShow(Trial trial, IntArrayList forbidden, List<LongArrayList> paths) {
+    Chain proof = new Chain(key.graph(), trial.clock);
+    forbidden.forEach((int cell) -> proof.event(row.id(cell)));
+    paths.forEach(proof::addPath);
+    return !forbidden.isEmpty() && !proof.lacksEvents() && paths.stream().noneMatch(LongArrayList::isEmpty);
+  }
+
+  private List<String> assumptions(Trial trial, Ruling ruling, IntArrayList matches) {
+    Check check = trial.check;
+    boolean negated = check.clause.negated();
+    List<String> assumptions = new ArrayList<>();
+    if (check.closesWithHistory || (!negated && check.historyFrom != null && check.relation.backward())) {
+      assumptions.add(Report.HISTORY);
+    }
+    if ((!negated || check.relation == Relation.CONCURRENT_WITH) && mayBeOrderedOutside(trial, ruling, matches)) {
+      assumptions.add(Report.NO_OUTSIDE_ORDER);
+    }
+    return assumptions;
+  }
+
+  /** Whether a match and the trigger are unordered, but one has a root that the other could prompt. */
+  private boolean mayBeOrderedOutside(Trial trial, Ruling ruling, IntArrayList shown) {
+    Relation relation = trial.check.relation;
+    long triggersRoot = relation.forward() || shown.isEmpty() ? 0 : latestRoot(trial.cell);
+    for (int match : relation.backward() ? matching(trial, ruling.settledAt) : shown) {
+      if ((row.clock(match) < triggersRoot && orders.before(trial, match, trial.cell, null) != Answer.YES)
+          || (!relation.backward() && trial.clock < latestRoot(match) && orders.before(trial, trial.cell, match, null) != Answer.YES)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The clock of the latest root among an event's causes, or 0. */
+  private long latestRoot(int cell) {
+    Vertex event = key.graph().findForChain(key.record(cell), row.clock(cell));
+    return event == null
+        ? 0
+        : Causes.nearest(key.graph(), event, Chain.EVENTS_MAX).stream()
+            .filter(cause -> cause.kind() == RecordKind.ROOT && cause.cause == Stamp.NONE)
+            .mapToLong(root -> root.clock)
+            .max()
+            .orElse(0);
+  }
+
+  /** The events that match the clause's pattern in any order, until a report stops growing. */
+  private IntArrayList matching(Trial trial, long settledAt) {
+    IntArrayList cells = new IntArrayList();
+    for (int use = 0; use < row.useCount; use++) {
+      int cell = row.cellOf(use);
+      if (key.isOf(use, trial.check.target)
+          && cell != trial.cell
+          && row.clock(cell) - Timing.REPORT_GROWS <= settledAt
+          && key.matches(trial.check, use, trial.bindings) == Answer.YES) {
+        cells.add(cell);
+      }
+    }
+    return cells;
+  }
+}

@@ -1,0 +1,136 @@
+/**
+ * Gives a trigger its verdict, afresh each time, from the events that its key holds. Events that
+ * were seen can decide it whatever was lost. Their absence decides it only once the window has
+ * closed with nothing missing from it.
+ */
+final class Judge {
+  private final Key key;
+  private final Row row;
+  private final Orders orders;
+  private final RelationCounter counter;
+  private final StepWindow stepWindow;
+
+  Judge(Key key, Orders orders, RelationCounter counter, StepWindow stepWindow) {
+    this.key = key;
+    this.orders = orders;
+    this.counter = counter;
+    this.stepWindow = stepWindow;
+    row = key.row;
+  }
+
+  /** When time alone, or the end of its key's history, closes a trigger's window. */
+  long closesAt(Check check, long clock) {
+    long skew = skew(check, clock);
+    return closesAt(check, clock, skew, key.closingCell(check, clock - skew));
+  }
+
+  private long closesAt(Check check, long clock, long skew, int closing) {
+    if (closing != Row.NO_CELL) {
+      return row.clock(closing) + skew;
+    }
+    long reach = check.relation.backward() ? 0 : check.clause.withinMicros();
+    return reach == Clause.NONE ? Rows.NEVER : clock + reach + skew;
+  }
+
+  void judge(Trial trial, Ruling ruling) {
+    Check check = trial.check;
+    boolean negated = check.clause.negated();
+    ruling.reset();
+    frame(trial);
+    ruling.closesAt = trial.to;
+    if (counter.count(trial, ruling)) {
+      ruling.verdict = negated ? Ruling.Verdict.VIOLATED : Ruling.Verdict.HELD;
+      ruling.closed = true;
+      return;
+    }
+    ruling.closed = key.moment.frontier() >= trial.to;
+    ruling.settledAt = trial.to == Rows.NEVER ? trial.to : trial.to - trial.skew;
+    long seenTo = Math.min(trial.to, key.moment.frontier());
+    Doubt closing = trial.closingDoubt;
+    if (check.hasSteps) {
+      closing = countSteps(trial, seenTo, ruling);
+      seenTo = ruling.steps != null && ruling.steps.closes(check) ? ruling.settledAt + trial.skew : seenTo;
+    } else if (check.closesWithHistory && check.historyUntil != null && closing == null) {
+      closing = key.unseen(check, trial.cell, check.historyUntil, trial.clock - trial.skew, seenTo);
+    }
+    if (ruling.closed || negated) {
+      doubtUnseenEvents(trial, seenTo, ruling);
+    }
+    if (ruling.closed) {
+      ruling.doubt(trial.closingDoubt);
+      ruling.verdict = ruling.doubt != null ? Ruling.Verdict.IN_DOUBT : negated ? Ruling.Verdict.HELD : Ruling.Verdict.VIOLATED;
+      return;
+    }
+    if (!negated) {
+      // An event that may be missing settles nothing yet. A missing end of the window would.
+      ruling.doubt = closing;
+    } else if (check.hasSteps) {
+      // Steps that went uncounted would stretch the window over an event that is allowed.
+      ruling.doubt(closing);
+    }
+    ruling.verdict = ruling.doubt == null ? Ruling.Verdict.OPEN : Ruling.Verdict.IN_DOUBT;
+  }
+
+  /** Why a match that is open could have been settled by something unseen, or null if it cannot. */
+  @Nullable Doubt exposure(Check check, int cell) {
+    long clock = row.clock(cell);
+    long skew = skew(check, clock);
+    long to = key.moment.frontier();
+    Doubt uncountable = check.hasSteps ? key.coverage.uncountable(check.steppedKind(), clock, to) : null;
+    if (uncountable != null) {
+      return uncountable;
+    } else if (check.clause.negated()) {
+      long lookBack = clock - Math.min(clock, check.target.lookBack) - skew;
+      long from = check.relation.forward() ? clock : Math.max(key.earliest(check, check.target, skew), lookBack);
+      return key.unseen(check, cell, check.target, from, to);
+    }
+    Slot until = check.closesWithHistory ? check.historyUntil : null;
+    return until == null ? null : key.unseen(check, cell, until, clock - skew, to);
+  }
+
+  private long skew(Check check, long clock) {
+    return key.skewSince(clock - Math.min(clock, check.target.lookBack));
+  }
+
+  private void frame(Trial trial) {
+    Check check = trial.check;
+    trial.skew = skew(check, trial.clock);
+    trial.from = check.relation.forward() ? trial.clock : check.hasTime ? trial.clock - check.clause.withinMicros() - trial.skew : 0;
+    int end = key.closingCell(check, trial.clock - trial.skew);
+    trial.closingCell = end;
+    trial.to = closesAt(check, trial.clock, trial.skew, end);
+    if (end != Row.NO_CELL && end != trial.cell && row.clock(end) <= trial.clock + trial.skew && orders.before(trial, trial.cell, end, null) != Answer.YES) {
+      trial.closingDoubt = Doubt.CLOCK;
+    }
+  }
+
+  /** Closes the window if step N+1 has begun, and returns why it may have done so unseen. */
+  private @Nullable Doubt countSteps(Trial trial, long until, Ruling ruling) {
+    // Most events come at once, and then no count is needed.
+    if (!ruling.closed && until < trial.clock + Timing.STEPS_COUNTED_AFTER) {
+      return null;
+    }
+    StepWindow.Count known = stepWindow.noted(trial);
+    if (!ruling.closed && known.doubt() == null && !known.closes(trial.check) && known.through() < until && !trial.watched) {
+      stepWindow.watch(trial);
+    }
+    StepWindow.Count count = stepWindow.count(trial, until);
+    ruling.steps = count;
+    if (count.closes(trial.check)) {
+      ruling.closed = true;
+      ruling.settledAt = Math.min(ruling.settledAt, count.through());
+    }
+    return count.doubt();
+  }
+
+  private void doubtUnseenEvents(Trial trial, long to, Ruling ruling) {
+    Check check = trial.check;
+    long from = check.relation.forward() ? trial.from : Math.max(trial.from, key.earliest(check, check.target, trial.skew));
+    // Losses are widened by the clocks' error already.
+    long end = check.relation.backward() ? trial.clock : to;
+    ruling.doubt(key.unseen(check, trial.cell, check.target, from, end));
+    if (!check.relation.forward()) {
+      ruling.doubt(key.pastInDoubt(check, trial.clock));
+    }
+  }
+}

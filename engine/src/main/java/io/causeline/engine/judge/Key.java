@@ -1,0 +1,211 @@
+/** The key that a thread is judging: its events, its history, and what may be missing from it. */
+final class Key {
+  final Row row = new Row();
+  final Plan plan;
+  Scope scope;
+  Coverage coverage;
+  Moment moment;
+
+  /** Whether answers that the witnesses give are noted too, since those may soon be dropped. */
+  boolean notesEverything;
+
+  private final RecordTypes types;
+  private final Definitions<RecordType> typeReader;
+  private final GraphMaker graphs;
+  private @Nullable Graph graph;
+
+  /** By the id of a history's first slot. Each is good only where {@link #seenIn} is this visit. */
+  private Lifetime[] lifetimes = new Lifetime[0];
+
+  private long visit;
+
+  /** What the row shows of one history. */
+  static final class Lifetime {
+    long seenIn;
+
+    /** How often it has been seen to start, and when it first did. */
+    int starts;
+
+    long startedAt;
+
+    /** When it first ended, or {@code Long.MAX_VALUE}. */
+    long endedAt;
+
+    boolean hasNews;
+    long oldestTrigger;
+  }
+
+  private record Excerpt(long event) {}
+
+  Key(Plan plan, RecordTypes types, GraphMaker graphs) {
+    this.plan = plan;
+    this.types = types;
+    this.graphs = graphs;
+    typeReader = types.newReader();
+    coverage = new Coverage();
+    scope = new Scope(0, coverage, new Long2ObjectLinkedOpenHashMap<>());
+    moment = new Moment(0, 0, 0, 0, 0);
+  }
+
+  /** Call it once the row has been loaded. */
+  void begin(Scope in, Moment at, @Nullable Graph fetched) {
+    scope = in;
+    coverage = in.coverage;
+    moment = at;
+    graph = fetched;
+    notesEverything = false;
+    visit++;
+    row.parse();
+  }
+
+  Graph graph() {
+    if (graph == null) {
+      graph = graphs.make(coverage, moment);
+    }
+    return graph;
+  }
+
+  Slot slot(int use) {
+    return plan.slot(row.slot(use));
+  }
+
+  RecordType type(int cell) {
+    return types.get(Cell.type(row.words[cell]));
+  }
+
+  @Nullable Object[] values(int cell) {
+    return row.values(cell, type(cell));
+  }
+
+  /** A cell's record, which the graph can find from now on if anything can. */
+  long record(int cell) {
+    long id = row.id(cell);
+    if (row.is(cell, Cell.OLD)) {
+      graph().resume(new Excerpt(id), () -> addExcerpt(id));
+    }
+    return id;
+  }
+
+  private boolean addExcerpt(long id) {
+    byte[] bytes = row.notes.excerpt(id);
+    if (bytes != null) {
+      ByteReader in = new ByteReader(bytes);
+      VertexReader records = new VertexReader(typeReader);
+      graph().addExcerpt(in.list(records::read));
+    }
+    return bytes != null;
+  }
+
+  /** A cell as the first event of a search, which needs nothing that led to it. */
+  Vertex vertex(int cell) {
+    return new Vertex(record(cell), row.clock(cell), type(cell), row.is(cell, Cell.ON_STRAND), row.actor(cell));
+  }
+
+  long skewSince(long clock) {
+    return coverage.clocks.skewSince(clock);
+  }
+
+  /** Whether the use is of this slot, and its event old enough to be judged. */
+  boolean isOf(int use, Slot slot) {
+    return row.slot(use) == slot.id && row.clock(row.cellOf(use)) <= moment.frontier();
+  }
+
+  Lifetime lifetime(Slot historyFrom) {
+    if (historyFrom.id >= lifetimes.length) {
+      int known = lifetimes.length;
+      lifetimes = Arrays.copyOf(lifetimes, historyFrom.id + 1);
+      for (int at = known; at < lifetimes.length; at++) {
+        lifetimes[at] = new Lifetime();
+      }
+    }
+    Lifetime lifetime = lifetimes[historyFrom.id];
+    if (lifetime.seenIn != visit) {
+      lifetime.seenIn = visit;
+      lifetime.starts = 0;
+      lifetime.startedAt = Long.MAX_VALUE;
+      lifetime.endedAt = Long.MAX_VALUE;
+      lifetime.hasNews = false;
+      lifetime.oldestTrigger = Rows.NEVER;
+    }
+    return lifetime;
+  }
+
+  /** The end of history that closes the window of a trigger at this time. */
+  int closingCell(Check check, long from) {
+    int first = Row.NO_CELL;
+    Slot until = check.historyUntil;
+    if (until != null && check.closesWithHistory && check.historyFrom != null && lifetime(check.historyFrom).endedAt != Long.MAX_VALUE) {
+      for (int use = 0; use < row.useCount; use++) {
+        int cell = row.cellOf(use);
+        if (isOf(use, until) && row.clock(cell) >= from && (first == Row.NO_CELL || row.clock(cell) < row.clock(first))) {
+          first = cell;
+        }
+      }
+    }
+    return first;
+  }
+
+  /** Why an event of the slot could lie in this time unseen, or null if none can. */
+  @Nullable Doubt unseen(Check check, int trigger, Slot slot, long from, long to) {
+    return coverage.unseen(check, slot, from, to, () -> keyValues(check, trigger));
+  }
+
+  private @Nullable List<@Nullable Object> keyValues(Check check, int trigger) {
+    for (Route route : plan.routes(type(trigger))) {
+      @Nullable Object[] bindings = bindOwn(route, check, values(trigger));
+      if (bindings != null) {
+        return route.keyValues(bindings);
+      }
+    }
+    return null;
+  }
+
+  /** The values with which an event may be a check's trigger under this key, by one route. */
+  @Nullable Object @Nullable [] bindOwn(Route route, Check check, @Nullable Object[] values) {
+    if (route.slot != check.trigger) {
+      return null;
+    }
+    @Nullable Object[] bindings = Route.unbound(route.slot.variables);
+    boolean fits = route.bind(values, bindings) != Answer.NO && route.hasKey(bindings);
+    boolean onlyWay = check.trigger.selector.alternatives().size() == 1;
+    return fits && (onlyWay || route.keyHash(bindings) == row.key) ? bindings : null;
+  }
+
+  /** Gives each way in which an event may match a slot, as bindings that extend the given ones. */
+  void forEachMatch(int cell, Slot slot, @Nullable Object[] bindings, BiConsumer<Answer, @Nullable Object[]> action) {
+    @Nullable Object[] values = values(cell);
+    for (Route route : plan.routes(type(cell))) {
+      if (route.slot == slot) {
+        @Nullable Object[] extended = bindings.clone();
+        Answer answer = route.bind(values, extended);
+        if (answer != Answer.NO) {
+          action.accept(answer, extended);
+        }
+      }
+    }
+  }
+
+  /** Whether the event of a use matches its slot, for a trigger's values. */
+  Answer matches(Check check, int use, @Nullable Object[] bindings) {
+    if (!check.needsValues && !row.useIs(use, Use.UNSURE)) {
+      return Answer.YES;
+    }
+    Answer[] any = {Answer.NO};
+    @Nullable Object[] known = bindings == Trial.NO_VALUES ? Route.unbound(slot(use).variables) : bindings;
+    forEachMatch(row.cellOf(use), slot(use), known, (answer, unused) -> any[0] = any[0].or(answer));
+    return any[0];
+  }
+
+  /** Whether history leaves it in doubt that a trigger can see all of its key's earlier events. */
+  @Nullable Doubt pastInDoubt(Check check, long clock) {
+    Lifetime history = check.historyFrom == null ? null : lifetime(check.historyFrom);
+    boolean within = history == null || (history.startedAt <= clock && (history.starts > 1 || history.endedAt >= clock));
+    return within ? null : Doubt.HISTORY;
+  }
+
+  /** No event of the key in this slot is earlier than this, by the author's word. */
+  long earliest(Check check, Slot slot, long skew) {
+    Lifetime history = check.historyFrom == null ? null : lifetime(check.historyFrom);
+    return history != null && history.starts == 1 && !slot.mayPrecedeHistory ? history.startedAt - skew : 0;
+  }
+}

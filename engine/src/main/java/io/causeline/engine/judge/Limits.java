@@ -1,0 +1,27 @@
+/** What each clause may say on one monitor. Threads share these, and may overspend them a little. */
+public final class Limits {
+  private final int chainEventsPerSecond;
+  private final Map<Check, OfClause> byCheck = new ConcurrentHashMap<>();
+
+  /** Keys that gaps may name. Past it, a gap names only their key ranges. */
+  final Budget keys = new Budget(10_000, 15);
+
+  /**
+   * One clause's allowances.
+   *
+   * @param chainEvents a rule that is broken all the time must not crowd out the others
+   * @param suspects in a flood of suspects the first few say it all
+   * @param alikeKeys triggers whose keys are listed although {@link Check#losesAllKeysAlike}
+   */
+  record OfClause(Budget chainEvents, Budget suspects, Budget alikeKeys) {}
+
+  public Limits(int chainEventsPerSecond) {
+    this.chainEventsPerSecond = chainEventsPerSecond;
+  }
+
+  OfClause of(Check check) {
+    return byCheck.computeIfAbsent(
+        check,
+        unused -> new OfClause(new Budget(chainEventsPerSecond, 3), new Budget(2, 10), new Budget(25, 4)));
+  }
+}

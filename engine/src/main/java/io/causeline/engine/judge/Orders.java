@@ -1,0 +1,105 @@
+/**
+ * Says how two of a key's events are ordered: from their clocks and witnesses if those tell, and
+ * otherwise by asking. A trigger notes each answer, so none is asked twice, and it stays known when
+ * the records have expired.
+ */
+final class Orders {
+  /** So many of the later event's causes are tried for an actor that the earlier one reached. */
+  private static final int CAUSES_TRIED = 1_000;
+
+  private static final Doubt[] DOUBTS = Doubt.values();
+  private static final long NOTED_YES = -1;
+  private static final long NOTED_NO = -2;
+
+  private final Key key;
+  private final Row row;
+  private final Witnesses witnesses;
+
+  /** Why the last answer that was unknown is so. */
+  Doubt doubt = Doubt.ORDER;
+
+  Orders(Key key) {
+    this.key = key;
+    row = key.row;
+    witnesses = new Witnesses(key);
+  }
+
+  /** Whether the event of cell {@code a} happened before that of {@code b}. */
+  Answer before(Trial asker, int a, int b, @Nullable Through through) {
+    if (isLaterOnNode(a, b) || row.clock(a) > row.clock(b) + key.skewSince(row.clock(b))) {
+      return Answer.NO;
+    }
+    boolean shown = witnesses.showOrder(a, b, through);
+    if (shown && !key.notesEverything) {
+      return Answer.YES;
+    }
+    long code = asker.code(Trial.NoteKind.BEFORE, subject(a, b, through));
+    return noted(asker, code, () -> shown || (through == null && causesReach(a, b)) ? Order.YES : search(a, b, through));
+  }
+
+  Answer causes(Trial asker, int a, int b, @Nullable Through through) {
+    if (isLaterOnNode(a, b) || row.clock(a) > row.clock(b)) {
+      return Answer.NO;
+    }
+    boolean shown = witnesses.showCause(a, b, through);
+    if (shown && !key.notesEverything) {
+      return Answer.YES;
+    }
+    long code = asker.code(Trial.NoteKind.CAUSES, subject(a, b, through));
+    return noted(asker, code, () -> shown ? Order.YES : walkCauses(a, b, through));
+  }
+
+  /** The exact answer with its path, which witnesses do not have. */
+  Order search(int a, int b, @Nullable Through through) {
+    return Search.before(key.graph(), key.vertex(a), key.record(b), through);
+  }
+
+  Order walkCauses(int a, int b, @Nullable Through through) {
+    return Causes.causes(key.graph(), key.vertex(a), key.record(b), through);
+  }
+
+  Answer noted(Trial asker, long code, Supplier<Order> find) {
+    long noted = row.notes.get(code);
+    if (noted == Notes.ABSENT) {
+      Order order = find.get();
+      Doubt why = order.doubt();
+      noted = why != null ? why.ordinal() : order.answer() == Answer.YES ? NOTED_YES : NOTED_NO;
+      row.notes.put(asker.record, code, noted);
+    }
+    if (noted < 0) {
+      return Answer.of(noted == NOTED_YES);
+    }
+    doubt = DOUBTS[(int) noted];
+    return Answer.UNKNOWN;
+  }
+
+  /** The usual reason for a question is that the later event's causes leave its slice. */
+  private boolean causesReach(int a, int b) {
+    if (!row.is(a, Cell.HAS_FIRST_RECEIVE) && row.clock(b) - row.clock(a) > Timing.RETRY) {
+      return false;
+    }
+    long id = key.record(b);
+    for (int left = CAUSES_TRIED; left > 0 && Stamp.isRecord(id); left--) {
+      Vertex record = key.graph().find(id, Walk.CAUSES, row.clock(a));
+      if (record == null || record.clock < row.clock(a)) {
+        return false;
+      } else if (record.cause == row.id(a) || witnesses.follows(a, record.onStrand ? 0 : id, record.actor)) {
+        return true;
+      }
+      id = record.cause;
+    }
+    return false;
+  }
+
+  private boolean isLaterOnNode(int a, int b) {
+    return row.id(a) >= row.id(b) && Stamp.node(row.id(a)) == Stamp.node(row.id(b));
+  }
+
+  private long subject(int a, int b, @Nullable Through through) {
+    long code = Keys.combine(Keys.code(row.id(a)), row.id(b));
+    for (Object value : through == null ? List.of() : through.ids()) {
+      code = Keys.combine(code, Keys.code(value));
+    }
+    return through == null ? code : code + 1;
+  }
+}

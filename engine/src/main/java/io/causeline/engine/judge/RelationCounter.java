@@ -1,0 +1,230 @@
+/** Counts the events of a key that surely, and that possibly, make a clause's relation true. */
+final class RelationCounter {
+  private final Key key;
+  private final Row row;
+  private final Orders orders;
+  private final StepWindow stepWindow;
+  private final IntArrayList candidates = new IntArrayList();
+  private final Set<@Nullable Object> sureValues = new HashSet<>();
+  private final Set<@Nullable Object> possibleValues = new HashSet<>();
+  private @Nullable Doubt doubt;
+  private boolean doubtsOnlyUnseen;
+  private boolean anyValuePossible;
+  private @Nullable Object[] countedWith = Trial.NO_VALUES;
+
+  /** How many events have been looked at. */
+  long work;
+
+  RelationCounter(Key key, Orders orders, StepWindow stepWindow) {
+    this.key = key;
+    this.orders = orders;
+    this.stepWindow = stepWindow;
+    row = key.row;
+  }
+
+  /**
+   * Returns whether enough events surely count. If not, and enough possibly do, the ruling gets that
+   * doubt. For concurrency every event that counts is listed.
+   */
+  boolean count(Trial trial, Ruling ruling) {
+    Clause clause = trial.check.clause;
+    gather(trial);
+    if (candidates.size() < clause.count()) {
+      ruling.unmatched = candidates.isEmpty();
+      return false;
+    }
+    boolean distinct = clause.distinctVariable() != Clause.NONE;
+    if (distinct) {
+      sureValues.clear();
+      possibleValues.clear();
+    }
+    doubt = null;
+    doubtsOnlyUnseen = true;
+    anyValuePossible = false;
+    int possible = 0;
+    for (int at = 0; at < candidates.size(); at++) {
+      int use = nearestFrom(at, trial);
+      int valuesBefore = sureValues.size();
+      Answer answer = counts(trial, use);
+      possible += answer == Answer.NO ? 0 : 1;
+      if (answer == Answer.YES && (!distinct || sureValues.size() > valuesBefore)) {
+        ruling.counted.add(row.cellOf(use));
+        ruling.countedWith.add(countedWith);
+        ruling.settledAt = Math.max(trial.clock, row.clock(row.cellOf(use)));
+        int sure = distinct ? sureValues.size() : ruling.counted.size();
+        if (sure >= clause.count() && clause.relation() != Relation.CONCURRENT_WITH) {
+          return true;
+        }
+      }
+    }
+    ruling.unmatched = possible == 0;
+    if ((distinct && !anyValuePossible ? possibleValues.size() : possible) >= clause.count()) {
+      ruling.doubt(doubt);
+      ruling.looksMatched = doubtsOnlyUnseen;
+    }
+    return false;
+  }
+
+  /** Lists the events in the window that the trigger has yet to be held against. */
+  private void gather(Trial trial) {
+    candidates.clear();
+    work += row.useCount / 8;
+    int target = trial.check.target.id;
+    long from = Math.min(trial.from, trial.clock - trial.skew);
+    long to = Math.min(key.moment.frontier(), Math.max(trial.to, trial.clock + trial.skew));
+    boolean onlyNew = row.useIs(trial.use, Use.UNMATCHED);
+    for (int use = 0; use < row.useCount; use++) {
+      if (row.slot(use) == target) {
+        int cell = row.cellOf(use);
+        long clock = row.clock(cell);
+        if (clock >= from && clock <= to && cell != trial.cell && (!onlyNew || row.is(cell, Cell.NEW))) {
+          candidates.add(use);
+        }
+      }
+    }
+  }
+
+  /** The nearest are tried first. Most clauses need only the first, so the rest are sorted later. */
+  private int nearestFrom(int at, Trial trial) {
+    if (at == 0 && candidates.size() > 1) {
+      int nearest = 0;
+      for (int other = 1; other < candidates.size(); other++) {
+        nearest = distance(candidates.getInt(other), trial) < distance(candidates.getInt(nearest), trial) ? other : nearest;
+      }
+      candidates.set(0, candidates.set(nearest, candidates.getInt(0)));
+    } else if (at == 1 && candidates.size() > 2) {
+      work += candidates.size();
+      IntArrays.stableSort(candidates.elements(), 1, candidates.size(), (one, other) -> Long.compare(distance(one, trial), distance(other, trial)));
+    }
+    return candidates.getInt(at);
+  }
+
+  private long distance(int use, Trial trial) {
+    return Math.abs(row.clock(row.cellOf(use)) - trial.clock);
+  }
+
+  private Answer counts(Trial trial, int use) {
+    work++;
+    if (!trial.check.needsValues) {
+      countedWith = Trial.NO_VALUES;
+      Answer matches = key.matches(trial.check, use, trial.bindings);
+      Answer relates = matches == Answer.NO ? matches : relates(trial, use, Trial.NO_VALUES);
+      return relates == Answer.NO ? relates : relates.and(unsure(matches, Doubt.UNREADABLE));
+    }
+    Answer best = Answer.NO;
+    int cell = row.cellOf(use);
+    @Nullable Object[] values = key.values(cell);
+    int variable = trial.check.clause.distinctVariable();
+    for (Route route : key.plan.routes(key.type(cell))) {
+      if (route.slot != trial.check.target) {
+        continue;
+      }
+      @Nullable Object[] bindings = trial.bindings.clone();
+      Answer matches = route.bind(values, bindings);
+      Answer answer = matches == Answer.NO ? matches : relates(trial, use, bindings);
+      answer = answer == Answer.NO ? answer : answer.and(unsure(matches, row.useIs(use, Use.UNSURE) ? Doubt.UNREADABLE : Doubt.VALUE));
+      countedWith = answer == Answer.YES ? bindings : countedWith;
+      best = best.or(answer);
+      if (variable != Clause.NONE && answer != Answer.NO) {
+        anyValuePossible |= bindings[variable] == Route.UNBOUND;
+        possibleValues.add(bindings[variable]);
+        if (answer == Answer.YES) {
+          sureValues.add(bindings[variable]);
+        }
+      }
+    }
+    return best;
+  }
+
+  private Answer relates(Trial trial, int use, @Nullable Object[] bindings) {
+    Check check = trial.check;
+    int cell = row.cellOf(use);
+    Answer answer = inOrder(ordered(trial, cell, bindings));
+    if (answer != Answer.NO) {
+      answer = answer.and(inTime(trial, cell));
+    }
+    if (answer != Answer.NO && check.hasSteps) {
+      answer = answer.and(inOrder(stepWindow.admits(trial, use)));
+    }
+    if (answer != Answer.NO && check.unless != null) {
+      answer = answer.and(uninterrupted(trial, check.unless, cell, bindings));
+    }
+    return answer;
+  }
+
+  private Answer ordered(Trial trial, int cell, @Nullable Object[] bindings) {
+    Relation relation = trial.check.relation;
+    if (relation == Relation.CONCURRENT_WITH) {
+      // The order that the clocks suggest is the likelier, and finding it spares the other search.
+      int first = row.clock(cell) < trial.clock ? cell : trial.cell;
+      int second = first == cell ? trial.cell : cell;
+      Answer unordered = orders.before(trial, first, second, null).not();
+      return unordered == Answer.NO ? unordered : unordered.and(orders.before(trial, second, first, null).not());
+    }
+    int earlier = relation.backward() ? cell : trial.cell;
+    int later = relation.backward() ? trial.cell : cell;
+    Through through = Through.of(trial.check.clause.through(), bindings);
+    return relation.causal() ? orders.causes(trial, earlier, later, through) : orders.before(trial, earlier, later, through);
+  }
+
+  private Answer inTime(Trial trial, int cell) {
+    Check check = trial.check;
+    long clock = row.clock(cell);
+    if (check.hasTime) {
+      boolean sure = Math.abs(clock - trial.clock) <= check.clause.withinMicros() - trial.skew;
+      return sure ? Answer.YES : unsure(Answer.UNKNOWN, Doubt.CLOCK);
+    }
+    if (!check.closesWithHistory || check.historyUntil == null) {
+      return Answer.YES;
+    }
+    // An end of history that was not seen would have closed the window before this event.
+    Doubt earlierEnd = key.unseen(check, trial.cell, check.historyUntil, trial.clock - trial.skew, clock);
+    Answer open = unlessUnseen(earlierEnd != null ? earlierEnd : trial.closingDoubt);
+    int end = trial.closingCell;
+    if (end == Row.NO_CELL || clock < row.clock(end) - trial.skew || cell == end || orders.before(trial, cell, end, null) == Answer.YES) {
+      return open;
+    }
+    return orders.before(trial, end, cell, null) == Answer.YES ? Answer.NO : unsure(Answer.UNKNOWN, Doubt.CLOCK);
+  }
+
+  /** Whether no event of the clause's {@code unless} lies between an event and the trigger. */
+  private Answer uninterrupted(Trial trial, Slot unless, int cell, @Nullable Object[] bindings) {
+    boolean backward = trial.check.relation.backward();
+    int earlier = backward ? cell : trial.cell;
+    int later = backward ? trial.cell : cell;
+    long from = Math.min(row.clock(cell), trial.clock) - trial.skew;
+    long to = Math.max(row.clock(cell), trial.clock) + trial.skew;
+    Answer answer = Answer.YES;
+    work += row.useCount / 8;
+    for (int use = 0; use < row.useCount && answer != Answer.NO; use++) {
+      int other = row.cellOf(use);
+      // An event past the frontier is in the row already, and may lie between by a hand-off.
+      if (row.slot(use) == unless.id && row.clock(other) >= from && row.clock(other) <= to) {
+        work++;
+        orders.doubt = Doubt.VALUE;
+        Answer between = key.matches(trial.check, use, bindings);
+        between = between == Answer.NO ? between : between.and(orders.before(trial, earlier, other, null));
+        between = between == Answer.NO ? between : between.and(orders.before(trial, other, later, null));
+        answer = answer.and(between.not());
+      }
+    }
+    return answer != Answer.YES ? inOrder(answer) : unlessUnseen(key.unseen(trial.check, trial.cell, unless, from + trial.skew, to - trial.skew));
+  }
+
+  private Answer inOrder(Answer answer) {
+    return unsure(answer, orders.doubt);
+  }
+
+  private Answer unlessUnseen(@Nullable Doubt unseen) {
+    doubt = doubt == null ? unseen : doubt;
+    return unseen == null ? Answer.YES : Answer.UNKNOWN;
+  }
+
+  private Answer unsure(Answer answer, Doubt why) {
+    if (answer == Answer.UNKNOWN) {
+      doubt = doubt == null ? why : doubt;
+      doubtsOnlyUnseen = false;
+    }
+    return answer;
+  }
+}

@@ -1,0 +1,55 @@
+/** What one trigger, with one set of values, amounts to for one clause so far. */
+final class Ruling {
+  enum Verdict {
+    HELD,
+    VIOLATED,
+    /** Nothing can have been settled yet. */
+    OPEN,
+    /** A violation may have been settled unseen. */
+    IN_DOUBT
+  }
+
+  Verdict verdict = Verdict.OPEN;
+
+  /** The first reason that was found for doubt. */
+  @Nullable Doubt doubt;
+
+  /** Whether the window has ended. */
+  boolean closed;
+
+  long settledAt;
+
+  /** When time alone will end the window. */
+  long closesAt;
+
+  /** The cells of the events that surely count, and the values with which each does. */
+  final IntArrayList counted = new IntArrayList();
+
+  final List<@Nullable Object[]> countedWith = new ArrayList<>();
+
+  /** Null if the clause counts no steps, or it is too early to. */
+  StepWindow.@Nullable Count steps;
+
+  /** Whether every event in the window so far surely does not count. */
+  boolean unmatched;
+
+  /** Whether enough events count, unless something unseen came between or ended the window. */
+  boolean looksMatched;
+
+  void reset() {
+    verdict = Verdict.OPEN;
+    doubt = null;
+    closed = false;
+    settledAt = 0;
+    closesAt = Rows.NEVER;
+    counted.clear();
+    countedWith.clear();
+    steps = null;
+    unmatched = false;
+    looksMatched = false;
+  }
+
+  void doubt(@Nullable Doubt more) {
+    doubt = doubt == null ? more : doubt;
+  }
+}

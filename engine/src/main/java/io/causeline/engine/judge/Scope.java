@@ -1,0 +1,33 @@
+/** The partition whose keys are judged, and where what is found goes. */
+public final class Scope {
+  /** Events that one clause may look at in a second, in one partition. */
+  private static final long WORK_PER_SECOND = 4_000_000;
+
+  public final int partition;
+  public final Coverage coverage;
+  public final Watches watches = new Watches();
+  public final Output output = new Output();
+
+  /** The id of each suspect that has been shown, by its trigger. Late checking may clear them. */
+  public final Long2ObjectLinkedOpenHashMap<String> suspects;
+
+  private Budget[] workBudgets = new Budget[0];
+
+  public Scope(int partition, Coverage coverage, Long2ObjectLinkedOpenHashMap<String> suspects) {
+    this.partition = partition;
+    this.coverage = coverage;
+    this.suspects = suspects;
+  }
+
+  /** Each clause has its own budget, so that a costly rule costs only its own verdicts. */
+  Budget workBudget(Check check) {
+    if (check.index >= workBudgets.length) {
+      int known = workBudgets.length;
+      workBudgets = Arrays.copyOf(workBudgets, check.index + 1);
+      for (int at = known; at < workBudgets.length; at++) {
+        workBudgets[at] = new Budget(WORK_PER_SECOND, 4);
+      }
+    }
+    return workBudgets[check.index];
+  }
+}

@@ -1,0 +1,143 @@
+/**
+ * Counts an actor's steps that began after a trigger. The trigger notes its count, and the time that
+ * it was counted to, so a window can outlive the slices that it began in.
+ */
+final class StepWindow {
+  /** In a note, in place of a count. The rest of the note then says why there is none. */
+  private static final int UNCOUNTABLE = Stamp.OWN;
+
+  private static final Doubt[] DOUBTS = Doubt.values();
+
+  private final Key key;
+  private final Row row;
+  private final Orders orders;
+
+  /**
+   * How many of the actor's steps have begun in the window, up to one more than it allows.
+   *
+   * @param through the time that they were counted to, or that of the step that closed the window
+   * @param last the last of them, or {@link Stamp#NONE}
+   * @param doubt why more may have begun
+   */
+  record Count(int steps, long through, long last, @Nullable Doubt doubt) {
+    static final Count NONE = new Count(0, 0, Stamp.NONE, null);
+
+    boolean closes(Check check) {
+      return steps > check.clause.withinSteps();
+    }
+  }
+
+  StepWindow(Key key, Orders orders) {
+    this.key = key;
+    this.orders = orders;
+    row = key.row;
+  }
+
+  /** Whether an event of the actor came before step N+1 began. {@link Orders#doubt} says why not. */
+  Answer admits(Trial trial, int use) {
+    int cell = row.cellOf(use);
+    long clock = row.clock(cell);
+    if (key.coverage.lacksStepIds(trial.check.steppedKind(), trial.clock, clock)) {
+      orders.doubt = Doubt.ID;
+      return Answer.UNKNOWN;
+    }
+    long lastOlderStep = row.id(cell) - Use.recordsBack(row.use(use));
+    if (clock - Use.microsBack(row.use(use)) < trial.clock - trial.skew
+        || (lastOlderStep <= trial.record && Stamp.node(row.id(cell)) == Stamp.node(trial.record))) {
+      return Answer.YES;
+    }
+    long code = trial.code(Trial.NoteKind.IN_STEP_WINDOW, Keys.combine(trial.address(), row.id(cell)));
+    return orders.noted(trial, code, () -> findWhetherInWindow(trial, cell));
+  }
+
+  private Order findWhetherInWindow(Trial trial, int cell) {
+    long clock = row.clock(cell);
+    boolean onStrand = row.is(cell, Cell.ON_STRAND);
+    // While a continuation runs, its actor may be taking steps on any node.
+    Count count = onStrand ? count(trial, clock) : noted(trial);
+    if (count.closes(trial.check)) {
+      boolean sameNode = Stamp.node(count.last) == Stamp.node(row.id(cell));
+      if (!sameNode && Math.abs(count.through - clock) <= trial.skew) {
+        return Order.unknown(Doubt.CLOCK);
+      }
+      return (sameNode ? row.id(cell) < count.last : clock < count.through) ? Order.YES : Order.NO;
+    } else if (onStrand || (count.doubt == null && count.through >= clock)) {
+      return count.doubt == null ? Order.YES : Order.unknown(count.doubt);
+    }
+    boolean resumes = count.doubt == null && count.through != 0;
+    int room = trial.check.clause.withinSteps() - (resumes ? count.steps : 0);
+    long from = resumes ? firstUncounted(trial, count) : trial.clock - trial.skew;
+    Steps.Found found = Steps.upTo(key.graph(), key.record(cell), from, room + 1);
+    if (found.steps().size() <= room) {
+      return found.doubt() == null ? Order.YES : Order.unknown(found.doubt());
+    } else if (resumes && count.steps > 0) {
+      return Order.NO;
+    }
+    Order after = Search.before(key.graph(), key.vertex(trial.cell), found.steps().get(0).id, null);
+    return after.answer() == Answer.UNKNOWN ? after : after.answer() == Answer.YES ? Order.NO : Order.YES;
+  }
+
+  /** Counts on to a time, unless the window has closed or cannot be counted. */
+  Count count(Trial trial, long until) {
+    Count count = noted(trial);
+    if (count.doubt != null || count.closes(trial.check) || count.through >= until) {
+      return count;
+    }
+    long address = trial.address();
+    long from = count.through == 0 ? trial.clock - trial.skew : firstUncounted(trial, count);
+    Doubt doubt = from <= key.moment.horizon() ? Doubt.EXPIRED : uncountable(trial, from, from);
+    if (doubt == null) {
+      Vertex trigger = count.steps > 0 ? null : key.vertex(trial.cell);
+      int wanted = trial.check.clause.withinSteps() + 1 - count.steps;
+      Steps.Found found = Steps.firstAfter(key.graph(), address, trigger, from, until, wanted);
+      List<Vertex> steps = found.steps();
+      Vertex last = steps.isEmpty() ? null : steps.get(steps.size() - 1);
+      long through = last != null && steps.size() == wanted ? last.clock : until;
+      doubt = found.doubt() != null ? found.doubt() : uncountable(trial, from, through);
+      doubt = doubt != null || last == null ? doubt : namesake(trial, last);
+      count = new Count(count.steps + steps.size(), through, last == null ? count.last : last.id, null);
+    }
+    count = doubt == null ? count : new Count(0, 0, Stamp.NONE, doubt);
+    long note = doubt == null ? Stamp.tick(count.through, count.steps) : Stamp.tick(doubt.ordinal(), UNCOUNTABLE);
+    row.notes.put(trial.record, trial.code(Trial.NoteKind.STEPS_COUNTED, address), note);
+    if (count.last != Stamp.NONE) {
+      row.notes.put(trial.record, trial.code(Trial.NoteKind.LAST_STEP, address), count.last);
+    }
+    return count;
+  }
+
+  /** Asks to be woken by the actor's next step. It must be called before each count. */
+  void watch(Trial trial) {
+    key.scope.watches.add(trial.address(), row.key);
+  }
+
+  private @Nullable Doubt uncountable(Trial trial, long from, long to) {
+    return key.coverage.uncountable(trial.check.steppedKind(), Math.max(from, trial.clock), Math.max(to, trial.clock));
+  }
+
+  /** Two actors that have one name have no one count. */
+  private @Nullable Doubt namesake(Trial trial, Vertex step) {
+    long code = trial.code(Trial.NoteKind.STEPPING_ACTOR, trial.address());
+    long known = row.notes.get(code);
+    row.notes.put(trial.record, code, step.actor);
+    return known == Notes.ABSENT || known == step.actor ? null : Doubt.ORDER;
+  }
+
+  /** A step would have woken a trigger that watches, so there was none while its key slept. */
+  private long firstUncounted(Trial trial, Count count) {
+    long quietThrough = row.useIs(trial.use, Use.WATCHING) ? key.moment.previousFrontier() : 0;
+    return Math.max(count.through, quietThrough) + 1;
+  }
+
+  Count noted(Trial trial) {
+    long address = trial.address();
+    long note = row.notes.get(trial.code(Trial.NoteKind.STEPS_COUNTED, address));
+    if (note == Notes.ABSENT) {
+      return Count.NONE;
+    } else if (Stamp.index(note) == UNCOUNTABLE) {
+      return new Count(0, 0, Stamp.NONE, DOUBTS[(int) Stamp.clock(note)]);
+    }
+    long last = row.notes.get(trial.code(Trial.NoteKind.LAST_STEP, address));
+    return new Count(Stamp.index(note), Stamp.clock(note), last == Notes.ABSENT ? Stamp.NONE : last, null);
+  }
+}

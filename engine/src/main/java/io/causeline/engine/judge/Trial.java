@@ -1,0 +1,62 @@
+/** One trigger with one set of values, and the window in which one clause looks for events. */
+final class Trial {
+  /** In place of bindings, for a clause that needs none. */
+  static final Object[] NO_VALUES = new Object[0];
+
+  final Check check;
+  final int use;
+  final int cell;
+  final long record;
+  final long clock;
+
+  /** The cells of the earlier events of a {@code when} sequence. */
+  final List<Integer> earlier;
+
+  final @Nullable Object[] bindings;
+
+  /** Events outside these times surely do not count. */
+  long from;
+
+  long to;
+  long skew;
+  int closingCell = Row.NO_CELL;
+
+  /** Why the end of history may not be after the trigger. */
+  @Nullable Doubt closingDoubt;
+
+  /** Whether a step of its actor is already sure to wake its key. */
+  boolean watched;
+
+  Trial(Row row, Check check, int use, @Nullable Object[] bindings, List<Integer> earlier) {
+    this.check = check;
+    this.use = use;
+    this.bindings = bindings;
+    this.earlier = earlier;
+    cell = row.cellOf(use);
+    record = row.id(cell);
+    clock = row.clock(cell);
+  }
+
+  /** The address of the actor whose steps are counted. */
+  long address() {
+    Object id = Route.valueOf(Objects.requireNonNull(check.namedActors.get(0).id()), bindings);
+    return RecordType.address(check.steppedKind(), Keys.code(id));
+  }
+
+  /** The code of a note that belongs to this trigger and clause. It is the same on any monitor. */
+  long code(NoteKind kind, long subject) {
+    long ofClause = Keys.combine(check.installed.serial(), check.clause.number());
+    return Keys.combine(Keys.combine(Keys.combine(ofClause, record), kind.ordinal()), subject);
+  }
+
+  /** What a trigger notes. */
+  enum NoteKind {
+    BEFORE,
+    CAUSES,
+    IN_STEP_WINDOW,
+    STEPS_COUNTED,
+    LAST_STEP,
+    STEPPING_ACTOR,
+    SUSPECT_SHOWN
+  }
+}

@@ -1,0 +1,249 @@
+/**
+ * Takes one trigger through its verdicts and says what they call for. A trigger leaves its key only
+ * as held, as reported, or under a gap. A question may interrupt this at any point, and it is then
+ * run again, so everything that is said is marked in the trigger's state or in its notes.
+ */
+final class TriggerLifecycle {
+  /** In place of a due time: the trigger is done with. */
+  static final long DONE = -1;
+
+  /** However short its chain, a report costs every monitor and reader this much. */
+  private static final int EVENTS_CHARGED_MIN = 50;
+
+  private static final int SUSPECTS_REMEMBERED = 256;
+
+  final Judge judge;
+  private final Key key;
+  private final Row row;
+  private final Limits limits;
+  private final Trials trials;
+  private final RelationCounter counter;
+  private final Evidence evidence;
+  private final Excerpts excerpts;
+  private final Ruling ruling = new Ruling();
+
+  TriggerLifecycle(Key key, Limits limits) {
+    this.key = key;
+    this.limits = limits;
+    row = key.row;
+    Orders orders = new Orders(key);
+    StepWindow stepWindow = new StepWindow(key, orders);
+    trials = new Trials(key, orders);
+    counter = new RelationCounter(key, orders, stepWindow);
+    judge = new Judge(key, orders, counter, stepWindow);
+    Ways ways = new Ways(key, orders);
+    evidence = new Evidence(key, orders, ways);
+    excerpts = new Excerpts(key, ways);
+  }
+
+  /**
+   * Judges a trigger, and returns when to do so again, or {@link #DONE}.
+   *
+   * @param woken its actor may have stepped, so it is no longer watched
+   */
+  long advance(Check check, int use, boolean woken) {
+    long frontier = key.moment.frontier();
+    long clock = row.clock(row.cellOf(use));
+    Budget budget = key.scope.workBudget(check);
+    if (budget.isSpent(frontier)) {
+      return abandon(check, use, Doubt.BUDGET);
+    } else if (!check.earlier.isEmpty() && frontier < clock + key.skewSince(clock)) {
+      return clock + key.skewSince(clock);
+    }
+    long workBefore = trials.work + counter.work;
+    List<Trial> all = trials.of(check, use);
+    Doubt mayHaveMore = trials.doubt;
+    if (!all.isEmpty()) {
+      change(check, use, TriggerState.Change.CONFIRMED);
+    }
+    long due = DONE;
+    boolean unmatched = true;
+    boolean watches = false;
+    for (int at = 0; at < all.size(); at++) {
+      Trial trial = all.get(at);
+      trial.watched = !woken && row.useIs(use, Use.WATCHING);
+      judge.judge(trial, ruling);
+      long next = act(trial);
+      due = next == DONE ? due : due == DONE ? next : Math.min(due, next);
+      // A pair that has been reported, or left in doubt, need not be looked at again.
+      unmatched &= ruling.unmatched || check.relation == Relation.CONCURRENT_WITH;
+      watches |= ruling.steps != null;
+    }
+    if (mayHaveMore != null) {
+      flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), mayHaveMore, null);
+    }
+    row.setUseFlag(use, Use.UNMATCHED, unmatched);
+    row.setUseFlag(use, Use.WATCHING, watches);
+    if (trials.work + counter.work > workBefore + 8) {
+      budget.spend(trials.work + counter.work - workBefore, frontier);
+    }
+    if (due == DONE) {
+      conclude(check, use);
+    }
+    return due;
+  }
+
+  /** Gives up on a trigger, under a gap. */
+  long abandon(Check check, int use, Doubt doubt) {
+    flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
+    return DONE;
+  }
+
+  /** Flags an open match if a loss may have hidden what settles it. It reads no record. */
+  void flagIfExposed(Check check, int use) {
+    Doubt doubt = TriggerState.of(row.use(use)).isUnderGap() ? null : judge.exposure(check, row.cellOf(use));
+    if (doubt != null) {
+      flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
+    }
+  }
+
+  /** Adds to an old trigger's excerpt what its report would need. */
+  void keepEvidence(Check check, int use, LongLinkedOpenHashSet into) {
+    for (Trial bare : List.copyOf(trials.of(check, use))) {
+      bare.watched = true;
+      judge.judge(bare, ruling);
+      excerpts.addChainOf(trials.withValues(bare), ruling, into);
+    }
+  }
+
+  void keepExcerpt(int cell, LongLinkedOpenHashSet more) {
+    excerpts.keep(cell, more);
+  }
+
+  /** Returns when the trial must be judged again, or {@link #DONE}. */
+  private long act(Trial trial) {
+    Check check = trial.check;
+    if (check.relation == Relation.CONCURRENT_WITH) {
+      for (int partner : ruling.counted.toIntArray()) {
+        report(trial, partner);
+      }
+    }
+    Doubt doubt = ruling.doubt;
+    if (ruling.verdict == Ruling.Verdict.VIOLATED) {
+      boolean reported = report(trial, Row.NO_CELL);
+      long growsUntil = ruling.settledAt + Timing.REPORT_GROWS;
+      return reported && !check.clause.negated() && growsUntil > key.moment.frontier() ? growsUntil : DONE;
+    } else if (ruling.verdict == Ruling.Verdict.IN_DOUBT && doubt != null) {
+      boolean suspect = ruling.closed && !check.clause.negated() && !ruling.looksMatched;
+      flag(trial, doubt, suspect ? suspect(trial) : null);
+    }
+    if (ruling.closed || !check.hasSteps) {
+      return ruling.closed ? DONE : ruling.closesAt;
+    } else if (ruling.steps == null) {
+      return Math.min(ruling.closesAt, trial.clock + Timing.STEPS_COUNTED_AFTER);
+    }
+    // With no count and no deadline nothing could ever close the window.
+    return ruling.steps.doubt() != null && ruling.closesAt == Rows.NEVER ? DONE : ruling.closesAt;
+  }
+
+  private void conclude(Check check, int use) {
+    if (TriggerState.of(row.use(use)) == TriggerState.OPEN) {
+      key.scope.output.count(key.moment.frontier(), check, Output.Count.HELD);
+      String suspect = key.scope.suspects.isEmpty() ? null : key.scope.suspects.remove(suspectCode(check, use));
+      if (suspect != null) {
+        key.scope.output.cleared.add(suspect);
+      }
+    }
+  }
+
+  private long suspectCode(Check check, int use) {
+    return Keys.combine(row.id(row.cellOf(use)), check.index);
+  }
+
+  /** Returns whether the trigger had no verdict before. */
+  private boolean change(Check check, int use, TriggerState.Change change) {
+    TriggerState before = TriggerState.of(row.use(use));
+    TriggerState after = before.after(change);
+    row.setUse(use, Use.withState(row.use(use), after.ordinal()));
+    Output output = key.scope.output;
+    if (before == TriggerState.NEW) {
+      output.count(key.moment.frontier(), check, Output.Count.TRIGGERS);
+    }
+    boolean first = after.hasVerdict() && !before.hasVerdict();
+    if (first) {
+      output.count(key.moment.frontier(), check, after == TriggerState.UNCHECKED ? Output.Count.UNCHECKED : Output.Count.VIOLATED);
+    }
+    return first;
+  }
+
+  /**
+   * Reports a violation if it is new or has grown, or else flags it. Returns whether it has a report.
+   *
+   * @param partner the other event of a concurrent pair, or {@link Row#NO_CELL}
+   */
+  private boolean report(Trial bare, int partner) {
+    Trial trial = trials.withValues(bare);
+    Check check = trial.check;
+    boolean pair = partner != Row.NO_CELL;
+    String id = evidence.reportId(trial, partner);
+    IntArrayList matches = pair ? IntArrayList.of(partner) : evidence.matches(trial, ruling);
+    long code = Keys.code(id);
+    long digest = pair ? 0 : matches.intStream().mapToLong(row::id).map(Keys::code).sum();
+    long said = row.notes.get(code);
+    if (said != digest) {
+      Budget budget = limits.of(check).chainEvents();
+      long settledAt = pair ? Math.max(trial.clock, row.clock(partner)) : ruling.settledAt;
+      boolean flood = said == Notes.ABSENT && budget.isSpent(key.moment.frontier());
+      Report report = flood ? null : evidence.report(id, trial, ruling, matches, settledAt);
+      if (report == null && said == Notes.ABSENT) {
+        flag(trial, flood ? Doubt.FLOOD : Doubt.EVIDENCE, null);
+        return false;
+      }
+      row.notes.put(trial.record, code, digest);
+      if (report != null) {
+        budget.spend(Math.max(EVENTS_CHARGED_MIN, report.events().size()), key.moment.frontier());
+        key.scope.output.reports.add(report);
+      }
+      if (change(check, trial.use, TriggerState.Change.BROKEN) && report != null && !report.assumptions().isEmpty()) {
+        key.scope.output.count(key.moment.frontier(), check, Output.Count.ASSUMED);
+      }
+    }
+    change(check, trial.use, TriggerState.Change.BROKEN);
+    return true;
+  }
+
+  /** The report that a trigger in doubt would get. Null if it was shown, or too many have been. */
+  private @Nullable Report suspect(Trial bare) {
+    Trial trial = trials.withValues(bare);
+    Budget budget = limits.of(trial.check).suspects();
+    // Most triggers around a skip are unchecked, and fetching their chains would add to the load.
+    if (budget.isSpent(key.moment.frontier()) || key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())) {
+      return null;
+    }
+    String id = evidence.reportId(trial, Row.NO_CELL);
+    long code = trial.code(Trial.NoteKind.SUSPECT_SHOWN, Keys.code(id));
+    if (row.notes.get(code) != Notes.ABSENT || row.notes.get(Keys.code(id)) != Notes.ABSENT) {
+      return null;
+    }
+    Report suspect = evidence.report(id, trial, ruling, evidence.matches(trial, ruling), ruling.settledAt);
+    row.notes.put(trial.record, code, 0);
+    budget.spend(1, key.moment.frontier());
+    key.scope.suspects.put(suspectCode(trial.check, trial.use), id);
+    if (key.scope.suspects.size() > SUSPECTS_REMEMBERED) {
+      key.scope.suspects.removeFirst();
+    }
+    return suspect;
+  }
+
+  private void flag(Trial trial, Doubt doubt, @Nullable Report suspect) {
+    if (suspect != null || !TriggerState.of(row.use(trial.use)).isUnderGap()) {
+      key.scope.output.unchecked.add(
+          new Unchecked(trial.check.rule.name(), doubt, trial.clock, key.scope.partition, keyOf(trial, doubt), suspect));
+      change(trial.check, trial.use, TriggerState.Change.DOUBTED);
+    }
+  }
+
+  /** Null in a flood, where naming each key would cost more than checking did. */
+  private @Nullable Map<String, Object> keyOf(Trial trial, Doubt doubt) {
+    Check check = trial.check;
+    long now = key.moment.frontier();
+    boolean alike = (doubt == Doubt.LOSS || doubt == Doubt.FORGOTTEN) && check.losesAllKeysAlike();
+    if (limits.keys.isSpent(now) || doubt == Doubt.BUDGET || (alike && !limits.of(check).alikeKeys().isRare(now))) {
+      return null;
+    }
+    Trial named = trials.withValues(trial);
+    Map<String, Object> values = named.bindings == Trial.NO_VALUES ? Map.of() : Evidence.named(named, check.clause.indexKey());
+    limits.keys.spend(1, now);
+    return values.isEmpty() ? null : values;
+  }
+}

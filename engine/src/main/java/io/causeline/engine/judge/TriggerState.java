@@ -1,0 +1,48 @@
+/**
+ * What has been said of a trigger that is still in its key's row. Each trigger is counted once when
+ * it leaves {@link #NEW}, and once more at its first verdict.
+ */
+enum TriggerState {
+  /** It has not been judged, and may yet turn out to be no trigger. */
+  NEW,
+  OPEN,
+  /** It lies under a gap. It is still judged, since an event that is seen may settle it. */
+  UNCHECKED,
+  /** It has a report, which may grow. It may also be open for other values or partners. */
+  REPORTED,
+  REPORTED_AND_UNCHECKED;
+
+  /** What can happen to a trigger. */
+  enum Change {
+    CONFIRMED,
+    DOUBTED,
+    BROKEN
+  }
+
+  private static final TriggerState[] ALL = values();
+
+  /** By state, and then by change. */
+  private static final TriggerState[][] NEXT = {
+    {OPEN, UNCHECKED, REPORTED},
+    {OPEN, UNCHECKED, REPORTED},
+    {UNCHECKED, UNCHECKED, REPORTED_AND_UNCHECKED},
+    {REPORTED, REPORTED_AND_UNCHECKED, REPORTED},
+    {REPORTED_AND_UNCHECKED, REPORTED_AND_UNCHECKED, REPORTED_AND_UNCHECKED}
+  };
+
+  static TriggerState of(long use) {
+    return ALL[Use.state(use)];
+  }
+
+  TriggerState after(Change change) {
+    return NEXT[ordinal()][change.ordinal()];
+  }
+
+  boolean hasVerdict() {
+    return this != NEW && this != OPEN;
+  }
+
+  boolean isUnderGap() {
+    return this == UNCHECKED || this == REPORTED_AND_UNCHECKED;
+  }
+}

@@ -1,0 +1,302 @@
+/** One look at one key: judges its triggers, drops what none can need, and says when to return. */
+public final class Visit {
+  /** A reason for a visit: an actor that a step window counts may have moved. */
+  public static final int STEPS = 1;
+
+  /** A reason for a visit: something was lost, or a rule has gone. */
+  public static final int LOSSES = 2;
+
+  /** Tidying is never urgent, and a later visit often does it for nothing. */
+  private static final long TIDY_DELAY = 500_000;
+
+  /** A key with more words than this loses the older half of its busiest slot's events. */
+  private static final int WORDS_PER_KEY = Rows.WORDS_MAX * 3 / 4;
+
+  public final Row row;
+  private final Key key;
+  private final TriggerLifecycle lifecycle;
+
+  /** By check, each good only where the entry of {@link #visitOf} is this visit. */
+  private long[] oldestTrigger = new long[0];
+
+  private boolean[] hasNews = new boolean[0];
+  private long[] visitOf = new long[0];
+  private long visit;
+
+  /** Whether the row has a trigger left. */
+  public boolean hasTrigger;
+
+  /** When the key must be looked at again. */
+  public long due;
+
+  /** Events older than this are dropped to make room; 0 for none. */
+  public long forgetBefore;
+
+  public Visit(Plan plan, RecordTypes types, GraphMaker graphs, Limits limits) {
+    key = new Key(plan, types, graphs);
+    row = key.row;
+    lifecycle = new TriggerLifecycle(key, limits);
+  }
+
+  /**
+   * Judges the row that has been loaded, and leaves it ready to be stored.
+   *
+   * @param fetched what an earlier try at this moment has fetched
+   * @return the graph whose questions the key must wait for, or null if it is done
+   */
+  public @Nullable Graph run(Scope scope, Moment moment, int reasons, @Nullable Graph fetched) {
+    key.begin(scope, moment, fetched);
+    if (row.length > WORDS_PER_KEY) {
+      thinOut();
+    }
+    noteNews();
+    hasTrigger = false;
+    due = Rows.NEVER;
+    boolean waits = false;
+    for (int use = 0; use < row.useCount; use++) {
+      Slot slot = row.slot(use) == 0 ? null : key.slot(use);
+      if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null) {
+        long next = Rows.NEVER;
+        try {
+          next = judge(slot, slot.check, use, reasons);
+        } catch (NotYet asked) {
+          // The other triggers go on, so that all the key's questions are asked in one round.
+          waits = true;
+        }
+        keepOrDrop(slot.check, use, next);
+      }
+    }
+    if (!waits) {
+      try {
+        tidy();
+      } catch (NotYet asked) {
+        waits = true;
+      }
+    }
+    row.compact();
+    return waits ? key.graph() : null;
+  }
+
+  /** Notes in {@code oldest}, by check, the triggers of a loaded row that have no verdict yet. */
+  public void noteOpenTriggers(long[] oldest) {
+    row.parse();
+    for (int use = 0; use < row.useCount; use++) {
+      Slot slot = row.slot(use) == 0 ? null : key.slot(use);
+      if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null && !TriggerState.of(row.use(use)).isUnderGap()) {
+        oldest[slot.check.index] = Math.min(oldest[slot.check.index], row.clock(row.cellOf(use)));
+      }
+    }
+  }
+
+  private void noteNews() {
+    visit++;
+    if (visitOf.length < key.plan.checksEver()) {
+      visitOf = Arrays.copyOf(visitOf, key.plan.checksEver());
+      hasNews = new boolean[visitOf.length];
+      oldestTrigger = new long[visitOf.length];
+    }
+    for (int use = 0; use < row.useCount; use++) {
+      Slot slot = row.slot(use) == 0 ? null : key.slot(use);
+      if (slot == null) {
+        continue;
+      }
+      int cell = row.cellOf(use);
+      long clock = row.clock(cell);
+      boolean news = row.is(cell, Cell.NEW) && clock <= key.moment.frontier();
+      if (slot.check != null) {
+        hasNews[touch(slot.check)] |= news && slot.part != Slot.Part.TRIGGER;
+      } else if (slot.historyFrom != null) {
+        Key.Lifetime history = key.lifetime(slot.historyFrom);
+        history.hasNews |= news;
+        if (slot.part == Slot.Part.HISTORY_FROM) {
+          history.starts++;
+          history.startedAt = Math.min(history.startedAt, clock);
+        } else {
+          history.endedAt = Math.min(history.endedAt, clock);
+        }
+      }
+    }
+  }
+
+  private int touch(Check check) {
+    if (visitOf[check.index] != visit) {
+      visitOf[check.index] = visit;
+      hasNews[check.index] = false;
+      oldestTrigger[check.index] = Rows.NEVER;
+    }
+    return check.index;
+  }
+
+  private long judge(Slot slot, Check check, int use, int reasons) {
+    long clock = row.clock(row.cellOf(use));
+    long frontier = key.moment.frontier();
+    if (slot.retired) {
+      return lifecycle.abandon(check, use, Doubt.REMOVED);
+    } else if (clock > frontier) {
+      return clock;
+    }
+    boolean woken = (reasons & STEPS) != 0;
+    TriggerState state = TriggerState.of(row.use(use));
+    boolean unchanged =
+        (state == TriggerState.OPEN || state == TriggerState.UNCHECKED)
+            && !row.is(row.cellOf(use), Cell.NEW)
+            && !hasNews[touch(check)]
+            && (check.historyFrom == null || !key.lifetime(check.historyFrom).hasNews)
+            && (!check.hasSteps || (row.useIs(use, Use.WATCHING) && !woken));
+    long due = unchanged ? lifecycle.judge.closesAt(check, clock) : 0;
+    if (due <= frontier) {
+      due = lifecycle.advance(check, use, woken);
+    }
+    if (due != TriggerLifecycle.DONE && (reasons & LOSSES) != 0 && lifecycle.judge.closesAt(check, clock) > frontier && state != TriggerState.NEW) {
+      lifecycle.flagIfExposed(check, use);
+    }
+    return due;
+  }
+
+  private void keepOrDrop(Check check, int use, long next) {
+    int cell = row.cellOf(use);
+    if (next == TriggerLifecycle.DONE || row.clock(cell) < forgetBefore) {
+      row.drop(use);
+      return;
+    }
+    hasTrigger = true;
+    due = Math.min(due, next);
+    row.notes.keepNotesOf(row.id(cell));
+    oldestTrigger[touch(check)] = Math.min(oldestTrigger[check.index], row.clock(cell));
+    if (check.historyFrom != null) {
+      Key.Lifetime history = key.lifetime(check.historyFrom);
+      history.oldestTrigger = Math.min(history.oldestTrigger, row.clock(cell));
+    }
+  }
+
+  private void tidy() {
+    Moment moment = key.moment;
+    long skew = key.skewSince(0);
+    long tidyAt = Rows.NEVER;
+    long oldestNew = Rows.NEVER;
+    for (int use = 0; use < row.useCount; use++) {
+      Slot slot = row.slot(use) == 0 ? null : key.slot(use);
+      int cell = row.cellOf(use);
+      if (slot != null && slot.part != Slot.Part.TRIGGER) {
+        long unneededAt = unneededAt(slot, row.clock(cell), skew);
+        if (unneededAt < moment.frontier()) {
+          row.drop(use);
+          continue;
+        }
+        tidyAt = Math.min(tidyAt, unneededAt);
+      }
+      if (slot != null && slot.needsOrder() && !row.is(cell, Cell.OLD)) {
+        oldestNew = Math.min(oldestNew, row.clock(cell));
+      }
+    }
+    if (oldestNew <= moment.agedThrough()) {
+      oldestNew = age();
+    }
+    for (int number = 0; number < row.cellCount; number++) {
+      int cell = row.cellAt(number);
+      if (row.clock(cell) <= moment.frontier()) {
+        row.set(cell, Cell.NEW, false);
+      } else if (hasTrigger) {
+        due = Math.min(due, row.clock(cell));
+      }
+    }
+    if (oldestNew != Rows.NEVER) {
+      due = Math.min(due, oldestNew + moment.frontier() - moment.agedThrough());
+    }
+    due = tidyAt == Rows.NEVER ? due : Math.min(due, tidyAt + TIDY_DELAY);
+  }
+
+  /** When no trigger can need an event any more. While one holds it back, that one's end is due. */
+  private long unneededAt(Slot slot, long clock, long skew) {
+    if (slot.retired || clock < forgetBefore) {
+      return 0;
+    }
+    long unneededAt = Rows.NEVER;
+    if (slot.check != null && slot.lookBack != Clause.FOREVER) {
+      // A trigger's clock can be later than that of an event which follows it.
+      long expires = clock + slot.lookBack + skew;
+      unneededAt = expires < oldestTrigger[touch(slot.check)] ? expires : unneededAt;
+    }
+    Key.Lifetime history = slot.historyFrom == null ? null : key.lifetime(slot.historyFrom);
+    if (history != null && history.endedAt != Long.MAX_VALUE && history.starts <= 1 && clock <= history.endedAt && history.endedAt + skew < history.oldestTrigger) {
+      unneededAt = Math.min(unneededAt, history.endedAt + skew);
+    }
+    return unneededAt;
+  }
+
+  /** Gives the old events their excerpts, and returns the clock of the oldest that has none. */
+  private long age() {
+    key.notesEverything = true;
+    long oldest = Rows.NEVER;
+    NotYet asked = null;
+    boolean sequenceAges = false;
+    for (int use = 0; use < row.useCount; use++) {
+      sequenceAges |= row.slot(use) != 0 && key.slot(use).part == Slot.Part.EARLIER && isAgeing(row.cellOf(use));
+    }
+    for (int first = 0, end = 0; first < row.useCount; first = end) {
+      int cell = row.cellOf(first);
+      LongLinkedOpenHashSet evidence = new LongLinkedOpenHashSet();
+      boolean needed = false;
+      boolean keeps = isAgeing(cell);
+      for (end = first; end < row.useCount && row.cellOf(end) == cell; end++) {
+        Slot slot = row.slot(end) == 0 ? null : key.slot(end);
+        needed |= slot != null && slot.needsOrder();
+        // An open trigger outlives the start of its sequence, so it keeps the paths from there now.
+        keeps |= sequenceAges && slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null && !slot.check.earlier.isEmpty() && row.clock(cell) <= key.moment.frontier();
+      }
+      try {
+        if (needed && keeps) {
+          keepExcerpt(cell, first, end, evidence);
+        }
+      } catch (NotYet question) {
+        asked = question;
+      }
+      oldest = needed && !row.is(cell, Cell.OLD) ? Math.min(oldest, row.clock(cell)) : oldest;
+    }
+    if (asked != null) {
+      throw asked;
+    }
+    return oldest;
+  }
+
+  private boolean isAgeing(int cell) {
+    return row.clock(cell) <= key.moment.agedThrough() && !row.is(cell, Cell.OLD);
+  }
+
+  private void keepExcerpt(int cell, int firstUse, int endUse, LongLinkedOpenHashSet evidence) {
+    for (int use = firstUse; use < endUse; use++) {
+      Slot slot = row.slot(use) == 0 ? null : key.slot(use);
+      if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null) {
+        lifecycle.keepEvidence(slot.check, use, evidence);
+        row.notes.keepNotesOf(row.id(cell));
+      }
+    }
+    lifecycle.keepExcerpt(cell, evidence);
+    row.set(cell, Cell.OLD, true);
+  }
+
+  private void thinOut() {
+    int[] counts = new int[key.plan.slots().size() + 1];
+    int busiest = 0;
+    for (int use = 0; use < row.useCount; use++) {
+      busiest = ++counts[row.slot(use)] > counts[busiest] && row.slot(use) != 0 ? row.slot(use) : busiest;
+    }
+    long from = Long.MAX_VALUE;
+    long to = 0;
+    for (int use = 0, left = busiest == 0 ? 0 : counts[busiest] / 2; left > 0; use++) {
+      if (row.slot(use) == busiest) {
+        from = Math.min(from, row.clock(row.cellOf(use)));
+        to = Math.max(to, row.clock(row.cellOf(use)));
+        row.drop(use);
+        left--;
+      }
+    }
+    if (to != 0) {
+      Slot slot = key.plan.slot(busiest);
+      key.coverage.forget(slot.name, from, to);
+      if (slot.part == Slot.Part.TRIGGER) {
+        key.scope.output.unjudged.add(new Unjudged(from, to, List.copyOf(slot.rules), "one key has too many open matches"));
+      }
+    }
+  }
+}

@@ -1,0 +1,122 @@
+/** Finds the way from a trigger to the actor that owes it an event. */
+final class Ways {
+  private static final int STEPS_SHOWN_FOR_A_DEADLINE = 10;
+  private static final int EFFECTS_MAX = 4 * Chain.EVENTS_MAX;
+
+  private final Key key;
+  private final Orders orders;
+
+  /**
+   * The path to the actor, and the steps that it took.
+   *
+   * @param whole nothing that a chain should hold of them is missing
+   */
+  record Way(LongArrayList path, List<Vertex> steps, boolean stepsAreInOrder, boolean whole) {}
+
+  Ways(Key key, Orders orders) {
+    this.key = key;
+    this.orders = orders;
+  }
+
+  /** The paths between the events of a {@code when} sequence. One that is not found is empty. */
+  List<LongArrayList> ofSequence(Trial trial) {
+    List<LongArrayList> paths = new ArrayList<>();
+    int later = trial.cell;
+    for (int at = trial.earlier.size() - 1; at >= 0; at--) {
+      paths.add(orders.search(trial.earlier.get(at), later, null).path());
+      later = trial.earlier.get(at);
+    }
+    return paths;
+  }
+
+  Way toActor(Trial trial, Ruling ruling) {
+    StepWindow.Count count = ruling.steps;
+    List<Vertex> steps = List.of();
+    if (count != null) {
+      long from = trial.clock - key.skewSince(trial.clock);
+      boolean known = count.doubt() == null;
+      steps = known ? Steps.upTo(key.graph(), count.last(), from, count.steps()).steps() : possibleSteps(trial, from, ruling.closesAt);
+      // Where the count is in doubt, the first steps may not be after the trigger at all.
+      LongArrayList path = new LongArrayList();
+      for (int at = 0; at < (known ? Math.min(1, steps.size()) : steps.size()) && path.isEmpty(); at++) {
+        path = Search.before(key.graph(), key.vertex(trial.cell), steps.get(at).id, null).path();
+      }
+      if (known && steps.size() == count.steps()) {
+        return new Way(path, steps, true, steps.isEmpty() || !path.isEmpty());
+      } else if (!path.isEmpty()) {
+        return new Way(path, steps, known, false);
+      }
+    }
+    Way byEffects = byEffects(trial, ruling, count == null ? STEPS_SHOWN_FOR_A_DEADLINE : count.doubt() == null ? count.steps() : trial.check.clause.withinSteps());
+    if (count == null) {
+      return byEffects;
+    }
+    List<Vertex> all = new ArrayList<>(byEffects.steps);
+    steps.stream().filter(step -> byEffects.steps.stream().noneMatch(shown -> shown.id == step.id)).forEach(all::add);
+    return new Way(byEffects.path, all, count.doubt() == null, false);
+  }
+
+  /** The first steps that may be after the trigger. */
+  private List<Vertex> possibleSteps(Trial trial, long from, long until) {
+    List<Vertex> possible = new ArrayList<>();
+    int sure = 0;
+    for (Vertex step : Steps.earliest(key.graph(), trial.address(), from, Math.min(until, key.moment.frontier()))) {
+      Answer after = sure > 0 ? Answer.YES : Search.before(key.graph(), key.vertex(trial.cell), step.id, null).answer();
+      sure += after == Answer.YES ? 1 : 0;
+      if (after != Answer.NO) {
+        possible.add(step);
+      }
+      if (sure > trial.check.clause.withinSteps()) {
+        break;
+      }
+    }
+    return possible;
+  }
+
+  private Way byEffects(Trial trial, Ruling ruling, int stepsShown) {
+    Graph graph = key.graph();
+    Vertex trigger = graph.findForChain(key.record(trial.cell), trial.clock);
+    boolean cutShort = trigger == null;
+    for (ActorPattern actor : trigger == null ? List.<ActorPattern>of() : owing(trial)) {
+      boolean[] metUnknownId = {false};
+      Effects.Way way = Effects.wayTo(graph, trigger, ruling.closesAt, EFFECTS_MAX, record -> isOf(record, actor, trial, metUnknownId));
+      cutShort |= way.cutShort() || metUnknownId[0];
+      LongArrayList path = way.path();
+      Vertex reached = path.isEmpty() ? null : graph.findForChain(path.topLong(), trial.clock);
+      if (reached != null) {
+        List<Vertex> steps =
+            Effects.stepsFrom(graph, reached, ruling.closesAt, stepsShown + 1).stream()
+                .filter(step -> step.id != trial.record)
+                .limit(stepsShown)
+                .toList();
+        if (!steps.isEmpty() && steps.get(0).id != reached.id) {
+          path.add(steps.get(0).id);
+        }
+        return new Way(path, steps, true, true);
+      }
+    }
+    return new Way(new LongArrayList(), List.of(), true, !cutShort);
+  }
+
+  /** The actors that could give the event, those that the trigger's values single out first. */
+  private static List<ActorPattern> owing(Trial trial) {
+    return trial.check.clause.target().alternatives().stream()
+        .map(Pattern::actor)
+        .map(
+            actor ->
+                actor.id() != null && Route.valueOf(actor.id(), trial.bindings) == Route.UNBOUND
+                    ? new ActorPattern(actor.kind(), null, List.of())
+                    : actor)
+        .distinct()
+        .sorted(Comparator.comparing(actor -> actor.id() == null))
+        .toList();
+  }
+
+  /** Where any of many actors would do, the way goes on to the first step that the trigger caused. */
+  private static boolean isOf(Vertex record, ActorPattern actor, Trial trial, boolean[] metUnknownId) {
+    Object wanted = actor.id() == null ? null : Route.valueOf(actor.id(), trial.bindings);
+    Answer among = record.onStrand ? Answer.NO : Route.isActor(record.type.role, record.actorId(), actor, wanted);
+    metUnknownId[0] |= among == Answer.UNKNOWN;
+    return among == Answer.YES && (actor.id() != null || (record.kind() == RecordKind.STEP && record.id != trial.record));
+  }
+}

@@ -1,0 +1,87 @@
+/** Proves that one cell leads to another, from what the cells hold. It only ever says yes. */
+final class Witnesses {
+  private final Key key;
+  private final Row row;
+
+  Witnesses(Key key) {
+    this.key = key;
+    row = key.row;
+  }
+
+  /** Whether {@code a} is sure to cause {@code b}. */
+  boolean showCause(int a, int b, @Nullable Through through) {
+    for (int cell = b; row.is(cell, Cell.SHARES_PARENTS_CAUSES) && passes(cell, a, b, through); ) {
+      int parent = row.find(row.words[cell + Cell.PARENT]);
+      if (parent == Row.NO_CELL || key.type(parent).hidesCauses()) {
+        return false;
+      } else if (parent == a) {
+        return row.is(cell, Cell.CAUSED_BY_PARENT) || key.type(a).causesWhatFollows();
+      } else if (key.type(parent).kind == RecordKind.WAIT || !admits(row.actor(parent), a, b, through)) {
+        return false;
+      }
+      cell = parent;
+    }
+    return false;
+  }
+
+  /** Whether {@code a} is sure to have happened before {@code b}. */
+  boolean showOrder(int a, int b, @Nullable Through through) {
+    for (int cell = b; cell != Row.NO_CELL && admits(row.actor(cell), a, b, through); ) {
+      long head = row.words[cell];
+      if (cell == a || follows(a, (head & Cell.ON_STRAND) == 0 ? row.id(cell) : 0, row.actor(cell))) {
+        return true;
+      }
+      for (int at = cell + Cell.sendersAt(head); at < cell + Cell.valuesAt(head); at += 2) {
+        if (!admits(row.words[at + 1], a, b, through)) {
+          return false;
+        } else if (follows(a, row.words[at], row.words[at + 1])) {
+          return true;
+        }
+      }
+      if (through != null && (head & Cell.LISTS_ALL_SENDERS) == 0) {
+        return false;
+      }
+      long parent = row.words[cell + Cell.PARENT];
+      cell = parent == Stamp.NONE ? Row.NO_CELL : row.find(parent);
+    }
+    return false;
+  }
+
+  /**
+   * Whether a record in an actor's own order is at or after {@code a}, or its first receive. A
+   * record that is not positive is a continuation's, and so in no such order.
+   */
+  boolean follows(int a, long record, long actor) {
+    long head = row.words[a];
+    int receive = a + Cell.firstReceiveAt(head);
+    return (actor == row.actor(a) && (head & Cell.ON_STRAND) == 0 && isAtOrAfter(record, row.id(a)))
+        || ((head & Cell.HAS_FIRST_RECEIVE) != 0 && actor == row.words[receive + 1] && isAtOrAfter(record, row.words[receive]));
+  }
+
+  private static boolean isAtOrAfter(long record, long other) {
+    return record >= other && Stamp.node(record) == Stamp.node(other);
+  }
+
+  /** Whether a path may pass all the actors between a cell and its parent. */
+  private boolean passes(int cell, int a, int b, @Nullable Through through) {
+    long head = row.words[cell];
+    boolean passes = through == null || (head & Cell.LISTS_ALL_SENDERS) != 0;
+    for (int at = cell + Cell.sendersAt(head); passes && through != null && at < cell + Cell.valuesAt(head); at += 2) {
+      passes = admits(row.words[at + 1], a, b, through);
+    }
+    return passes;
+  }
+
+  private boolean admits(long actor, int a, int b, @Nullable Through through) {
+    if (through == null) {
+      return true;
+    }
+    // One thread's strands share an identity, and a path may not go from one to another.
+    boolean own = (actor == row.actor(a) && !isThreads(a)) || (actor == row.actor(b) && !isThreads(b));
+    return own || through.namesEntity(actor);
+  }
+
+  private boolean isThreads(int cell) {
+    return key.type(cell).role.nature() == Role.Nature.THREAD;
+  }
+}

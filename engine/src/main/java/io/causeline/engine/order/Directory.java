@@ -1,0 +1,147 @@
+/**
+ * Which slice holds which records, and which monitor linked it. The key owner's thread changes it,
+ * and between changes any thread may read it.
+ */
+public final class Directory {
+  /** Where a run of records lies: its first id, its length and its slice. */
+  private static final int RUN_WORDS = 3;
+
+  private record Entry(long slice, long lastSlice, boolean whole, long latest, long latestEarlier, String monitor) {}
+
+  /**
+   * The slices that may hold records of some time.
+   *
+   * @param slices those that do, in order
+   * @param unknown those of which nothing is known yet
+   */
+  record Cover(LongArrayList slices, LongArrayList unknown, boolean whole) {}
+
+  private final NavigableMap<Long, Entry> entries = new TreeMap<>();
+  private final Int2ObjectMap<LongArrayList> runsByNode = new Int2ObjectOpenHashMap<>();
+  private long droppedBefore;
+
+  public void add(Extent extent, String monitor) {
+    Entry known = entries.get(extent.slice());
+    if (known != null && known.whole && (!extent.whole() || known.monitor.equals(monitor))) {
+      return;
+    }
+    Entry around = covering(extent.slice());
+    if (around != null && around.whole && around.slice != extent.slice() && around.lastSlice >= extent.lastSlice()) {
+      return;
+    }
+    entries.subMap(extent.slice(), false, extent.lastSlice(), true).values().removeIf(entry -> entry.latest == 0 && entry.lastSlice <= extent.lastSlice());
+    entries.put(
+        extent.slice(),
+        new Entry(extent.slice(), extent.lastSlice(), extent.whole(), extent.latest(), extent.latestEarlier(), monitor));
+    long[] runs = extent.runs();
+    for (int at = 0; at < runs.length; at += 2) {
+      LongArrayList own = runsByNode.computeIfAbsent(Stamp.node(runs[at]), unused -> new LongArrayList());
+      int place = own.isEmpty() || own.getLong(own.size() - RUN_WORDS) < runs[at] ? own.size() : after(own, runs[at]);
+      if (place == 0 || own.getLong(place - RUN_WORDS) != runs[at]) {
+        own.addElements(place, new long[] {runs[at], runs[at + 1], extent.slice()});
+      }
+    }
+  }
+
+  public boolean knows(long slice) {
+    return covering(slice) != null;
+  }
+
+  /** The monitor that has the slice's index, if that is known. */
+  public @Nullable String linkerOf(long slice) {
+    Entry entry = entries.get(slice);
+    return entry == null ? null : entry.monitor;
+  }
+
+  /** Forgets old slices, a good many at a time. */
+  public void dropBefore(long slice) {
+    if (slice - droppedBefore < 50) {
+      return;
+    }
+    droppedBefore = slice;
+    // An old slice may hold records that are later than itself.
+    entries.headMap(slice).values().removeIf(entry -> entry.lastSlice < slice && Slices.of(entry.latest) < slice);
+    long firstKept = entries.isEmpty() ? slice : entries.firstKey();
+    for (LongArrayList runs : runsByNode.values()) {
+      int old = 0;
+      while (old < runs.size() && runs.getLong(old + 2) < firstKept) {
+        old += RUN_WORDS;
+      }
+      runs.removeElements(0, old);
+    }
+    runsByNode.values().removeIf(LongArrayList::isEmpty);
+  }
+
+  /** The slice that holds a record, or 0. */
+  long sliceOf(long record) {
+    LongArrayList runs = runsByNode.get(Stamp.node(record));
+    int at = runs == null ? -1 : after(runs, record) - RUN_WORDS;
+    return runs != null && at >= 0 && record < runs.getLong(at) + runs.getLong(at + 1) ? runs.getLong(at + 2) : 0;
+  }
+
+  /** No record of the slice has a later clock. */
+  long latestIn(long slice) {
+    Entry entry = entries.get(slice);
+    return entry == null ? 0 : entry.latest;
+  }
+
+  /** A clock that a record which is in no known slice cannot be later than. */
+  long latestOfUnknown(long record) {
+    LongArrayList runs = runsByNode.get(Stamp.node(record));
+    if (runs == null || runs.getLong(0) <= record) {
+      return Long.MAX_VALUE;
+    }
+    Entry first = entries.get(runs.getLong(2));
+    return first == null || !first.whole ? Long.MAX_VALUE : first.latestEarlier;
+  }
+
+  /** The first slice that may hold a record with this clock or a later one, as far as is known. */
+  long firstReaching(long clock, long notBefore) {
+    long slice = Slices.of(clock);
+    for (Entry entry = covering(slice); entry != null && entry.latestEarlier >= clock && slice > notBefore; entry = covering(slice)) {
+      slice = entry.slice - 1;
+    }
+    return Math.max(slice, notBefore);
+  }
+
+  /** Of the slices in {@code first..last}, those with a record at or after a clock. */
+  Cover cover(long first, long last, long clock) {
+    LongArrayList slices = new LongArrayList();
+    LongArrayList unknown = new LongArrayList();
+    boolean whole = true;
+    for (long slice = first; slice <= last; ) {
+      Entry entry = covering(slice);
+      if (entry == null) {
+        unknown.add(slice++);
+        continue;
+      }
+      whole &= entry.whole;
+      if (entry.latest >= clock && entry.latest != 0) {
+        slices.add(entry.slice);
+      }
+      Long next = entry.lastSlice == slice ? null : entries.higherKey(slice);
+      slice = next == null ? entry.lastSlice + 1 : Math.min(next, entry.lastSlice + 1);
+    }
+    return new Cover(slices, unknown, whole);
+  }
+
+  private @Nullable Entry covering(long slice) {
+    Map.Entry<Long, Entry> floor = entries.floorEntry(slice);
+    return floor != null && floor.getValue().lastSlice >= slice ? floor.getValue() : null;
+  }
+
+  /** The place of the first run that begins after a record. */
+  private static int after(LongArrayList runs, long record) {
+    int low = 0;
+    int high = runs.size() / RUN_WORDS;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (runs.getLong(middle * RUN_WORDS) <= record) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low * RUN_WORDS;
+  }
+}

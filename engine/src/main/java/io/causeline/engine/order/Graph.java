@@ -1,0 +1,207 @@
+/** The records that have been fetched for one key, and the questions that it waits for. */
+public final class Graph {
+  /** A chain that has taken this many rounds goes on only through records that are recent. */
+  private static final int CHAIN_ROUNDS = 48;
+
+  private static final int FETCHED_WITH_ONE = 48;
+
+  /** Where a record is. */
+  enum Place {
+    HERE,
+    /** A slice's owner has it. */
+    ELSEWHERE,
+    /** It is from before the time that matters. */
+    EARLIER,
+    LOST
+  }
+
+  public final Coverage coverage;
+  public final Moment moment;
+  public final Roster roster;
+  final int budget;
+  final HandOffs handOffs = new HandOffs(this);
+
+  private final Directory directory;
+  private final Long2ObjectMap<Vertex> known = new Long2ObjectOpenHashMap<>();
+  private final LongSet lost = new LongOpenHashSet(0);
+  private final LongSet asked = new LongOpenHashSet();
+  private final Map<Object, Object> underWay = new HashMap<>();
+  private final List<Lookup> open = new ArrayList<>();
+  private final List<Vertex> excerpts = new ArrayList<>();
+  private int rounds;
+  private boolean unanswered;
+  private boolean directoryLacksSlices;
+
+  public Graph(Directory directory, Roster roster, Coverage coverage, Moment moment, int budget) {
+    this.directory = directory;
+    this.roster = roster;
+    this.coverage = coverage;
+    this.moment = moment;
+    this.budget = budget;
+  }
+
+  /** The questions that must be answered before the key is judged again. */
+  public List<Lookup> open() {
+    return open;
+  }
+
+  /** Takes in the replies. If some never came, nothing more is asked, and the rest counts as lost. */
+  public void answered(boolean all) {
+    unanswered |= !all;
+    rounds++;
+    for (Lookup lookup : open) {
+      lookup.done = true;
+      lookup.reply.partial |= !all;
+      lookup.reply.records.forEach(record -> known.putIfAbsent(record.id, record));
+      if (lookup.question != null && lookup.question.kind() == Question.Kind.PAST) {
+        LongStream.of(lookup.question.subjects()).filter(id -> !known.containsKey(id)).forEach(lost::add);
+      }
+    }
+    open.clear();
+    asked.clear();
+  }
+
+  /** Adds records that a key has kept from slices which may be gone. */
+  public void addExcerpt(List<Vertex> records) {
+    excerpts.addAll(records);
+    records.forEach(record -> known.putIfAbsent(record.id, record));
+  }
+
+  List<Vertex> excerpts() {
+    return excerpts;
+  }
+
+  public int size() {
+    return known.size();
+  }
+
+  public long skewSince(long clock) {
+    return coverage.clocks.skewSince(clock);
+  }
+
+  /** Keeps work that takes several rounds, so that it goes on where it stopped. */
+  @SuppressWarnings("unchecked") // Each kind of key has one kind of value.
+  public <T> T resume(Object key, Supplier<T> begin) {
+    Object work = underWay.get(key);
+    if (work == null) {
+      work = begin.get();
+      underWay.put(key, work);
+    }
+    return (T) work;
+  }
+
+  @Nullable Vertex peek(long id) {
+    return known.get(id);
+  }
+
+  /** A record that must be from the given time or later. Null if it is lost or earlier. */
+  public @Nullable Vertex find(long id, Walk walk, long notBefore) {
+    Place place = placeOf(id, notBefore);
+    if (place == Place.ELSEWHERE) {
+      fetch(LongArrayList.of(id), walk, notBefore, FETCHED_WITH_ONE);
+      throw NotYet.INSTANCE;
+    }
+    return known.get(id);
+  }
+
+  /**
+   * A record for a chain. Null if it is lost, or if a chain through very many slices has reached
+   * those that are long before its event.
+   */
+  public @Nullable Vertex findForChain(long id, long eventClock) {
+    long recent = rounds < CHAIN_ROUNDS ? 0 : eventClock - Timing.PROMISE;
+    return find(id, Walk.CAUSES, Math.max(recent, moment.horizon()));
+  }
+
+  /** Whether a record that {@link #find} did not give may be from the given time or later. */
+  public boolean isLost(long id, long notBefore) {
+    return placeOf(id, notBefore) == Place.LOST;
+  }
+
+  /** Whether a record is lost only to this key: its slice could not be asked, or did not have it. */
+  boolean isAnswerMissing(long id) {
+    return Stamp.isRecord(id) && (unanswered || lost.contains(id) || directoryLacksSlices);
+  }
+
+  Place placeOf(long id, long notBefore) {
+    if (!Stamp.isRecord(id)) {
+      return id == Stamp.NONE ? Place.EARLIER : Place.LOST;
+    } else if (known.containsKey(id)) {
+      return Place.HERE;
+    }
+    long slice = directory.sliceOf(id);
+    long latest = slice == 0 ? directory.latestOfUnknown(id) : directory.latestIn(slice);
+    if (Math.max(latest, slice != 0 && latest == 0 ? moment.horizon() : 0) < notBefore) {
+      return Place.EARLIER;
+    } else if (slice != 0) {
+      return latest <= moment.horizon() || unanswered || lost.contains(id) ? Place.LOST : Place.ELSEWHERE;
+    } else if (latest <= moment.horizon()) {
+      return Place.LOST;
+    }
+    Directory.Cover cover = cover(firstReaching(notBefore), moment.lastSlice(), Long.MAX_VALUE);
+    directoryLacksSlices |= !cover.whole() && !coverage.lacksRecords(notBefore, moment.frontier());
+    return cover.whole() && notBefore > moment.horizon() ? Place.EARLIER : Place.LOST;
+  }
+
+  /** Asks for records that are {@link Place#ELSEWHERE}, each with what leads to it in its slice. */
+  void fetch(LongArrayList ids, Walk walk, long notBefore, int limit) {
+    Map<Long, LongArrayList> bySlice = new TreeMap<>();
+    for (int at = 0; at < ids.size(); at++) {
+      long id = ids.getLong(at);
+      if (asked.add(id)) {
+        bySlice.computeIfAbsent(directory.sliceOf(id), unused -> new LongArrayList()).add(id);
+      }
+    }
+    bySlice.forEach(
+        (slice, own) ->
+            ask(new Question(Question.Kind.PAST, walk, new long[] {slice}, own.toLongArray(), notBefore, moment.frontier(), own.size() + limit)));
+  }
+
+  /** Asks the slices in {@code first..last} that hold records of the question's time. */
+  Lookup ask(Question question, long first, long last) {
+    Directory.Cover cover = cover(first, Math.min(last, moment.lastSlice()), question.from());
+    // Asking about what was put aside would make an overloaded cluster link it after all.
+    boolean skipped = cover.slices().removeIf((long slice) -> wasSkipped(slice));
+    Lookup lookup = ask(question.about(cover.slices().toLongArray()));
+    lookup.reply.partial |= skipped || !cover.whole();
+    return lookup;
+  }
+
+  Lookup ask(Question question) {
+    Lookup lookup = new Lookup(question, new long[0]);
+    lookup.reply.partial = unanswered;
+    lookup.done = unanswered || (question.slices().length == 0 && question.kind() != Question.Kind.OVERLAP);
+    if (!lookup.done) {
+      open.add(lookup);
+    }
+    return lookup;
+  }
+
+  /** The first slice, of those that are kept, that may hold a record of this time or later. */
+  long firstReaching(long clock) {
+    return directory.firstReaching(Math.max(clock, moment.horizon()), firstSlice());
+  }
+
+  private long firstSlice() {
+    return Slices.of(Math.min(roster.firstJoin(), moment.frontier()));
+  }
+
+  private boolean wasSkipped(long slice) {
+    long middle = Slices.firstMicro(slice) + Slices.MICROS / 2;
+    return coverage.wasSkipped(middle, middle);
+  }
+
+  private Directory.Cover cover(long first, long last, long clock) {
+    Directory.Cover cover = directory.cover(Math.max(first, firstSlice()), last, clock);
+    if (cover.unknown().isEmpty()) {
+      return cover;
+    }
+    LongArrayList unknown = cover.unknown();
+    boolean skipped = unknown.removeIf((long slice) -> wasSkipped(slice));
+    if (!unknown.isEmpty() && !unanswered) {
+      open.add(new Lookup(null, unknown.toLongArray()));
+      throw NotYet.INSTANCE;
+    }
+    return new Directory.Cover(cover.slices(), unknown, cover.whole() && !skipped && unknown.isEmpty());
+  }
+}

@@ -1,0 +1,24 @@
+/** One question, which may go to several monitors, and what they have answered. */
+public final class Lookup {
+  /** Null if only the {@link #extents} are wanted. */
+  public final @Nullable Question question;
+
+  /** The slices of which it is not known which records they hold. */
+  public final long[] extents;
+
+  public final Reply reply = new Reply();
+  boolean done;
+
+  Lookup(@Nullable Question question, long[] extents) {
+    this.question = question;
+    this.extents = extents;
+  }
+
+  /** Throws until the reply is whole. */
+  Reply await() {
+    if (!done) {
+      throw NotYet.INSTANCE;
+    }
+    return reply;
+  }
+}

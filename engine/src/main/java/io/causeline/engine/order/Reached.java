@@ -1,0 +1,61 @@
+/** The records that one side of a search has reached, and how. */
+final class Reached {
+  /** A record, and the one from which it was reached. */
+  static final class Visit {
+    final Vertex record;
+    final @Nullable Visit from;
+
+    /** Going forward: the last slice that has been asked what follows the record. */
+    long askedThrough;
+
+    Visit(Vertex record, @Nullable Visit from) {
+      this.record = record;
+      this.from = from;
+    }
+
+    /** The records from this one back to the side's own end. */
+    LongArrayList trace() {
+      LongArrayList ids = new LongArrayList();
+      for (Visit at = this; at != null; at = at.from) {
+        ids.add(at.record.id);
+      }
+      return ids;
+    }
+  }
+
+  final List<Visit> inOrder = new ArrayList<>();
+  private final Long2ObjectMap<Visit> byRecord = new Long2ObjectOpenHashMap<>();
+
+  /** For each actor, the visit from which most of its own order is reached. */
+  private final Long2ObjectMap<Visit> byActor = new Long2ObjectOpenHashMap<>();
+
+  private final int direction;
+
+  /** {@code direction} is 1 to go forward in time and -1 to go back. */
+  Reached(int direction) {
+    this.direction = direction;
+  }
+
+  Visit add(Vertex record, @Nullable Visit from) {
+    Visit visit = new Visit(record, from);
+    inOrder.add(visit);
+    byRecord.put(record.id, visit);
+    Visit best = record.onStrand ? visit : byActor.get(record.actor);
+    if (best == null || direction * Vertex.BY_CLOCK.compare(record, best.record) < 0) {
+      byActor.put(record.actor, visit);
+    }
+    return visit;
+  }
+
+  int size() {
+    return inOrder.size();
+  }
+
+  @Nullable Visit of(long record) {
+    return byRecord.get(record);
+  }
+
+  @Nullable Visit bestOf(long actor) {
+    return byActor.get(actor);
+  }
+}

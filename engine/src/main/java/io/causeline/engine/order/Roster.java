@@ -1,0 +1,45 @@
+/** The nodes, by id. */
+public final class Roster {
+  private final Int2ObjectMap<NodeState> byId = new Int2ObjectOpenHashMap<>();
+  private List<NodeState> nodes = List.of();
+  private long firstJoin = Long.MAX_VALUE;
+
+  @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
+  public void set(List<NodeState> roster) {
+    if (roster != nodes) {
+      nodes = roster;
+      byId.clear();
+      roster.forEach(node -> byId.put(node.id(), node));
+      firstJoin = Math.min(firstJoin, roster.stream().mapToLong(NodeState::joinedAt).min().orElse(Long.MAX_VALUE));
+    }
+  }
+
+  public List<NodeState> all() {
+    return nodes;
+  }
+
+  public @Nullable NodeState get(int id) {
+    return byId.get(id);
+  }
+
+  public String nameOf(int id) {
+    NodeState node = byId.get(id);
+    return node == null ? "node-" + id : node.name();
+  }
+
+  /** No record is earlier than this. */
+  public long firstJoin() {
+    return firstJoin;
+  }
+
+  /** A time by which a node had stopped, or {@code Long.MAX_VALUE}. */
+  public long endedAt(int id) {
+    NodeState node = byId.get(id);
+    boolean ended = node != null && (node.status() == NodeState.Status.EXITED || node.status() == NodeState.Status.GONE);
+    return node != null && ended ? node.since() : Long.MAX_VALUE;
+  }
+
+  public boolean anyRanBetween(long from, long to) {
+    return nodes.stream().anyMatch(node -> node.joinedAt() <= to && endedAt(node.id()) >= from);
+  }
+}

@@ -1,0 +1,109 @@
+/** Finds the steps of the actor that a step window names. */
+public final class Steps {
+  private static final int FIRST_LIMIT = 32;
+
+  private record Key(long address, long from, long until, int limit) {}
+
+  /**
+   * Some steps, earliest first.
+   *
+   * @param doubt why they may not be all, or not in order
+   */
+  public record Found(List<Vertex> steps, @Nullable Doubt doubt) {}
+
+  private Steps() {}
+
+  /**
+   * The first steps, up to a time, that began after a trigger. Once one step is after the trigger
+   * all later ones are, so a binary search finds the first.
+   *
+   * @param trigger null if every step from {@code from} on is known to be after it
+   */
+  public static Found firstAfter(Graph graph, long address, @Nullable Vertex trigger, long from, long until, int wanted) {
+    for (int limit = Math.max(FIRST_LIMIT, 2 * wanted); ; limit *= 8) {
+      Reply reply = list(graph, address, from, until, limit);
+      List<Vertex> steps = inOrder(reply);
+      int first = 0;
+      for (int after = steps.size(), probe = 0; trigger != null && first < after; probe = (first + after) / 2) {
+        Order order = Search.before(graph, trigger, steps.get(probe).id, null);
+        if (order.answer() == Answer.UNKNOWN) {
+          return new Found(List.of(), order.doubt());
+        }
+        after = order.answer() == Answer.YES ? probe : after;
+        first = order.answer() == Answer.YES ? first : probe + 1;
+      }
+      if (steps.size() - first >= wanted || reply.cutAt == Long.MAX_VALUE || limit > graph.budget) {
+        int end = Math.min(steps.size(), first + wanted);
+        long through = end - first == wanted ? steps.get(end - 1).clock : until;
+        Doubt doubt = reply.partial ? Doubt.LOSS : end - first < wanted && reply.cutAt != Long.MAX_VALUE ? Doubt.SEARCH : disorder(graph, steps, from, through);
+        return new Found(steps.subList(first, end), doubt);
+      }
+    }
+  }
+
+  /** For the chain of a count that is in doubt: the earliest steps in this time, of any namesake. */
+  public static List<Vertex> earliest(Graph graph, long address, long from, long until) {
+    return inOrder(list(graph, address, from, until, FIRST_LIMIT));
+  }
+
+  private static Reply list(Graph graph, long address, long from, long until, int limit) {
+    var question = new Question(Question.Kind.STEPS, Walk.OWN, new long[0], new long[] {address}, from, until, limit);
+    return graph
+        .resume(new Key(address, from, until, limit), () -> graph.ask(question, graph.firstReaching(from), Slices.of(until)))
+        .await();
+  }
+
+  private static List<Vertex> inOrder(Reply reply) {
+    return reply.records.stream().filter(step -> step.clock < reply.cutAt).sorted(Vertex.BY_CLOCK).toList();
+  }
+
+  /** A count goes by the clock, so it needs one actor whose incarnations are surely in order. */
+  private static @Nullable Doubt disorder(Graph graph, List<Vertex> steps, long from, long through) {
+    if (steps.isEmpty()) {
+      return null;
+    }
+    Vertex first = steps.get(0);
+    long skew = graph.skewSince(from);
+    if (first.type.role.outlivesIncarnations() && graph.handOffs.mayHaveMovedUnordered(first.actor, from - skew, through + skew)) {
+      return Doubt.HAND_OFF;
+    }
+    for (int at = 1; at < steps.size() && steps.get(at - 1).clock <= through + skew; at++) {
+      if (steps.get(at).actor != first.actor) {
+        return Doubt.ORDER;
+      } else if (graph.handOffs.inOrder(steps.get(at - 1), steps.get(at)) != Answer.YES) {
+        return Doubt.HAND_OFF;
+      }
+    }
+    return null;
+  }
+
+  /** The last steps of an actor from a time up to one of its records, across its incarnations. */
+  public static Found upTo(Graph graph, long record, long from, int limit) {
+    List<Vertex> steps = new ArrayList<>();
+    Doubt doubt = null;
+    long reached = graph.moment.frontier();
+    for (long id = record; id != Stamp.NONE && steps.size() < limit; ) {
+      Vertex at = graph.find(id, Walk.OWN, from);
+      if (at == null || at.clock < from) {
+        // A record that is missing lies in some loss. If there was none since, it is from before.
+        boolean mayMatter = id == Stamp.UNKNOWN || from <= graph.moment.horizon() || id == record || graph.coverage.lacksRecords(from, reached);
+        doubt = at == null && graph.isLost(id, from) && (mayMatter || graph.isAnswerMissing(id)) ? Doubt.LOSS : null;
+        break;
+      }
+      reached = at.clock;
+      if (at.kind() == RecordKind.STEP) {
+        steps.add(at);
+      }
+      id = at.previous;
+      if (at.kind() == RecordKind.START && at.type.boundsIncarnation() && id == Stamp.NONE) {
+        id = graph.handOffs.across(at, from, at.clock + graph.skewSince(from));
+        if (id == Stamp.UNKNOWN || (id == Stamp.NONE && graph.coverage.lacksLinks(from, at.clock))) {
+          doubt = id == Stamp.UNKNOWN ? Doubt.HAND_OFF : Doubt.LOSS;
+          break;
+        }
+      }
+    }
+    Collections.reverse(steps);
+    return new Found(steps, doubt);
+  }
+}

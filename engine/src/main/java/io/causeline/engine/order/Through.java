@@ -1,0 +1,36 @@
+/**
+ * The actors that a clause's {@code through} names, for one set of values.
+ *
+ * @param ids for each actor, the id that it must have, if it must have one
+ */
+public record Through(List<ActorPattern> actors, List<@Nullable Object> ids) {
+  /** Null if the clause has no {@code through}. */
+  public static @Nullable Through of(List<ActorPattern> actors, @Nullable Object[] bindings) {
+    if (actors.isEmpty()) {
+      return null;
+    }
+    List<@Nullable Object> ids = new ArrayList<>(actors.size());
+    actors.forEach(actor -> ids.add(actor.id() == null ? null : Route.valueOf(actor.id(), bindings)));
+    return new Through(actors, ids);
+  }
+
+  Answer names(Vertex record) {
+    Answer named = Answer.NO;
+    for (int at = 0; at < actors.size(); at++) {
+      named = named.or(Route.isActor(record.type.role, record.actorId(), actors.get(at), ids.get(at)));
+    }
+    return named;
+  }
+
+  /** Whether it surely names the entity that has this identity. */
+  public boolean namesEntity(long identity) {
+    for (int at = 0; at < actors.size(); at++) {
+      ActorPattern actor = actors.get(at);
+      if (actor.kind() != null && actor.id() != null && actor.hiddenBy().isEmpty() && ids.get(at) != Route.UNBOUND
+          && RecordType.address(actor.kind(), Keys.code(ids.get(at))) == identity) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

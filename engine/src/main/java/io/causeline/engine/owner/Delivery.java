@@ -1,0 +1,72 @@
+/** One slice's cells for some partitions, as they came from the slice's owner. */
+final class Delivery {
+  final Request.Purpose purpose;
+  final Outline outline;
+  final long partitions;
+  final String from;
+  private final byte[] message;
+  private final byte[] legendBytes;
+  private final int[] offsets = new int[Keys.PARTITIONS];
+  private @Nullable Legend legend;
+  private @Nullable IntSet stepped;
+
+  /** Whether its outline has gone to the gaps and the counts. */
+  boolean noted;
+
+  Delivery(String from, ByteReader in) {
+    this.from = from;
+    message = in.bytes();
+    purpose = in.oneOf(Request.Purpose.values());
+    outline = Outline.read(in);
+    legendBytes = in.blob();
+    partitions = in.int64();
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      if (has(partition)) {
+        int length = in.count();
+        offsets[partition] = in.position();
+        in.skip(length);
+      }
+    }
+  }
+
+  boolean has(int partition) {
+    return (partitions & 1L << partition) != 0;
+  }
+
+  long slice() {
+    return outline.extent().slice();
+  }
+
+  int bytes() {
+    return message.length;
+  }
+
+  /** Call it on the owner's thread, once that has the slice's rules. Returns true the first time. */
+  boolean readLegend(Definitions<RecordType> types, Plan plan) {
+    boolean first = legend == null;
+    if (first) {
+      legend = Legend.read(new ByteReader(legendBytes), types, plan);
+    }
+    return first;
+  }
+
+  Legend legend() {
+    return Objects.requireNonNull(legend);
+  }
+
+  ByteReader cellsOf(int partition) {
+    return new ByteReader(message).reset(message, offsets[partition]);
+  }
+
+  /** The prints of the actors that have stepped. Any thread may ask. */
+  synchronized IntSet stepped() {
+    if (stepped == null) {
+      stepped = new IntOpenHashSet(2 * outline.stepped().length);
+      for (long pair : outline.stepped()) {
+        stepped.add((int) pair);
+        stepped.add((int) (pair >>> Integer.SIZE));
+      }
+    }
+    return stepped;
+  }
+}

@@ -1,0 +1,108 @@
+/** Starts, follows and ends the {@link Partition}s' late passes. */
+final class LateChecking {
+  /** The first pass must have had all its records, and have kept up, for this long. */
+  private static final long CALM_MICROS = Timing.RETRY;
+
+  private final EngineConfig config;
+  private final Roster roster;
+  private final Passes passes;
+  private final Tally tally;
+
+  LateChecking(EngineConfig config, Roster roster, Passes passes, Tally tally) {
+    this.config = config;
+    this.roster = roster;
+    this.passes = passes;
+    this.tally = tally;
+  }
+
+  /** Call it before a partition's pass takes a slice. */
+  void beforeTaking(Partition partition, Outline outline, List<Partition> all) {
+    for (Remark remark : outline.remarks()) {
+      if (remark.kind() == Remark.Kind.MISSING_PIECES && roster.endedAt(remark.node()) == Long.MAX_VALUE) {
+        Partition.Copy copy = lack(partition, Slices.lastMicro(outline.extent().lastSlice()), all);
+        if (copy != null) {
+          copy.nodes.add(remark.node());
+        }
+      }
+    }
+    Partition.Copy copy = partition.copy;
+    if (copy != null && partition.latePass == null && Slices.firstMicro(copy.slice) < partition.pass.moment.frontier() - outline.retentionMicros()) {
+      partition.copy = null;
+    }
+  }
+
+  void beforeSkipping(Partition partition, long toSlice, List<Partition> all) {
+    Partition.Copy copy = lack(partition, Slices.firstMicro(toSlice), all);
+    if (copy != null) {
+      copy.skipped = true;
+    }
+  }
+
+  /** Returns null if there is no room for a copy. */
+  private Partition.@Nullable Copy lack(Partition partition, long until, List<Partition> all) {
+    stop(partition);
+    if (partition.copy == null) {
+      long taken = all.stream().mapToLong(other -> other.copy == null ? 0 : other.copy.snapshot.length).sum();
+      if (taken + partition.pass.rows.arena().bytesHeld() > config.sliceBytes / 2) {
+        return null;
+      }
+      partition.copy = new Partition.Copy(passes.copyOf(partition.pass), partition.pass.nextSlice);
+      partition.copy.surplus = Tally.plus(new long[0], sum(partition.pass.scope.output.counts), -1);
+    }
+    partition.copy.lastLackAt = until;
+    return partition.copy;
+  }
+
+  static long[] sum(NavigableMap<Long, long[]> counts) {
+    long[] sum = new long[0];
+    for (long[] more : counts.values()) {
+      sum = Tally.plus(sum, more, 1);
+    }
+    return sum;
+  }
+
+  void stop(Partition partition) {
+    if (partition.latePass != null) {
+      passes.close(partition.latePass);
+      partition.latePass = null;
+    }
+  }
+
+  /** Returns whether a late pass has started. */
+  boolean review(Partition partition, long present) {
+    Partition.Copy copy = partition.copy;
+    Pass late = partition.latePass;
+    long frontier = partition.pass.moment.frontier();
+    if (copy == null) {
+      return false;
+    } else if (late != null) {
+      if (late.nextSlice >= partition.pass.nextSlice) {
+        replace(partition, copy, late);
+      }
+      return false;
+    } else if (frontier < copy.lastLackAt + CALM_MICROS || present - frontier > CALM_MICROS) {
+      return false;
+    } else if (!copy.skipped && copy.nodes.intStream().allMatch(this::isGone)) {
+      partition.copy = null;
+      return false;
+    }
+    copy.lateCounts = new long[0];
+    partition.latePass = passes.restore(List.of(copy.snapshot), partition.number, partition.suspects, (rule, clock) -> {});
+    return true;
+  }
+
+  private boolean isGone(int node) {
+    NodeState state = roster.get(node);
+    return state == null || state.status() == NodeState.Status.GONE;
+  }
+
+  /** The late pass's counts take the place of the first one's. */
+  private void replace(Partition partition, Partition.Copy copy, Pass late) {
+    tally.add(copy.surplus, -1);
+    tally.add(copy.lateCounts, 1);
+    passes.close(partition.pass);
+    partition.pass = late;
+    partition.latePass = null;
+    partition.copy = null;
+  }
+}

@@ -1,0 +1,45 @@
+/**
+ * The one rule for overload. A monitor whose partitions are {@link Timing#OVERLOADED} behind, and
+ * will not have caught up in as long again, puts the time in between aside and goes on from the
+ * present.
+ */
+final class Lateness {
+  private static final long MEASURED_OVER = 3 * Timing.RETRY / 2;
+
+  /** Monitors that fall behind together go on from the same slice, so it is linked only once. */
+  private static final long SKIPS_TO_MULTIPLE_OF = 2 * Timing.RETRY;
+
+  private long earlierAt;
+  private long earlierLag;
+  private long latestAt;
+  private long latestLag;
+
+  /**
+   * Returns the slice to go on from, or 0.
+   *
+   * @param present the time up to which slices could be sealed
+   * @param covered the earliest time through which any partition has vouched
+   * @param frontier the earliest that any has reached, which in a replay is earlier still
+   */
+  long review(long present, long covered, long frontier) {
+    long lag = present - frontier;
+    if (present - latestAt >= MEASURED_OVER) {
+      // After an outage the present leaps, and the pace is measured afresh.
+      boolean leapt = present - latestAt > 2 * MEASURED_OVER;
+      earlierAt = leapt ? 0 : latestAt;
+      earlierLag = latestLag;
+      latestAt = present;
+      latestLag = lag;
+    }
+    if (earlierAt == 0 || present - covered < Timing.OVERLOADED) {
+      return 0;
+    }
+    double gainPerMicro = (double) (earlierLag - lag) / (double) (present - earlierAt);
+    if (gainPerMicro * Timing.OVERLOADED >= (double) (lag - Timing.NODE_SILENT)) {
+      return 0;
+    }
+    earlierAt = 0;
+    latestAt = 0;
+    return Slices.of(present - present % SKIPS_TO_MULTIPLE_OF);
+  }
+}

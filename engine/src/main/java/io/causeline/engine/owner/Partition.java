@@ -1,0 +1,101 @@
+/**
+ * One range of keys on its owner: the pass that keeps up with the present, and what has been said of
+ * it. When that pass has to go without some records, the partition keeps a copy of it from before. If
+ * the records come, or time is to spare again, a second pass starts from the copy, reports what the
+ * first could not, and takes its place when it has caught up.
+ */
+final class Partition {
+  /** Open matches are counted for {@link OpenSince} less often the more keys there are. */
+  private static final long CENSUS_MICROS_PER_KEY = 120;
+
+  final int number;
+  final Long2ObjectLinkedOpenHashMap<String> suspects;
+  Pass pass;
+  @Nullable Pass latePass;
+  @Nullable Copy copy;
+
+  /** Violations that were settled by this time have a report or a gap. */
+  long covered;
+
+  /** An earlier owner has counted the verdicts up to this time. */
+  final long countedThrough;
+
+  /** Its rules' endings up to this time have their gaps. */
+  private long endingsThrough;
+
+  /** The rules whose every open match it holds or has flagged. */
+  private RuleEdition judgedRules = RuleEdition.NONE;
+
+  private long censusAt;
+
+  /** A pass as it was before it first went without some records. */
+  static final class Copy {
+    final byte[] snapshot;
+    final long slice;
+
+    /** The nodes whose pieces were missing, and whether any slice was put aside. */
+    final IntSet nodes = new IntOpenHashSet();
+
+    boolean skipped;
+
+    /** The frontier at which the pass last went without some. */
+    long lastLackAt;
+
+    /** What the first pass has counted since, less what the late pass has. */
+    long[] surplus = new long[0];
+
+    long[] lateCounts = new long[0];
+
+    Copy(byte[] snapshot, long slice) {
+      this.snapshot = snapshot;
+      this.slice = slice;
+    }
+  }
+
+  Partition(Pass pass, long checkedThrough) {
+    this.pass = pass;
+    number = pass.scope.partition;
+    suspects = pass.scope.suspects;
+    covered = checkedThrough;
+    countedThrough = checkedThrough;
+  }
+
+  /** States the gaps for what was still unjudged when a rule ended. */
+  void coverEndedRules(RuleEdition rules, OpenSince openSince, GapBook gaps) {
+    long coveredBefore = Math.max(covered, endingsThrough);
+    for (EndedRule rule : rules.ended()) {
+      if (rule.endedAt() > coveredBefore) {
+        // A pass that was judging the rule flags its open matches by key. Any other may lack them.
+        boolean hasOpenMatches = pass.scope.output.unjudged.isEmpty() && judgedRules.rules().stream().anyMatch(judged -> judged.serial() == rule.serial());
+        long from = hasOpenMatches ? covered : Math.max(covered - rule.reachMicros(), openSince.get(rule.name(), number));
+        gaps.addEnded(rule, Math.max(from, rule.installedAt()), number, from < covered);
+        endingsThrough = Math.max(endingsThrough, rule.endedAt());
+      }
+    }
+    judgedRules = pass.moment.frontier() < countedThrough ? RuleEdition.NONE : rules;
+  }
+
+  /** Finds, now and then, the oldest open match of each rule that has no time window. */
+  OpenSince census(Plan plan, Visit visit) {
+    long through = Math.min(covered, pass.vouchesThrough());
+    long every = Math.max(Timing.RETRY, pass.rows.size() * CENSUS_MICROS_PER_KEY);
+    // Each partition has its own phase, so that no turn counts them all.
+    long phase = every * number / Keys.PARTITIONS;
+    if (through < censusAt + every / 2 || (through + phase) / every == (censusAt + phase) / every) {
+      return OpenSince.UNKNOWN;
+    }
+    censusAt = through;
+    List<Check> lifelong = plan.checks().stream().filter(check -> check.rule.reachMicros() == Clause.FOREVER).toList();
+    long[] oldest = new long[plan.checksEver()];
+    Arrays.fill(oldest, through);
+    for (long key : lifelong.isEmpty() ? new long[0] : pass.rows.keysWithTrigger()) {
+      pass.rows.load(key, visit.row);
+      visit.noteOpenTriggers(oldest);
+    }
+    Map<String, Map<Integer, Long>> byRule = new HashMap<>();
+    for (Check check : lifelong) {
+      byRule.computeIfAbsent(check.rule.name(), unused -> new HashMap<>()).merge(number, oldest[check.index], Math::min);
+    }
+    return new OpenSince(byRule);
+  }
+}

@@ -1,0 +1,296 @@
+/** One partition's way through the slices. One thread works on it at a time. */
+final class Pass {
+  /** A sweep reads every open match, so losses that come close together share one. */
+  private static final long SWEEP_EVERY = 3 * Timing.RETRY / 2;
+
+  private static final int FEW_KEYS = 500;
+
+  /** With more keys waiting it takes no further slice, which bounds their memory. */
+  private static final int WAITING_MAX = 4_000;
+
+  final Scope scope;
+  final Rows rows;
+  final Residences residences = new Residences();
+
+  /** The keys that have new questions, and those whose answers have come. */
+  final List<Waiting> asking = new ArrayList<>();
+
+  final List<Waiting> answered = new ArrayList<>();
+
+  long nextSlice;
+  Moment moment;
+
+  private final EngineConfig config;
+  private final Roster roster;
+  private final Long2ObjectLinkedOpenHashMap<Waiting> waiting = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The slices with steps that were still past the frontier, and so must wake their watchers again. */
+  private final List<Delivery> withLaterSteps = new ArrayList<>();
+
+  /** The start of the earliest loss that open matches have not been held against. */
+  private long sweepOwedFrom = Long.MAX_VALUE;
+
+  private int sweepReasons;
+  private long sweptAt;
+  private boolean hadHole;
+  private @Nullable String skipReason;
+  private boolean outOfRoom;
+  private boolean closed;
+
+  Pass(Scope scope, Arena arena, EngineConfig config, Roster roster, long nextSlice, long judgedThrough) {
+    this.scope = scope;
+    this.config = config;
+    this.roster = roster;
+    this.nextSlice = nextSlice;
+    rows = new Rows(arena);
+    rows.moveTo(nextSlice - 1);
+    moment = new Moment(nextSlice - 1, judgedThrough, judgedThrough, 0, 0);
+  }
+
+  /** Every violation that was settled by this time has been said, or is under a gap. */
+  long vouchesThrough() {
+    long through = Math.min(judgedThrough(), sweepOwedFrom - 1);
+    return Math.max(0, through - Timing.STEPS_COUNTED_AFTER - scope.coverage.clocks.skewSince(through));
+  }
+
+  /** Every key has been judged through this time. */
+  long judgedThrough() {
+    long through = moment.frontier();
+    for (Waiting key : waiting.values()) {
+      through = Math.min(through, key.moment.previousFrontier());
+    }
+    return through;
+  }
+
+  boolean canTake() {
+    return waiting.size() < WAITING_MAX;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Returns its memory, emptied. */
+  Arena close() {
+    closed = true;
+    rows.arena().clear();
+    return rows.arena();
+  }
+
+  /** Has every open match looked at in the next turn that takes a slice. */
+  void oweSweep(int reasons) {
+    sweepOwedFrom = Math.min(sweepOwedFrom, moment.frontier() + 1);
+    sweepReasons |= reasons;
+    sweptAt = 0;
+  }
+
+  /** Goes on at a later slice. What lies between is a loss. */
+  void skipTo(long slice, String reason) {
+    long from = Slices.firstMicro(nextSlice);
+    scope.coverage.skip(from, Slices.firstMicro(slice) - 1);
+    scope.output.unjudged.add(new Unjudged(from, Slices.firstMicro(slice) - 1, List.of(), reason));
+    skipReason = reason;
+    nextSlice = slice;
+  }
+
+  /** The end of what it has just put aside, until it has taken the next slice; otherwise 0. */
+  long skippedThrough() {
+    return skipReason == null ? 0 : Slices.firstMicro(nextSlice) - 1;
+  }
+
+  /** Goes on with the keys whose answers have come. */
+  void resume(Worker worker) {
+    List<Waiting> ready = List.copyOf(answered);
+    answered.clear();
+    for (Waiting key : ready) {
+      key.graph.answered(key.allAnswered);
+      rows.load(key.key, worker.visit.row);
+      if (worker.visit.run(scope, key.moment, key.reasons, key.graph) != null) {
+        store(worker.visit, Rows.NEVER);
+        asking.add(key);
+        continue;
+      }
+      store(worker.visit, worker.visit.due);
+      waiting.remove(key.key);
+      if (key.moment.lastSlice() != moment.lastSlice()) {
+        rows.load(key.key, worker.visit.row);
+        judge(worker, new Moment(moment.lastSlice(), moment.frontier(), key.moment.frontier(), moment.horizon(), moment.agedThrough()), key.laterReasons);
+      }
+    }
+  }
+
+  void take(Delivery delivery, Worker worker) {
+    Outline outline = delivery.outline;
+    noteLosses(outline);
+    long end = Slices.lastMicro(outline.extent().lastSlice());
+    long frontier = Math.max(moment.frontier(), end - scope.coverage.clocks.skewSince(moment.frontier()));
+    long kept = Math.min(config.searchMicros, outline.retentionMicros());
+    // Records must not expire in the same step in which they are first judged.
+    long horizon = Math.max(moment.horizon(), Math.min(frontier, Slices.firstMicro(nextSlice) - 1) - kept);
+    moment = new Moment(outline.extent().lastSlice(), frontier, moment.frontier(), horizon, frontier - kept * 2 / 3);
+    nextSlice = moment.lastSlice() + 1;
+    rows.moveTo(moment.lastSlice());
+
+    LongLinkedOpenHashSet woken = wake(delivery);
+    ByteReader in = delivery.cellsOf(scope.partition);
+    worker.group(in, delivery.legend());
+    addNews(worker, woken);
+    int edgeWords = worker.read(in);
+    residences.add(worker.words, edgeWords, roster::endedAt);
+    sweep(worker, woken);
+    visitAll(worker, woken.toLongArray(), Visit.STEPS, false);
+    for (LongArrayList due = rows.pollDue(); due != null; due = rows.pollDue()) {
+      visitAll(worker, due.toLongArray(), 0, true);
+    }
+    if (outOfRoom) {
+      forgetOlderHalf(worker);
+    }
+  }
+
+  private void noteLosses(Outline outline) {
+    Coverage coverage = scope.coverage;
+    long start = Slices.firstMicro(outline.extent().slice());
+    coverage.clocks.add(Slices.lastMicro(outline.extent().lastSlice()), outline.clockError());
+    // A piece that was not read may have held records that are later than its slice.
+    long latestEarlier = outline.extent().latestEarlier();
+    if (latestEarlier >= start && (hadHole || skipReason != null)) {
+      coverage.forget(start, latestEarlier);
+      coverage.add(Remark.of(Remark.Kind.LOST_STEPS, 0, start, latestEarlier, ""));
+      String reason = skipReason != null ? skipReason : "records of a node are missing: they did not arrive";
+      scope.output.unjudged.add(new Unjudged(start, latestEarlier, List.of(), reason));
+    }
+    skipReason = null;
+    hadHole = false;
+    for (Remark remark : outline.remarks()) {
+      coverage.add(remark);
+      hadHole |= remark.kind() == Remark.Kind.MISSING_PIECES && !isSilence(remark);
+    }
+  }
+
+  /** A node that is silent or gone has a gap until it is back, or for all the rest of its life. */
+  private boolean isSilence(Remark hole) {
+    NodeState node = roster.get(hole.node());
+    return node != null && (node.status() == NodeState.Status.SILENT ? node.since() < hole.from() : hole.to() >= roster.endedAt(node.id()));
+  }
+
+  private LongLinkedOpenHashSet wake(Delivery delivery) {
+    LongLinkedOpenHashSet woken = new LongLinkedOpenHashSet(0);
+    if (delivery.outline.stepped().length > 0) {
+      withLaterSteps.add(delivery);
+    }
+    withLaterSteps.removeIf(slice -> slice.outline.extent().latest() <= moment.previousFrontier());
+    withLaterSteps.forEach(slice -> scope.watches.wake(slice::stepped, woken));
+    return woken;
+  }
+
+  private void addNews(Worker worker, LongSet woken) {
+    Row row = worker.visit.row;
+    for (int group = 0; group < worker.keyCount; group++) {
+      if (group % Worker.KEYS_AT_ONCE == 0) {
+        rows.warm(worker.keys, group, Math.min(worker.keyCount, group + Worker.KEYS_AT_ONCE), worker.scratch);
+      }
+      long key = worker.keys[group];
+      rows.load(key, row);
+      for (int cell = worker.firsts[group]; cell != 0; cell = worker.nexts[cell]) {
+        row.append(worker.words, cell);
+      }
+      judge(worker, moment, !woken.isEmpty() && woken.remove(key) ? Visit.STEPS : 0);
+    }
+  }
+
+  private void sweep(Worker worker, LongSet woken) {
+    sweepOwedFrom = Math.min(sweepOwedFrom, scope.coverage.takeEarliestNewLoss());
+    long frontier = moment.frontier();
+    if (sweepOwedFrom <= frontier && (frontier >= sweptAt + SWEEP_EVERY || sweepOwedFrom < frontier - SWEEP_EVERY || rows.size() < FEW_KEYS)) {
+      // News of a loss can come before the frontier is there.
+      sweepOwedFrom = scope.coverage.latestLossStart() > frontier ? frontier + 1 : Long.MAX_VALUE;
+      sweptAt = frontier;
+      visitAll(worker, woken.toLongArray(), Visit.STEPS, false);
+      woken.clear();
+      visitAll(worker, sweepReasons == 0 ? rows.keysWithTrigger() : rows.keys(), Visit.LOSSES | sweepReasons, false);
+      sweepReasons = 0;
+    }
+  }
+
+  private void visitAll(Worker worker, long[] keys, int reasons, boolean onlyIfDue) {
+    for (int at = 0; at < keys.length; at++) {
+      if (at % Worker.KEYS_AT_ONCE == 0) {
+        rows.warm(keys, at, Math.min(keys.length, at + Worker.KEYS_AT_ONCE), worker.scratch);
+      }
+      if (!onlyIfDue || rows.isDue(keys[at])) {
+        rows.load(keys[at], worker.visit.row);
+        judge(worker, moment, reasons);
+      }
+    }
+  }
+
+  /** Judges the row that has been loaded, unless its key waits, and stores it. */
+  private void judge(Worker worker, Moment at, int reasons) {
+    Visit visit = worker.visit;
+    Waiting known = waiting.isEmpty() ? null : waiting.get(visit.row.key);
+    if (known != null) {
+      known.laterReasons |= reasons;
+      visit.hasTrigger = true;
+      store(visit, Rows.NEVER);
+      return;
+    }
+    Graph asked = visit.run(scope, at, reasons, null);
+    if (asked != null) {
+      Waiting key = new Waiting(this, visit.row.key, at, reasons, asked);
+      waiting.put(key.key, key);
+      asking.add(key);
+    }
+    store(visit, asked == null ? visit.due : Rows.NEVER);
+  }
+
+  private void store(Visit visit, long due) {
+    Row row = visit.row;
+    if (!rows.store(row, visit.hasTrigger, due)) {
+      row.parse();
+      var clocks = IntStream.range(0, row.cellCount).mapToLong(at -> row.clock(row.cellAt(at))).summaryStatistics();
+      forget(clocks.getMin(), clocks.getMax(), "there was no room for more open matches");
+      outOfRoom |= row.length <= Rows.WORDS_MAX;
+    }
+  }
+
+  void forget(long from, long to, String reason) {
+    scope.coverage.forget(from, to);
+    List<Unjudged> said = scope.output.unjudged;
+    Unjudged last = said.isEmpty() ? null : said.get(said.size() - 1);
+    if (last != null && last.reason().equals(reason) && last.rules().isEmpty()) {
+      said.set(said.size() - 1, new Unjudged(Math.min(from, last.from()), Math.max(to, last.to()), List.of(), reason));
+    } else {
+      said.add(new Unjudged(from, to, List.of(), reason));
+    }
+  }
+
+  private void forgetOlderHalf(Worker worker) {
+    long[] keys = rows.keys();
+    Row row = worker.visit.row;
+    LongArrayList clocks = new LongArrayList();
+    for (long key : keys) {
+      rows.load(key, row);
+      row.parse();
+      IntStream.range(0, row.cellCount).forEach(at -> clocks.add(row.clock(row.cellAt(at))));
+    }
+    if (!clocks.isEmpty()) {
+      clocks.unstableSort(null);
+      long median = clocks.getLong(clocks.size() / 2);
+      forget(clocks.getLong(0), median, "old matches were forgotten to make room");
+      worker.visit.forgetBefore = median + 1;
+      visitAll(worker, keys, 0, false);
+      worker.visit.forgetBefore = 0;
+    }
+    outOfRoom = false;
+  }
+
+  /** What a pass needs, beside its rows, to go on as this one would. */
+  void writePosition(ByteWriter out) {
+    out.varint(nextSlice).varint(judgedThrough()).int8(hadHole || skipReason != null ? 1 : 0);
+  }
+
+  void restorePosition(boolean afterHole) {
+    hadHole = afterHole;
+    oweSweep(Visit.STEPS | Visit.LOSSES);
+  }
+}

@@ -1,0 +1,66 @@
+/** Makes passes, and gives the memory of one that has ended to the next. */
+final class Passes {
+  private final EngineConfig config;
+  private final Roster roster;
+  private final Snapshots snapshots;
+  private final ArrayDeque<Arena> spare = new ArrayDeque<>();
+
+  Passes(EngineConfig config, Roster roster, Snapshots snapshots) {
+    this.config = config;
+    this.roster = roster;
+    this.snapshots = snapshots;
+  }
+
+  /**
+   * Starts a pass with no state. It goes back to the first node's start if that is recent. Otherwise
+   * it starts from where the ledger is, and all before that is a loss.
+   */
+  Pass begin(int partition, long checkedThrough, long now) {
+    long from = Math.min(Math.max(checkedThrough, Math.min(roster.firstJoin(), now)), now);
+    boolean seesAll = roster.firstJoin() >= from - config.searchMicros / 4;
+    long slice = Slices.of(seesAll ? Math.min(from, roster.firstJoin()) : from);
+    Pass pass = make(partition, new Long2ObjectLinkedOpenHashMap<>(), new Coverage(), slice, Slices.firstMicro(slice) - 1);
+    if (!seesAll) {
+      pass.forget(roster.firstJoin(), Slices.firstMicro(slice) - 1, "no monitor had kept these keys' earlier events");
+      pass.restorePosition(true);
+    }
+    return pass;
+  }
+
+  /** Throws {@link WireException} if the snapshots cannot be read. */
+  Pass restore(List<byte[]> saved, int partition, Long2ObjectLinkedOpenHashMap<String> suspects, BiConsumer<String, Long> removed) {
+    List<Pass> made = new ArrayList<>();
+    try {
+      return snapshots.read(
+          saved,
+          partition,
+          (coverage, nextSlice, judgedThrough) -> {
+            made.add(make(partition, suspects, coverage, nextSlice, judgedThrough));
+            return made.get(0);
+          },
+          removed);
+    } catch (WireException | IndexOutOfBoundsException unreadable) {
+      made.forEach(this::close);
+      throw new WireException(String.valueOf(unreadable.getMessage()));
+    }
+  }
+
+  byte[] copyOf(Pass pass) {
+    return snapshots.write(pass, true, false);
+  }
+
+  Checkpoint checkpoint(Partition partition, boolean whole) {
+    Pass pass = partition.pass;
+    boolean all = whole || !pass.rows.tracksChanges() || !pass.residences.tracksChanges();
+    return new Checkpoint(partition.number, all, pass.nextSlice, Math.min(partition.covered, pass.vouchesThrough()), snapshots.write(pass, all, true));
+  }
+
+  void close(Pass pass) {
+    spare.push(pass.close());
+  }
+
+  private Pass make(int partition, Long2ObjectLinkedOpenHashMap<String> suspects, Coverage coverage, long nextSlice, long judgedThrough) {
+    Arena arena = spare.isEmpty() ? new Arena(config.stateMemory) : spare.pop();
+    return new Pass(new Scope(partition, coverage, suspects), arena, config, roster, nextSlice, judgedThrough);
+  }
+}

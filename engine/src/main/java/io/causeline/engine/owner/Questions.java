@@ -1,0 +1,132 @@
+/** Takes the questions of waiting keys to the monitors that can answer them, until they do. */
+final class Questions {
+  private static final int EXTENTS_ASKED_AT_ONCE = 2_000;
+
+  /** The part of a question that one monitor is asked. */
+  private static final class Part {
+    final Waiting waiting;
+    final Lookup lookup;
+    final Question question;
+    final String monitor;
+    final long firstAskedAt;
+    final long askedAt;
+
+    Part(Waiting waiting, Lookup lookup, Question question, String monitor, long firstAskedAt, long askedAt) {
+      this.waiting = waiting;
+      this.lookup = lookup;
+      this.question = question;
+      this.monitor = monitor;
+      this.firstAskedAt = firstAskedAt;
+      this.askedAt = askedAt;
+    }
+  }
+
+  private record ExtentsWanted(Waiting waiting, LongArrayList slices, long since) {}
+
+  private final Directory directory;
+  private final Letters toSlices;
+  private final Letters toKeys;
+  private final Long2ObjectLinkedOpenHashMap<Part> byTicket = new Long2ObjectLinkedOpenHashMap<>();
+  private final List<ExtentsWanted> extentsWanted = new ArrayList<>();
+  private final Long2LongOpenHashMap extentsAskedAt = new Long2LongOpenHashMap();
+  private long nextTicket;
+  private long reviewedAt;
+
+  Questions(Directory directory, Letters toSlices, Letters toKeys) {
+    this.directory = directory;
+    this.toSlices = toSlices;
+    this.toKeys = toKeys;
+  }
+
+  void ask(Waiting waiting, Situation situation) {
+    // An answer to an earlier process of this monitor must not be taken for one to this.
+    nextTicket = Math.max(nextTicket, situation.now() << 8);
+    waiting.unanswered++;
+    for (Lookup lookup : waiting.graph.open()) {
+      if (lookup.question == null) {
+        waiting.unanswered++;
+        extentsWanted.add(new ExtentsWanted(waiting, new LongArrayList(lookup.extents), situation.now()));
+      } else {
+        send(waiting, lookup, lookup.question, situation.now(), situation);
+      }
+    }
+    settle(waiting);
+  }
+
+  private void send(Waiting waiting, Lookup lookup, Question question, long firstAskedAt, Situation situation) {
+    Owners owners = situation.owners();
+    Map<String, LongArrayList> byMonitor = new LinkedHashMap<>();
+    for (long slice : question.slices()) {
+      String linker = directory.linkerOf(slice);
+      String monitor = linker != null && owners.isLive(linker) ? linker : owners.ofSlice(slice);
+      byMonitor.computeIfAbsent(monitor, unused -> new LongArrayList()).add(slice);
+    }
+    boolean ofKeys = question.kind() == Question.Kind.OVERLAP;
+    if (ofKeys) {
+      byMonitor.put(owners.ofPartition(Keys.partition(question.subjects()[0])), new LongArrayList());
+    }
+    byMonitor.forEach(
+        (monitor, slices) -> {
+          Question part = question.about(slices.toLongArray());
+          waiting.unanswered++;
+          byTicket.put(nextTicket, new Part(waiting, lookup, part, monitor, firstAskedAt, situation.now()));
+          part.write((ofKeys ? toKeys : toSlices).begin(monitor, Messages.Part.QUESTION).varint(nextTicket++));
+        });
+  }
+
+  void answered(ByteReader in, VertexReader vertices) {
+    Part part = byTicket.remove(in.varint());
+    (part == null ? new Reply() : part.lookup.reply).read(in, vertices);
+    if (part != null) {
+      settle(part.waiting);
+    }
+  }
+
+  /** Asks again what is overdue, and gives up on what has waited too long. */
+  void review(Situation situation) {
+    long now = situation.now();
+    extentsWanted.removeIf(wanted -> isSettled(wanted, situation));
+    if (extentsWanted.isEmpty()) {
+      extentsAskedAt.clear();
+    }
+    if (now - reviewedAt < Slices.MICROS / 2) {
+      return;
+    }
+    reviewedAt = now;
+    List<Part> overdue = new ArrayList<>();
+    byTicket.values().removeIf(part -> (now - part.askedAt >= Math.max(Timing.RETRY, part.askedAt - part.firstAskedAt) || !situation.owners().isLive(part.monitor)) && overdue.add(part));
+    for (Part part : overdue) {
+      if (now - part.firstAskedAt >= Timing.ANSWER_AWAITED) {
+        part.waiting.allAnswered = false;
+      } else if (!part.waiting.pass.isClosed()) {
+        send(part.waiting, part.lookup, part.question, part.firstAskedAt, situation);
+      }
+      settle(part.waiting);
+    }
+  }
+
+  private boolean isSettled(ExtentsWanted wanted, Situation situation) {
+    long now = situation.now();
+    wanted.slices.removeIf((long slice) -> directory.knows(slice));
+    if (wanted.slices.isEmpty() || now - wanted.since >= Timing.ANSWER_AWAITED) {
+      wanted.waiting.allAnswered &= wanted.slices.isEmpty();
+      settle(wanted.waiting);
+      return true;
+    }
+    for (int at = 0; at < Math.min(wanted.slices.size(), EXTENTS_ASKED_AT_ONCE); at++) {
+      long slice = wanted.slices.getLong(at);
+      if (now - extentsAskedAt.get(slice) >= Timing.RETRY) {
+        extentsAskedAt.put(slice, now);
+        var request = new Request(Request.Purpose.FINDING_RECORDS, slice, 0);
+        request.write(toSlices.begin(situation.owners().ofSlice(slice), Messages.Part.REQUEST));
+      }
+    }
+    return false;
+  }
+
+  private static void settle(Waiting waiting) {
+    if (--waiting.unanswered == 0) {
+      waiting.pass.answered.add(waiting);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+/** A pass as bytes, for another monitor, for this one after a restart, or for late checking. */
+final class Snapshots {
+  private static final int FORMAT_VERSION = 3;
+
+  private final Plan plan;
+  private final RecordTypes types;
+  private final Definitions<RecordType> typeReader;
+  private final Row scratch = new Row();
+
+  /** Makes an empty pass. */
+  interface PassMaker {
+    Pass make(Coverage coverage, long nextSlice, long judgedThrough);
+  }
+
+  /** The part of a snapshot that the next one replaces. */
+  private record Head(boolean whole, long nextSlice, long judgedThrough, boolean afterHole, Coverage coverage) {}
+
+  Snapshots(Plan plan, RecordTypes types) {
+    this.plan = plan;
+    this.types = types;
+    typeReader = types.newReader();
+  }
+
+  /** {@code saves} is false for a copy that later changes will not be added to. */
+  byte[] write(Pass pass, boolean whole, boolean saves) {
+    ByteWriter out = new ByteWriter(whole ? (int) Math.min(1 << 30, pass.rows.arena().bytesHeld() + (1 << 16)) : 1 << 16);
+    out.varint(FORMAT_VERSION).varint(pass.scope.partition).int8(whole ? 1 : 0);
+    pass.writePosition(out);
+    pass.scope.coverage.write(out);
+    Legend.write(out, types.all(), plan);
+    pass.rows.write(out, whole, saves, scratch);
+    pass.residences.write(out, whole, saves);
+    return out.toArray();
+  }
+
+  /**
+   * Makes a pass from a whole snapshot and the changes after it.
+   *
+   * @param removed is told the rule and clock of each open trigger whose rule has gone since
+   * @throws WireException if they are of another format, or damaged
+   */
+  Pass read(List<byte[]> snapshots, int partition, PassMaker maker, BiConsumer<String, Long> removed) {
+    List<ByteReader> readers = snapshots.stream().map(ByteReader::new).toList();
+    List<Head> heads = readers.stream().map(in -> readHead(in, partition)).toList();
+    if (!heads.get(0).whole) {
+      throw new WireException("the first checkpoint is not a whole one");
+    }
+    Head last = heads.get(heads.size() - 1);
+    Pass pass = maker.make(last.coverage, last.nextSlice, last.judgedThrough);
+    boolean fits = true;
+    for (ByteReader in : readers) {
+      Legend legend = Legend.read(in, typeReader, plan);
+      fits &= pass.rows.read(in, scratch, row -> row.translate(legend, removed));
+      pass.residences.read(in);
+    }
+    if (!fits) {
+      pass.forget(0, Slices.lastMicro(last.nextSlice), "there was no room for more open matches");
+    }
+    pass.restorePosition(last.afterHole);
+    return pass;
+  }
+
+  private static Head readHead(ByteReader in, int partition) {
+    if (in.count() != FORMAT_VERSION || in.count() != partition) {
+      throw new WireException("this is no checkpoint of partition " + partition + " in format " + FORMAT_VERSION);
+    }
+    return new Head(in.int8() != 0, in.varint(), in.varint(), in.int8() != 0, Coverage.read(in));
+  }
+}

@@ -1,0 +1,97 @@
+/** Asks for the slices that some passes will need next, and holds them until they are taken. */
+final class Supply {
+  private static final class Order {
+    final List<Delivery> deliveries = new ArrayList<>();
+    long asked;
+    long askedAt;
+    String askedOf = "";
+    int attempts;
+  }
+
+  private final Request.Purpose purpose;
+  private final EngineConfig config;
+  private final NavigableMap<Long, Order> orders = new TreeMap<>();
+  private long withdrawnBefore;
+  private int sliceBytes;
+
+  Supply(Request.Purpose purpose, EngineConfig config) {
+    this.purpose = purpose;
+    this.config = config;
+  }
+
+  void add(Delivery delivery) {
+    Order order = orders.get(delivery.slice());
+    if (order != null && (delivery.partitions & ~delivered(order)) != 0) {
+      order.deliveries.add(delivery);
+      sliceBytes = delivery.bytes();
+    }
+  }
+
+  @Nullable Delivery of(long slice, int partition) {
+    Order order = orders.get(slice);
+    for (Delivery delivery : order == null ? List.<Delivery>of() : order.deliveries) {
+      if (delivery.has(partition)) {
+        return delivery;
+      }
+    }
+    return null;
+  }
+
+  /** Drops what no pass needs any more, and asks for what is missing or overdue. */
+  void request(List<Pass> passes, Situation situation, Letters letters) {
+    long ahead = Math.max(1, Math.min(config.slicesAhead, config.sliceBytes / 4 / (sliceBytes + 1)));
+    long newest = Slices.of(situation.now()) + Math.min(2, ahead - 1);
+    NavigableMap<Long, Long> cursors = new TreeMap<>();
+    passes.forEach(pass -> cursors.merge(pass.nextSlice, 1L << pass.scope.partition, (one, other) -> one | other));
+    NavigableMap<Long, Long> wanted = new TreeMap<>();
+    cursors.forEach(
+        (cursor, partitions) -> {
+          for (long slice = cursor; slice < cursor + ahead && slice <= newest; slice++) {
+            wanted.merge(slice, partitions, (one, other) -> one | other);
+          }
+        });
+    withdraw(cursors.isEmpty() ? Long.MAX_VALUE : cursors.firstKey(), letters);
+    // A pass that is ahead has taken its cells, and must ask again if it is started afresh.
+    orders.entrySet().removeIf(entry -> !wanted.containsKey(entry.getKey()) && (entry.getValue().deliveries.isEmpty() || cursors.floorKey(entry.getKey()) == null || entry.getKey() - cursors.floorKey(entry.getKey()) >= config.slicesAhead));
+    wanted.forEach((slice, partitions) -> ask(slice, partitions, situation, letters));
+  }
+
+  /** After a skip, slices that were asked for must not be linked for nothing. */
+  private void withdraw(long before, Letters letters) {
+    if (before != withdrawnBefore) {
+      withdrawnBefore = before;
+      orders.headMap(before).values().stream()
+          .filter(order -> order.deliveries.isEmpty() && order.asked != 0)
+          .map(order -> order.askedOf)
+          .distinct()
+          .forEach(monitor -> letters.begin(monitor, Messages.Part.WITHDRAWAL).int8(purpose.ordinal()).varint(before));
+    }
+  }
+
+  private void ask(long slice, long partitions, Situation situation, Letters letters) {
+    Order order = orders.computeIfAbsent(slice, unused -> new Order());
+    long missing = partitions & ~delivered(order);
+    if (missing == 0) {
+      return;
+    }
+    String owner = situation.owners().ofSlice(slice);
+    long waited = situation.now() - Math.max(order.askedAt, Slices.lastMicro(slice));
+    boolean again = !owner.equals(order.askedOf) || waited >= Math.min(order.attempts, 2) * Timing.RETRY;
+    long asking = again ? missing : missing & ~order.asked;
+    if (asking != 0) {
+      new Request(purpose, slice, asking).write(letters.begin(owner, Messages.Part.REQUEST));
+      order.asked |= asking;
+      order.askedOf = owner;
+      order.askedAt = again ? situation.now() : order.askedAt;
+      order.attempts += again ? 1 : 0;
+    }
+  }
+
+  private static long delivered(Order order) {
+    long partitions = 0;
+    for (Delivery delivery : order.deliveries) {
+      partitions |= delivery.partitions;
+    }
+    return partitions;
+  }
+}

@@ -1,0 +1,102 @@
+/** Adds up the counts that a monitor has yet to say, by rule. */
+final class Tally {
+  private final Plan plan;
+  private final Set<String> said = new HashSet<>();
+  private Map<String, RuleCounts> byRule = new HashMap<>();
+  private long[] byCheck = new long[0];
+  private Map<String, RuleCounts> stored = Map.of();
+
+  Tally(Plan plan) {
+    this.plan = plan;
+  }
+
+  /** Returns the sum, which may be the first array. */
+  static long[] plus(long[] counts, long[] more, int sign) {
+    long[] sum = counts.length < more.length ? Arrays.copyOf(counts, more.length) : counts;
+    for (int at = 0; at < more.length; at++) {
+      sum[at] += sign * more[at];
+    }
+    return sum;
+  }
+
+  void add(long[] counts, int sign) {
+    byCheck = plus(byCheck, counts, sign);
+  }
+
+  void rulesChanged() {
+    said.clear();
+    stored = Map.of();
+  }
+
+  /** Takes the ledger's counts, which name the patterns that matched before this engine began. */
+  @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
+  void stored(Map<String, RuleCounts> counts) {
+    if (counts != stored) {
+      stored = counts;
+      for (Check check : plan.checks()) {
+        List<String> matched = counts.getOrDefault(check.rule.name(), RuleCounts.NONE).matched();
+        check.target.hasMatched |= check.target.selector.alternatives().stream().anyMatch(pattern -> matched.contains(pattern.text()));
+      }
+    }
+  }
+
+  /** {@code counts} says whether this monitor is the one to count a slot's triggers with no key. */
+  void add(Outline outline, Predicate<Slot> counts) {
+    for (Remark remark : outline.remarks()) {
+      Slot slot = plan.named(remark.subject());
+      if (slot == null || slot.retired) {
+        continue;
+      }
+      if (remark.kind() == Remark.Kind.MATCHED) {
+        slot.hasMatched = true;
+        if (said.add(slot.name + remark.number())) {
+          noteMatch(slot, (int) remark.number());
+        }
+      } else if (remark.kind() == Remark.Kind.UNREADABLE_KEY || remark.kind() == Remark.Kind.UNREADABLE_VALUE) {
+        boolean keyless = remark.kind() == Remark.Kind.UNREADABLE_KEY && slot.part == Slot.Part.TRIGGER && counts.test(slot);
+        long triggers = keyless ? remark.number() : 0;
+        if (said.add(slot.name + remark.reason()) || keyless) {
+          slot.rules.forEach(rule -> add(rule, new RuleCounts(triggers, 0, 0, triggers, List.of(), List.of(remark.reason()))));
+        }
+      }
+    }
+  }
+
+  private void noteMatch(Slot slot, int alternative) {
+    for (InstalledRule installed : plan.edition().rules()) {
+      if (slot.rules.contains(installed.rule().name())) {
+        String text = selectorIn(installed.rule(), slot).alternatives().get(alternative).text();
+        add(installed.rule().name(), new RuleCounts(0, 0, 0, 0, List.of(text), List.of()));
+      }
+    }
+  }
+
+  /** Rules that share a history may each spell it with their own variables. */
+  private static Selector selectorIn(Rule rule, Slot slot) {
+    History history = rule.history();
+    if (slot.check != null || history == null) {
+      return slot.selector;
+    }
+    return slot.part == Slot.Part.HISTORY_UNTIL && history.until() != null ? history.until() : history.from();
+  }
+
+  private void add(String rule, RuleCounts more) {
+    byRule.merge(rule, more, RuleCounts::plus);
+  }
+
+  Map<String, RuleCounts> take() {
+    for (Check check : plan.checks()) {
+      int at = check.index * Output.COUNTS;
+      if (at < byCheck.length) {
+        var counts = new RuleCounts(byCheck[at], byCheck[at + 1], byCheck[at + 2], byCheck[at + 3], List.of(), List.of(), byCheck[at + 4]);
+        if (!counts.equals(RuleCounts.NONE)) {
+          add(check.rule.name(), counts);
+        }
+      }
+    }
+    Arrays.fill(byCheck, 0);
+    Map<String, RuleCounts> taken = byRule;
+    byRule = new HashMap<>();
+    return taken;
+  }
+}

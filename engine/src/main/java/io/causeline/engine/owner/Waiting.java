@@ -1,0 +1,24 @@
+/** A key whose judging waits for answers. Its moment stays as it was, so its questions do too. */
+final class Waiting {
+  final Pass pass;
+  final long key;
+  final Moment moment;
+  final int reasons;
+  final Graph graph;
+
+  /** The reasons for visits that have come up meanwhile. */
+  int laterReasons;
+
+  /** How many parts of its questions have no answer yet. */
+  int unanswered;
+
+  boolean allAnswered = true;
+
+  Waiting(Pass pass, long key, Moment moment, int reasons, Graph graph) {
+    this.pass = pass;
+    this.key = key;
+    this.moment = moment;
+    this.reasons = reasons;
+    this.graph = graph;
+  }
+}

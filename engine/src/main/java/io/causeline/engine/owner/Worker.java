@@ -1,0 +1,66 @@
+/** One thread's tools for a partition's turn. */
+final class Worker {
+  /** The rows of so many keys are fetched into the cache at once. */
+  static final int KEYS_AT_ONCE = 32;
+
+  final Visit visit;
+  final int[] scratch = new int[KEYS_AT_ONCE];
+
+  /** A slice's cells for one partition, each after its key. */
+  long[] words = new long[1024];
+
+  /** The keys among them, and for each where its first cell is. */
+  long[] keys = new long[256];
+
+  int[] firsts = new int[256];
+  int keyCount;
+
+  /** By a cell's place: where the next cell of its key is, or 0. */
+  int[] nexts = new int[1024];
+
+  private int[] table = new int[512];
+
+  Worker(Visit visit) {
+    this.visit = visit;
+  }
+
+  /** Reads a counted array of words, and returns how many there are. */
+  int read(ByteReader in) {
+    int count = in.count();
+    if (words.length < count) {
+      words = new long[Math.min(2 * count, in.remaining())];
+      nexts = new int[words.length];
+    }
+    in.words(words, 0, count);
+    return count;
+  }
+
+  /** Reads the cells, and groups them by key. They come latest first, and each list earliest first. */
+  void group(ByteReader in, Legend legend) {
+    int end = read(in);
+    int most = end / (1 + Cell.USES) + 1;
+    if (keys.length < most) {
+      keys = new long[2 * most];
+      firsts = new int[2 * most];
+    }
+    int size = HashCommon.nextPowerOfTwo(2 * most);
+    table = table.length < size ? new int[size] : table;
+    Arrays.fill(table, 0, size, 0);
+    keyCount = 0;
+    for (int cell = 1; cell < end; cell += Cell.length(words[cell]) + 1) {
+      legend.translate(words, cell, (rule, clock) -> {});
+      long key = words[cell - 1];
+      int slot = (int) key & size - 1;
+      while (table[slot] != 0 && keys[table[slot] - 1] != key) {
+        slot = slot + 1 & size - 1;
+      }
+      if (table[slot] == 0) {
+        keys[keyCount] = key;
+        firsts[keyCount] = 0;
+        table[slot] = ++keyCount;
+      }
+      nexts[cell] = firsts[table[slot] - 1];
+      firsts[table[slot] - 1] = cell;
+    }
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * All that a slice will be linked from.
+ *
+ * @param pieces by node and number
+ * @param holes the times of the nodes whose pieces are not all here
+ * @param changes what {@link PieceIndex#changes} said before the pieces were gathered
+ */
+public record Sealed(Extent extent, List<Piece> pieces, List<Remark> holes, long changes) {}

@@ -1,0 +1,133 @@
+/**
+ * Decides when a slice has all the pieces that it will get. Every verdict waits for that, so keys'
+ * owners never see time in which a record may still be on its way: it is either here, or lost.
+ */
+public final class Sealer {
+  /** A piece that is this late is probably not on its way, so other monitors are asked for it. */
+  private static final long FETCH_AFTER = Timing.RETRY / 2;
+
+  private final PieceSource source;
+  private final PieceIndex index;
+
+  public Sealer(PieceSource source) {
+    this.source = source;
+    index = source.index();
+  }
+
+  /** Null while the slice must wait. A slice with no piece takes the empty ones after it along. */
+  public @Nullable Sealed seal(long slice, Situation situation) {
+    if (situation.rosterTime() < Slices.lastMicro(slice)) {
+      return null;
+    }
+    long changes = index.changes(slice);
+    List<Piece> pieces = index.of(slice);
+    Int2LongOpenHashMap latestOfIncomplete = new Int2LongOpenHashMap();
+    IntSet complete = completeNodes(slice, pieces, latestOfIncomplete);
+    long lastSlice = pieces.isEmpty() ? Slices.endedBy(situation.rosterTime()) : slice;
+    long latestEarlier = 0;
+    List<NodeState> missing = new ArrayList<>();
+    for (NodeState node : situation.roster()) {
+      if (node.joinedAt() > Slices.lastMicro(slice)) {
+        lastSlice = Math.min(lastSlice, Slices.of(node.joinedAt()) - 1);
+      } else if (!complete.contains(node.id())) {
+        Piece span = index.spanning(node.id(), slice);
+        if (span != null && span.header().slice() > slice) {
+          lastSlice = Math.min(lastSlice, span.header().slice() - 1);
+        } else if (span != null) {
+          lastSlice = Math.min(lastSlice, span.header().lastSliceCovered());
+          latestEarlier = Math.max(latestEarlier, latestOfNode(span.header()));
+        } else if (!hasEnded(node) || node.since() + 1 >= Slices.firstMicro(slice)) {
+          missing.add(node);
+          lastSlice = isSilentIn(node, slice) ? lastSlice : slice;
+        }
+      }
+    }
+    if (!missing.isEmpty() && !mayGoWithout(missing, slice, situation.now())) {
+      return null;
+    }
+    List<Remark> holes = new ArrayList<>();
+    for (NodeState node : missing) {
+      long from = Math.max(node.joinedAt(), Slices.firstMicro(slice));
+      long to = Math.max(Slices.lastMicro(lastSlice), latestOfIncomplete.get(node.id()));
+      from = isSilentIn(node, slice) ? Math.max(from, node.since() + 1) : from;
+      to = hasEnded(node) ? Math.max(from, Math.min(to, node.since())) : to;
+      holes.add(Remark.of(Remark.Kind.MISSING_PIECES, node.id(), from, to, "they did not arrive"));
+    }
+    return new Sealed(
+        extent(slice, lastSlice, holes.isEmpty(), latestEarlier, pieces), pieces, holes, changes);
+  }
+
+  /** A node is complete if it has a run of pieces from the slice's start to its end. */
+  private static IntSet completeNodes(long slice, List<Piece> pieces, Int2LongOpenHashMap latest) {
+    IntSet complete = new IntOpenHashSet(pieces.size());
+    BatchHeader before = null;
+    boolean unbroken = false;
+    for (Piece piece : pieces) {
+      BatchHeader header = piece.header();
+      unbroken =
+          before == null || before.node() != header.node()
+              ? header.opensSlice()
+              : unbroken && header.number() == before.number() + 1;
+      if (unbroken && header.lastSliceCovered() >= slice) {
+        complete.add(header.node());
+      } else if (!unbroken) {
+        // A piece that is missing before this one may hold records that are later than the slice.
+        latest.put(header.node(), header.latestEarlier());
+      }
+      before = header;
+    }
+    return complete;
+  }
+
+  private boolean mayGoWithout(List<NodeState> missing, long slice, long now) {
+    if (missing.stream().allMatch(node -> isSilentIn(node, slice) && node.since() < Slices.firstMicro(slice))) {
+      return true;
+    }
+    long age = now - Slices.lastMicro(slice);
+    return age >= FETCH_AFTER
+        && source.fetchMissing(slice)
+        && missing.stream().allMatch(node -> sendsNoMore(node, slice, age));
+  }
+
+  /** A live node sends its pieces in order, so a much later one shows that this one is lost. */
+  private boolean sendsNoMore(NodeState node, long slice, long age) {
+    if (node.status() != NodeState.Status.LIVE) {
+      return age >= Timing.RETRY;
+    }
+    BatchHeader newest = index.newest(node.id());
+    return newest != null && newest.watermark() >= Slices.lastMicro(slice) + Timing.AGENT_RESENDS;
+  }
+
+  private static boolean isSilentIn(NodeState node, long slice) {
+    return node.status() == NodeState.Status.SILENT && node.since() < Slices.lastMicro(slice);
+  }
+
+  private static boolean hasEnded(NodeState node) {
+    return node.status() == NodeState.Status.EXITED || node.status() == NodeState.Status.GONE;
+  }
+
+  private static long latestOfNode(BatchHeader header) {
+    return Math.max(header.latest(), header.latestEarlier());
+  }
+
+  private static Extent extent(
+      long slice, long lastSlice, boolean whole, long latestOfSpans, List<Piece> pieces) {
+    LongArrayList runs = new LongArrayList();
+    long latest = 0;
+    long latestEarlier = latestOfSpans;
+    int node = 0;
+    for (Piece piece : pieces) {
+      BatchHeader header = piece.header();
+      latest = Math.max(latest, header.latest());
+      if (header.node() != node) {
+        latestEarlier = Math.max(latestEarlier, header.latestEarlier());
+      }
+      node = header.node();
+      if (header.records() > 0) {
+        runs.add(Stamp.record(node, header.firstSeq()));
+        runs.add(header.records());
+      }
+    }
+    return new Extent(slice, lastSlice, whole, latest, latestEarlier, runs.toLongArray());
+  }
+}

@@ -1,0 +1,120 @@
+/** One clause of one installed rule, with the slots that hold its events. */
+public final class Check {
+  /** Numbers checks densely, for arrays. */
+  public final int index;
+
+  public final InstalledRule installed;
+  public final Rule rule;
+  public final Clause clause;
+  public final Relation relation;
+  public final List<Slot> earlier;
+  public final Slot trigger;
+  public final Slot target;
+  public final @Nullable Slot unless;
+  public final @Nullable Slot historyFrom;
+  public final @Nullable Slot historyUntil;
+
+  /** The actors that the target names by their id. A step window has exactly one. */
+  public final List<ActorPattern> namedActors;
+
+  /** False where sharing a key is all that makes two events match, so no values need be read. */
+  public final boolean needsValues;
+
+  /** Whether an unseen event of the sequence could give the trigger other values. */
+  public final boolean hasEarlierVariables;
+
+  public final boolean hasTime;
+  public final boolean hasSteps;
+
+  /** Whether the key's last event ends the window. */
+  public final boolean closesWithHistory;
+
+  Check(
+      int index,
+      InstalledRule installed,
+      Clause clause,
+      List<Slot> when,
+      Slot target,
+      @Nullable Slot unless,
+      @Nullable Slot historyFrom) {
+    this.index = index;
+    this.installed = installed;
+    this.clause = clause;
+    this.target = target;
+    this.unless = unless;
+    this.historyFrom = historyFrom;
+    historyUntil = historyFrom == null ? null : historyFrom.historyUntil;
+    rule = installed.rule();
+    relation = clause.relation();
+    earlier = List.copyOf(when.subList(0, when.size() - 1));
+    trigger = when.get(when.size() - 1);
+    hasTime = clause.withinMicros() != Clause.NONE;
+    hasSteps = clause.withinSteps() != Clause.NONE;
+    closesWithHistory = !relation.backward() && !hasTime && !hasSteps;
+    namedActors =
+        clause.target().alternatives().stream()
+            .map(Pattern::actor)
+            .filter(actor -> actor.id() != null)
+            .distinct()
+            .toList();
+    needsValues = needsValues();
+    hasEarlierVariables = trigger.selector.alwaysBound().size() < rule.whenVariableCount();
+    when.forEach(this::claim);
+    claim(target);
+    if (unless != null) {
+      claim(unless);
+    }
+  }
+
+  /** Works out what a slot's events must travel with, for the orders that this clause asks. */
+  private void claim(Slot slot) {
+    slot.check = this;
+    slot.historyFrom = historyFrom;
+    // A gap names its triggers' keys, so a trigger always has its values.
+    slot.needsValues = needsValues || slot == trigger;
+    slot.steps = slot == target ? clause.withinSteps() : Clause.NONE;
+    boolean mayBeEarlier = slot == trigger ? !relation.backward() : !relation.forward();
+    boolean mayBeLater = slot == trigger ? !relation.forward() : !relation.backward();
+    boolean byOrder = !relation.causal() || unless != null;
+    boolean between = slot.part == Slot.Part.UNLESS || slot.part == Slot.Part.EARLIER;
+    slot.needsFirstReceive = between || (byOrder && mayBeEarlier);
+    slot.needsSenders =
+        between || (byOrder && mayBeLater) || (slot == trigger && !earlier.isEmpty());
+  }
+
+  /** The kind of the actor whose steps are counted. */
+  public String steppedKind() {
+    return Objects.requireNonNull(namedActors.get(0).kind());
+  }
+
+  /** Whether a loss leaves every trigger near it unchecked, so that listing keys narrows nothing. */
+  public boolean losesAllKeysAlike() {
+    return clause.negated() && rule.history() == null && !hasSteps && earlier.isEmpty();
+  }
+
+  private boolean needsValues() {
+    if (!earlier.isEmpty()
+        || hasSteps
+        || clause.distinctVariable() != Clause.NONE
+        || trigger.selector.alternatives().size() > 1
+        || clause.through().stream().anyMatch(actor -> actor.id() != null)) {
+      return true;
+    }
+    Set<Integer> taken = new HashSet<>();
+    for (Slot slot : unless == null ? List.of(trigger, target) : List.of(trigger, target, unless)) {
+      Set<Integer> own = new HashSet<>();
+      for (Pattern pattern : slot.selector.alternatives()) {
+        own.addAll(pattern.bound());
+        if (pattern.where() != null && !pattern.bound().containsAll(pattern.where().variables())) {
+          return true;
+        }
+      }
+      own.removeAll(clause.indexKey());
+      if (own.stream().anyMatch(taken::contains)) {
+        return true;
+      }
+      taken.addAll(own);
+    }
+    return false;
+  }
+}

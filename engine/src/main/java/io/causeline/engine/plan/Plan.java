@@ -1,0 +1,159 @@
+/**
+ * The installed rules as checks and slots. A rule that stays keeps its slots, and so its state. Any
+ * thread may read it, but not during {@link #install}.
+ */
+public final class Plan {
+  private final List<Slot> slots = new ArrayList<>();
+  private final Map<String, Slot> byName = new HashMap<>();
+  private final Map<Integer, List<Check>> bySerial = new HashMap<>();
+  private Slot[] byId = new Slot[0];
+  private RuleEdition edition = RuleEdition.NONE;
+  private List<Check> checks = List.of();
+  private Set<String> steppedKinds = Set.of();
+  private int checksEver;
+
+  /** By the type's number. Threads may race to fill it, and then only do the work twice. */
+  @SuppressWarnings("VolatileArray")
+  private volatile Route[] @Nullable [] routes = new Route[0][];
+
+  public void install(RuleEdition rules) {
+    edition = rules;
+    checks = new ArrayList<>();
+    steppedKinds = new HashSet<>();
+    routes = new Route[0][];
+    for (Slot slot : slots) {
+      slot.retired = true;
+      slot.rules = new ArrayList<>();
+      slot.since = Integer.MAX_VALUE;
+    }
+    for (InstalledRule rule : rules.rules()) {
+      Set<Slot> used = new LinkedHashSet<>();
+      for (Check check : bySerial.computeIfAbsent(rule.serial(), unused -> compile(rule))) {
+        checks.add(check);
+        if (check.hasSteps) {
+          steppedKinds.add(check.steppedKind());
+        }
+        used.addAll(check.earlier);
+        Stream.of(check.trigger, check.target, check.unless, check.historyFrom, check.historyUntil)
+            .filter(Objects::nonNull)
+            .forEach(used::add);
+      }
+      for (Slot slot : used) {
+        slot.retired = false;
+        slot.rules.add(rule.rule().name());
+        slot.since = Math.min(slot.since, rule.since());
+      }
+    }
+    byId = slots.toArray(Slot[]::new);
+  }
+
+  private List<Check> compile(InstalledRule installed) {
+    Rule rule = installed.rule();
+    List<Check> compiled = new ArrayList<>();
+    for (Clause clause : rule.clauses()) {
+      String prefix = installed.serial() + "/" + clause.number() + "/";
+      var filing =
+          new Slot.Filing(clause.indexKey(), rule.variables().size(), Keys.code(rule.name()));
+      List<Slot> when = new ArrayList<>();
+      for (Selector selector : rule.when()) {
+        Slot.Part part = when.size() == rule.when().size() - 1 ? Slot.Part.TRIGGER : Slot.Part.EARLIER;
+        when.add(slot(prefix + "when" + when.size(), part, selector, filing, Clause.FOREVER));
+      }
+      long lookBack =
+          clause.relation().forward()
+              ? 0
+              : clause.withinMicros() == Clause.NONE ? Clause.FOREVER : clause.withinMicros();
+      Slot target = slot(prefix + "target", Slot.Part.TARGET, clause.target(), filing, lookBack);
+      Slot unless =
+          clause.unless() == null
+              ? null
+              : slot(prefix + "unless", Slot.Part.UNLESS, clause.unless(), filing, lookBack);
+      compiled.add(
+          new Check(checksEver++, installed, clause, when, target, unless, history(rule, filing)));
+    }
+    return compiled;
+  }
+
+  /** Rules with one history share its slots. Returns that of its start. */
+  private @Nullable Slot history(Rule rule, Slot.Filing filing) {
+    History history = rule.history();
+    if (history == null) {
+      return null;
+    }
+    String name = history.signature() + (history.key().isEmpty() ? rule.name() : "");
+    Slot from = slot(name + "/from", Slot.Part.HISTORY_FROM, history.from(), filing, Clause.FOREVER);
+    from.historyFrom = from;
+    if (history.until() != null) {
+      Slot until = slot(name + "/until", Slot.Part.HISTORY_UNTIL, history.until(), filing, 0);
+      until.historyFrom = from;
+      from.historyUntil = until;
+    }
+    return from;
+  }
+
+  private Slot slot(
+      String name, Slot.Part part, Selector selector, Slot.Filing filing, long lookBack) {
+    Slot slot = byName.get(name);
+    if (slot == null) {
+      slot = new Slot(slots.size() + 1, name, part, selector, filing, lookBack);
+      slots.add(slot);
+      byName.put(name, slot);
+    }
+    return slot;
+  }
+
+  /** The patterns that records of a type could match. */
+  public Route[] routes(RecordType type) {
+    Route[][] known = routes;
+    Route[] found = type.number < known.length ? known[type.number] : null;
+    if (found == null) {
+      found = fit(type);
+      known = Arrays.copyOf(known, Math.max(known.length, type.number + 1));
+      known[type.number] = found;
+      routes = known;
+    }
+    return found;
+  }
+
+  private Route[] fit(RecordType type) {
+    List<Route> fitting = new ArrayList<>();
+    for (Slot slot : slots) {
+      for (Pattern pattern : slot.selector.alternatives()) {
+        if (!slot.retired && Route.fits(slot, pattern, type)) {
+          fitting.add(new Route(slot, pattern, type));
+        }
+      }
+    }
+    return fitting.toArray(Route[]::new);
+  }
+
+  public Slot slot(int id) {
+    return byId[id - 1];
+  }
+
+  public @Nullable Slot named(String name) {
+    return byName.get(name);
+  }
+
+  /** All that there have been, retired ones too. */
+  public List<Slot> slots() {
+    return slots;
+  }
+
+  public RuleEdition edition() {
+    return edition;
+  }
+
+  public List<Check> checks() {
+    return checks;
+  }
+
+  public int checksEver() {
+    return checksEver;
+  }
+
+  /** The kinds of actor whose steps some window counts. */
+  public Set<String> steppedKinds() {
+    return steppedKinds;
+  }
+}

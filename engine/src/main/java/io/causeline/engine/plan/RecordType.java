@@ -1,0 +1,65 @@
+/** What many records have in common. Each half of an engine keeps one instance of each. */
+public final class RecordType {
+  /** From 1, and only this half's own. */
+  public final int number;
+
+  public final Role role;
+
+  /** Null if the records have no message. */
+  public final @Nullable Shape shape;
+
+  public final RecordKind kind;
+  final byte[] definition;
+
+  RecordType(int number, Role role, @Nullable Shape shape, RecordKind kind) {
+    this.number = number;
+    this.role = role;
+    this.shape = shape;
+    this.kind = kind;
+    ByteWriter out = new ByteWriter().int8(kind.ordinal());
+    role.write(out);
+    if (shape != null) {
+      shape.write(out);
+    }
+    definition = out.toArray();
+  }
+
+  public ByteWriter write(ByteWriter out) {
+    return out.blob(definition);
+  }
+
+  public List<String> fields() {
+    return shape == null ? List.of() : shape.fields();
+  }
+
+  /** The version of the rules that a reader needs in order to know all patterns that it can fit. */
+  public int planVersion() {
+    int ofRole = role.nature() == Role.Nature.THREAD ? 0 : role.planVersion();
+    return Math.max(ofRole, shape == null ? 0 : shape.planVersion());
+  }
+
+  /** Whether this is the start or stop of one incarnation of an actor that may have others. */
+  public boolean boundsIncarnation() {
+    return (kind == RecordKind.START || kind == RecordKind.STOP) && role.outlivesIncarnations();
+  }
+
+  /** Whether this is a step of a stream's interpreter, through which causes are unknown. */
+  public boolean hidesCauses() {
+    return kind == RecordKind.STEP && role.nature() == Role.Nature.OPAQUE;
+  }
+
+  /** Whether this is a read of a future's result or a stream's element, within a step or strand. */
+  public boolean readsResult() {
+    return kind == RecordKind.JOIN || kind == RecordKind.WAIT;
+  }
+
+  /** False for a record that later sends name only because it was the latest. */
+  public boolean causesWhatFollows() {
+    return kind != RecordKind.SEND && kind != RecordKind.ROOT && kind != RecordKind.WAIT;
+  }
+
+  /** The identity of an entity, and the address of any actor by one of its kinds. */
+  public static long address(String kind, long idCode) {
+    return Keys.combine(Keys.code(kind), idCode);
+  }
+}

@@ -1,0 +1,174 @@
+/** One pattern, fitted to the records of one type. */
+public final class Route {
+  /** The value of a variable that has none yet. */
+  public static final Object UNBOUND = new Object();
+
+  private static final int LITERAL = -1;
+
+  public final Slot slot;
+  public final Pattern pattern;
+
+  private final RecordType type;
+
+  /** For each term: its place among a record's values, of which the actor's id is the first. */
+  private final int[] places;
+
+  private final int[] variables;
+  private final @Nullable Object[] literals;
+  private final int[] key;
+  private final int[] conditionNeeds;
+  private final @Nullable Condition where;
+
+  Route(Slot slot, Pattern pattern, RecordType type) {
+    this.slot = slot;
+    this.pattern = pattern;
+    this.type = type;
+    List<Term> terms = new ArrayList<>();
+    IntArrayList termPlaces = new IntArrayList();
+    if (pattern.actor().id() != null) {
+      terms.add(pattern.actor().id());
+      termPlaces.add(hidesId(type.role, pattern.actor()) ? -1 : 0);
+    }
+    for (FieldPattern field : pattern.fields()) {
+      int place = type.fields().indexOf(field.path());
+      terms.add(field.term());
+      termPlaces.add(place < 0 ? -1 : place + 1);
+    }
+    places = termPlaces.toIntArray();
+    variables =
+        terms.stream()
+            .mapToInt(term -> term instanceof Term.Variable variable ? variable.index() : LITERAL)
+            .toArray();
+    literals =
+        terms.stream()
+            .map(term -> term instanceof Term.Literal literal ? literal.value() : null)
+            .toArray();
+    key = slot.key.stream().mapToInt(Integer::intValue).toArray();
+    where = pattern.where();
+    conditionNeeds =
+        where == null ? new int[0] : where.variables().stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  static boolean fits(Slot slot, Pattern pattern, RecordType type) {
+    Role role = type.role;
+    Shape shape = type.shape;
+    String kind = pattern.actor().kind();
+    boolean actorFits =
+        role.planVersion() >= slot.since
+            && (kind == null || role.kinds().contains(kind))
+            && (pattern.actor().id() == null || role.nature() != Role.Nature.THREAD);
+    boolean messageFits =
+        pattern.type() == null
+            || (shape != null
+                && shape.planVersion() >= slot.since
+                && shape.types().contains(pattern.type()));
+    return pattern.kind() == type.kind.event() && actorFits && messageFits;
+  }
+
+  public static @Nullable Object[] unbound(int variables) {
+    Object[] bindings = new Object[variables];
+    Arrays.fill(bindings, UNBOUND);
+    return bindings;
+  }
+
+  public boolean needsActorId() {
+    return pattern.actor().id() != null;
+  }
+
+  /**
+   * Matches an event and gives values to its unbound variables. The condition is left for later if
+   * it reads a variable that is still unbound. Unknown means that a value is unreadable.
+   *
+   * @param values the actor's id, and then the fields
+   */
+  public Answer bind(@Nullable Object[] values, @Nullable Object[] bindings) {
+    Answer answer = Answer.YES;
+    for (int term = 0; term < places.length; term++) {
+      Object value = places[term] < 0 ? Values.UNREADABLE : values[places[term]];
+      int variable = variables[term];
+      Object wanted = variable == LITERAL ? literals[term] : bindings[variable];
+      if (value == Values.UNREADABLE) {
+        answer = Answer.UNKNOWN;
+      } else if (wanted == UNBOUND) {
+        bindings[variable] = value;
+      } else if (!Objects.equals(wanted, value)) {
+        return Answer.NO;
+      }
+    }
+    if (where == null) {
+      return answer;
+    }
+    for (int variable : conditionNeeds) {
+      if (bindings[variable] == UNBOUND) {
+        return answer;
+      }
+    }
+    return switch (where.test(bindings)) {
+      case TRUE -> answer;
+      case FALSE -> Answer.NO;
+      case ERROR -> Answer.UNKNOWN;
+    };
+  }
+
+  public boolean hasKey(@Nullable Object[] bindings) {
+    for (int variable : key) {
+      if (bindings[variable] == UNBOUND) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The key's values, of which some may be unreadable. */
+  public List<@Nullable Object> keyValues(@Nullable Object[] bindings) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (int variable : key) {
+      values.add(bindings[variable] == UNBOUND ? Values.UNREADABLE : bindings[variable]);
+    }
+    return values;
+  }
+
+  public long keyHash(@Nullable Object[] bindings) {
+    long hash = key.length == 0 ? slot.emptyKeyHash : 0;
+    for (int variable : key) {
+      hash = Keys.combine(hash, Keys.code(bindings[variable]));
+    }
+    return hash;
+  }
+
+  /** Says why {@link #bind} could not tell. */
+  public String problem(@Nullable Object[] values) {
+    int firstField = places.length - pattern.fields().size();
+    for (int term = places.length - 1; term >= 0; term--) {
+      if (places[term] < 0 || values[places[term]] == Values.UNREADABLE) {
+        return term < firstField
+            ? "`" + pattern.text() + "` needs a plain id, but met an actor whose id is hashed or absent"
+            : Objects.requireNonNull(type.shape).name()
+                + " has no readable field "
+                + pattern.fields().get(term - firstField).path();
+      }
+    }
+    return "the id or condition of `" + pattern.text() + "` could not be evaluated";
+  }
+
+  public static @Nullable Object valueOf(Term term, @Nullable Object[] bindings) {
+    return term instanceof Term.Variable variable
+        ? bindings[variable.index()]
+        : ((Term.Literal) term).value();
+  }
+
+  /** Whether an actor fits a pattern. {@code wanted} is the id that the pattern names, if any. */
+  public static Answer isActor(Role role, @Nullable Object id, ActorPattern actor, @Nullable Object wanted) {
+    if (actor.kind() != null && !role.kinds().contains(actor.kind())) {
+      return Answer.NO;
+    } else if (actor.id() == null) {
+      return Answer.YES;
+    }
+    boolean unknown = wanted == UNBOUND || id == Values.UNREADABLE || hidesId(role, actor);
+    return unknown ? Answer.UNKNOWN : Answer.of(Objects.equals(wanted, id));
+  }
+
+  private static boolean hidesId(Role role, ActorPattern actor) {
+    return !role.idComparable() || !Collections.disjoint(role.kinds(), actor.hiddenBy());
+  }
+}

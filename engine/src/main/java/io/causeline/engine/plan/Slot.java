@@ -1,0 +1,85 @@
+/** One use of a selector, under which matching events are filed by key. */
+public final class Slot {
+  public static final int BITS = 20;
+
+  /** What its events are to the rule. */
+  public enum Part {
+    TRIGGER,
+    EARLIER,
+    TARGET,
+    UNLESS,
+    HISTORY_FROM,
+    HISTORY_UNTIL
+  }
+
+  /** From 1, and only this plan's own. */
+  public final int id;
+
+  /** The same on every monitor. */
+  public final String name;
+
+  public final Part part;
+  public final Selector selector;
+  public final List<Integer> key;
+  public final int variables;
+
+  /** The hash of the key, where that is empty. */
+  public final long emptyKeyHash;
+
+  /** How long after an event a trigger can still need it. */
+  public final long lookBack;
+
+  /** An actor can start, stop or fail before a history of its id begins, whatever that states. */
+  public final boolean mayPrecedeHistory;
+
+  /** Null for a history's slots, which rules share. */
+  public @Nullable Check check;
+
+  /** The start of history that ends with this slot's key, if the rule has one. */
+  public @Nullable Slot historyFrom;
+
+  /** For the start of a history, its end. */
+  public @Nullable Slot historyUntil;
+
+  /** The names of the rules that use it. */
+  public List<String> rules = new ArrayList<>();
+
+  public int since = Integer.MAX_VALUE;
+  public boolean retired;
+
+  /** Whether this engine, or by the ledger's word another, has seen an event match. */
+  public boolean hasMatched;
+
+  /** Its events travel with their actor's id and their fields. */
+  public boolean needsValues;
+
+  /** Its events travel with their first receive, since others must be found to come after them. */
+  public boolean needsFirstReceive;
+
+  /** Its events travel with the last actors that led to them. */
+  public boolean needsSenders;
+
+  /** The steps that a window allows before one of its events, or {@link Clause#NONE}. */
+  public int steps = Clause.NONE;
+
+  /** Where a clause's events go. */
+  record Filing(List<Integer> key, int variables, long emptyKeyHash) {}
+
+  Slot(int id, String name, Part part, Selector selector, Filing filing, long lookBack) {
+    this.id = id;
+    this.name = name;
+    this.part = part;
+    this.selector = selector;
+    this.key = filing.key();
+    this.variables = filing.variables();
+    this.emptyKeyHash = filing.emptyKeyHash();
+    this.lookBack = lookBack;
+    mayPrecedeHistory =
+        selector.alternatives().stream().anyMatch(pattern -> pattern.type() == null);
+  }
+
+  /** Only a history's events are used by their time alone. */
+  public boolean needsOrder() {
+    return check != null;
+  }
+}

@@ -1,0 +1,116 @@
+/**
+ * The words of one event, as it travels to its key's owner and as that keeps it. Beside the event
+ * they hold <em>witnesses</em>: a few records around it, which prove most orders with no question.
+ *
+ * <pre>
+ * 0  type (20 bits) | uses (12) | words of values (16) | flags (8) | senders (2)
+ * 1  record      2  clock      3  actor
+ * 4  parent: the nearest of its causes that is an event of the same key, or 0
+ *    one word for each {@link Use}
+ *    [first receive: record, actor]
+ *    [senders, nearest first: record, actor]   A continuation's record is negated.
+ *    [values: the actor's id and the fields, as batches have them]
+ * </pre>
+ */
+public final class Cell {
+  public static final int ID = 1;
+  public static final int CLOCK = 2;
+  public static final int ACTOR = 3;
+  public static final int PARENT = 4;
+  public static final int USES = 5;
+  public static final int SENDERS_MAX = 2;
+  public static final int USES_MAX = (1 << 12) - 1;
+  public static final int VALUE_WORDS_MAX = (1 << 16) - 1;
+
+  public static final long ON_STRAND = 1L << 48;
+  public static final long HAS_FIRST_RECEIVE = 1L << 49;
+
+  /** Whatever causes the parent causes this event. */
+  public static final long SHARES_PARENTS_CAUSES = 1L << 50;
+
+  /** The parent causes this event, and was not merely the last thing that its sender did. */
+  public static final long CAUSED_BY_PARENT = 1L << 51;
+
+  /** The senders are all the other actors on the way from the parent. */
+  public static final long LISTS_ALL_SENDERS = 1L << 52;
+
+  /** The key's open triggers have not yet been held against it. */
+  public static final long NEW = 1L << 53;
+
+  /** It has got its excerpt, as far as one could be made. */
+  public static final long OLD = 1L << 54;
+
+  private static final long TYPE_MASK = (1L << RecordTypes.BITS) - 1;
+  private static final int USES_SHIFT = 20;
+  private static final int VALUES_SHIFT = 32;
+  private static final int SENDERS_SHIFT = 56;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private Cell() {}
+
+  public static long head(int type, int uses, int valueWords, int senders, long flags) {
+    return type
+        | (long) uses << USES_SHIFT
+        | (long) valueWords << VALUES_SHIFT
+        | (long) senders << SENDERS_SHIFT
+        | flags;
+  }
+
+  public static int type(long head) {
+    return (int) (head & TYPE_MASK);
+  }
+
+  public static long withType(long head, int type) {
+    return head & ~TYPE_MASK | type;
+  }
+
+  public static int uses(long head) {
+    return (int) head >>> USES_SHIFT;
+  }
+
+  public static long withUses(long head, int uses) {
+    return head & ~((long) USES_MAX << USES_SHIFT) | (long) uses << USES_SHIFT;
+  }
+
+  public static int valueWords(long head) {
+    return (int) (head >>> VALUES_SHIFT) & VALUE_WORDS_MAX;
+  }
+
+  public static int senders(long head) {
+    return (int) (head >>> SENDERS_SHIFT);
+  }
+
+  public static int firstReceiveAt(long head) {
+    return USES + uses(head);
+  }
+
+  public static int sendersAt(long head) {
+    return firstReceiveAt(head) + ((head & HAS_FIRST_RECEIVE) == 0 ? 0 : 2);
+  }
+
+  public static int valuesAt(long head) {
+    return sendersAt(head) + 2 * senders(head);
+  }
+
+  public static int length(long head) {
+    return valuesAt(head) + valueWords(head);
+  }
+
+  public static int wordsFor(int bytes) {
+    return (bytes + Long.BYTES - 1) / Long.BYTES;
+  }
+
+  /** The bytes must have room for whole words. */
+  public static void pack(byte[] bytes, long[] into, int at, int words) {
+    for (int word = 0; word < words; word++) {
+      into[at + word] = (long) WORDS.get(bytes, word * Long.BYTES);
+    }
+  }
+
+  public static void unpack(long[] from, int at, int words, byte[] into) {
+    for (int word = 0; word < words; word++) {
+      WORDS.set(into, word * Long.BYTES, from[at + word]);
+    }
+  }
+}

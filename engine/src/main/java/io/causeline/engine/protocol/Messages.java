@@ -1,0 +1,45 @@
+/** A message is a series of parts. Each is its {@link Part}, and then what that names. */
+public final class Messages {
+  /** The parts of a message. */
+  public enum Part {
+    /** To a slice's owner: a {@link Request}. */
+    REQUEST,
+    /** To a slice's owner: a purpose, and the slice before which nothing is wanted for it. */
+    WITHDRAWAL,
+    /** To either owner: a {@link Question}. */
+    QUESTION,
+    /** To a key's owner: a {@link Reply}. */
+    REPLY,
+    /** To a key's owner: an {@link Extent}. */
+    EXTENT,
+    /**
+     * To a key's owner, alone in its message: a purpose, an {@link Outline}, a {@link Legend} as a
+     * blob, the partitions as bits, and for each a blob. That has two counted arrays of words: each
+     * key with a {@link Cell}, and each start or stop of an entity as its actor, record and tick.
+     */
+    CELLS
+  }
+
+  private static final Part[] PARTS = Part.values();
+
+  private Messages() {}
+
+  public static ByteWriter begin(ByteWriter out, Part part) {
+    return out.int8(part.ordinal());
+  }
+
+  public static Part next(ByteReader in) {
+    return in.oneOf(PARTS);
+  }
+
+  /** Reads a count and so many words. */
+  public static long[] words(ByteReader in) {
+    int count = in.count();
+    if (count > in.remaining() / Long.BYTES) {
+      throw new WireException("input ends too early");
+    }
+    long[] words = new long[count];
+    in.words(words, 0, count);
+    return words;
+  }
+}

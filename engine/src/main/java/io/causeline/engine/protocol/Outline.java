@@ -1,0 +1,34 @@
+/**
+ * What every key's owner is told of a slice, beside its own cells.
+ *
+ * @param rulesVersion the version that its events were matched against
+ * @param clockError the worst that any of its pieces states
+ * @param retentionMicros how long its owner expects to keep it
+ * @param stepped a {@link #print} of the address of each actor that took a step which a window
+ *     could count, two to a word
+ */
+public record Outline(
+    Extent extent,
+    int rulesVersion,
+    int clockError,
+    long retentionMicros,
+    List<Remark> remarks,
+    long[] stepped) {
+
+  /** Two addresses may share a print, which only wakes a trigger for nothing. */
+  public static int print(long address) {
+    return (int) address;
+  }
+
+  public void write(ByteWriter out) {
+    extent.write(out);
+    out.varint(rulesVersion).varint(clockError).varint(retentionMicros).varint(remarks.size());
+    remarks.forEach(remark -> remark.write(out));
+    out.varint(stepped.length).words(stepped, 0, stepped.length);
+  }
+
+  public static Outline read(ByteReader in) {
+    return new Outline(
+        Extent.read(in), in.count(), in.count(), in.varint(), in.list(Remark::read), Messages.words(in));
+  }
+}

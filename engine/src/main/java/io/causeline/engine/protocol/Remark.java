@@ -1,0 +1,61 @@
+/**
+ * Something about a stretch of time that every key's owner must know, whatever its keys.
+ *
+ * @param node 0 where it concerns no single node
+ * @param key for an unreadable key, its values as far as they are known; it may be empty
+ * @param subject and {@code number} mean what each kind says
+ */
+public record Remark(
+    Kind kind, int node, long from, long to, String subject, String reason, long number, List<@Nullable Object> key) {
+
+  /** What a remark says. */
+  public enum Kind {
+    /** A node's pieces have not come. They still may. */
+    MISSING_PIECES,
+    /** A node has lost records of any kind. */
+    LOST_EVENTS,
+    /** A node has lost only records that no rule names. */
+    LOST_STEPS,
+    /** Anything may have happened on a peer that has no agent. */
+    UNMONITORED_PEER,
+    /** A record has a cause that is unknown. */
+    UNKNOWN_CAUSE,
+    /** An entity may have moved with no record that shows it. */
+    HIDDEN_HAND_OFF,
+    /** Entities started or stopped with ids in the form that the number stands for. */
+    ID_SCHEME,
+    /** Actors of the subject's kind took steps with no id that a window could be told by. */
+    STEPS_WITHOUT_ID,
+    /** Events were read under the numbered version of the plan. */
+    PLAN_USED,
+    /** So many events of the subject's slot have a value that is unreadable, but a key. */
+    UNREADABLE_VALUE,
+    /** So many events may have been of the subject's slot, under any key that fits. */
+    UNREADABLE_KEY,
+    /** The numbered alternative of the subject's slot has matched an event. */
+    MATCHED
+  }
+
+  public static Remark of(Kind kind, int node, long from, long to, String reason) {
+    return new Remark(kind, node, from, to, "", reason, 0, List.of());
+  }
+
+  void write(ByteWriter out) {
+    out.int8(kind.ordinal()).varint(node).varint(from).varint(to);
+    out.text(subject).text(reason).varint(number).varint(key.size());
+    key.forEach(value -> Values.write(out, value));
+  }
+
+  static Remark read(ByteReader in) {
+    return new Remark(
+        in.oneOf(Kind.values()), in.count(), in.varint(), in.varint(), in.text(), in.text(), in.varint(), readKey(in));
+  }
+
+  private static List<@Nullable Object> readKey(ByteReader in) {
+    List<@Nullable Object> key = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      key.add(Values.read(in));
+    }
+    return key;
+  }
+}

@@ -1,0 +1,24 @@
+/**
+ * Asks for a slice, as soon as it is sealed.
+ *
+ * @param partitions those whose cells are wanted, one bit each
+ */
+public record Request(Purpose purpose, long slice, long partitions) {
+
+  /** Why a slice is wanted. */
+  public enum Purpose {
+    CHECKING,
+    /** It is linked only in spare time. */
+    LATE_CHECKING,
+    /** Only its {@link Extent} is wanted. */
+    FINDING_RECORDS
+  }
+
+  public void write(ByteWriter out) {
+    out.int8(purpose.ordinal()).varint(slice).int64(partitions);
+  }
+
+  public static Request read(ByteReader in) {
+    return new Request(in.oneOf(Purpose.values()), in.varint(), in.int64());
+  }
+}

@@ -1,0 +1,61 @@
+/**
+ * The word that files an event under one slot.
+ *
+ * <pre>
+ * slot (20 bits) | a trigger's state (3) | flags (3) | records back (14) | microseconds back (24)
+ * </pre>
+ *
+ * The two distances are for the event of a window of N steps. All of its actor's steps before the
+ * last N lie at least that far back.
+ */
+public final class Use {
+  /** A value is unreadable, so the event may or may not match. */
+  public static final long UNSURE = 1L << 23;
+
+  /** No event that the trigger has been held against counts for it, or may. */
+  public static final long UNMATCHED = 1L << 24;
+
+  /** The trigger is woken by its actor's next step. */
+  public static final long WATCHING = 1L << 25;
+
+  private static final long SLOT_MASK = (1L << Slot.BITS) - 1;
+  private static final int STATE_MASK = 7;
+  private static final int RECORDS_SHIFT = 26;
+  private static final long RECORDS_MAX = (1 << 14) - 1;
+  private static final int MICROS_SHIFT = 40;
+  private static final long MICROS_MAX = (1 << 24) - 1;
+
+  private Use() {}
+
+  /** 0 once the use has been dropped. */
+  public static int slot(long use) {
+    return (int) (use & SLOT_MASK);
+  }
+
+  public static long withSlot(long use, int slot) {
+    return use & ~SLOT_MASK | slot;
+  }
+
+  public static int state(long use) {
+    return (int) (use >>> Slot.BITS) & STATE_MASK;
+  }
+
+  public static long withState(long use, int state) {
+    return use & ~((long) STATE_MASK << Slot.BITS) | (long) state << Slot.BITS;
+  }
+
+  /** A distance that is too long is shortened, which only proves less. */
+  public static long withStepsBack(long use, long records, long micros) {
+    return use
+        | Math.min(records, RECORDS_MAX) << RECORDS_SHIFT
+        | Math.min(Math.max(0, micros), MICROS_MAX) << MICROS_SHIFT;
+  }
+
+  public static long recordsBack(long use) {
+    return use >>> RECORDS_SHIFT & RECORDS_MAX;
+  }
+
+  public static long microsBack(long use) {
+    return use >>> MICROS_SHIFT;
+  }
+}

@@ -1,0 +1,68 @@
+/** A record, with its place in the graph of events. */
+public final class Vertex {
+  /** The order in which a node made its records, and between nodes that of their clocks. */
+  public static final Comparator<Vertex> BY_CLOCK =
+      (one, other) ->
+          one.clock != other.clock
+              ? Long.compare(one.clock, other.clock)
+              : Long.compare(one.id, other.id);
+
+  private static final byte[] NO_VALUES = new byte[0];
+
+  public final long id;
+  public final long clock;
+  public final RecordType type;
+  public final boolean onStrand;
+
+  /** Equal for all records of one actor, in every incarnation, and for its continuations. */
+  public final long actor;
+
+  public long step;
+  public long cause = Stamp.UNKNOWN;
+  public int causeIndex;
+  public long previous = Stamp.UNKNOWN;
+
+  /** In a reply, the slice in which all records that follow this one were found; otherwise 0. */
+  public long followedIn;
+
+  /** The actor's id and then the fields, as batches have them. */
+  byte[] values = NO_VALUES;
+
+  public Vertex(long id, long clock, RecordType type, boolean onStrand, long actor) {
+    this.id = id;
+    this.clock = clock;
+    this.type = type;
+    this.onStrand = onStrand;
+    this.actor = actor;
+  }
+
+  public void setValues(byte[] encoded) {
+    values = encoded;
+  }
+
+  public RecordKind kind() {
+    return type.kind;
+  }
+
+  public int node() {
+    return Stamp.node(id);
+  }
+
+  public boolean receivesMessage() {
+    return Stamp.isRecord(cause) && causeIndex != Stamp.OWN;
+  }
+
+  public @Nullable Object actorId() {
+    return values.length == 0 ? Values.UNREADABLE : Values.read(new ByteReader(values));
+  }
+
+  /** The actor's id, and then one value for each field. */
+  public @Nullable Object[] values() {
+    ByteReader in = new ByteReader(values);
+    @Nullable Object[] read = new Object[1 + type.fields().size()];
+    for (int at = 0; at < read.length; at++) {
+      read[at] = Values.read(in);
+    }
+    return read;
+  }
+}

@@ -1,0 +1,28 @@
+/** Writes the records of one message or excerpt. It spells out each type at its first use. */
+public final class VertexWriter {
+  static final int ON_STRAND = 1;
+  static final int FOLLOWED = 2;
+
+  private final Int2IntOpenHashMap typeNumbers = new Int2IntOpenHashMap();
+  private long id;
+  private long clock;
+
+  public void write(ByteWriter out, Vertex record) {
+    int known = typeNumbers.get(record.type.number);
+    if (known == 0) {
+      typeNumbers.put(record.type.number, typeNumbers.size() + 1);
+      record.type.write(out.varint(0));
+    } else {
+      out.varint(known);
+    }
+    out.int8((record.onStrand ? ON_STRAND : 0) | (record.followedIn != 0 ? FOLLOWED : 0));
+    out.signed(record.id - id).signed(record.clock - clock).int64(record.actor).varint(record.step);
+    out.signed(record.id - record.cause).varint(record.causeIndex);
+    out.signed(record.id - record.previous).blob(record.values);
+    if (record.followedIn != 0) {
+      out.signed(record.followedIn - Slices.of(record.clock));
+    }
+    id = record.id;
+    clock = record.clock;
+  }
+}

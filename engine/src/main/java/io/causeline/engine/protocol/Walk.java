@@ -1,0 +1,19 @@
+/** Which links between records a question follows, in either direction. */
+public enum Walk {
+  /** Happened-before. */
+  ORDER,
+  /** Causes, and the records of one step or strand. */
+  CAUSES,
+  /** One actor's, or one strand's, own order. */
+  OWN;
+
+  /** Whether the link from a record's cause is followed. */
+  public boolean followsCause(int causeIndex) {
+    return this == CAUSES || (this == ORDER && causeIndex != Stamp.OWN);
+  }
+
+  /** Whether the link from a record's previous one is followed. */
+  public boolean followsPrevious(int causeIndex, boolean onStrand, RecordType type) {
+    return this != CAUSES || causeIndex == Stamp.OWN || onStrand || type.readsResult();
+  }
+}

@@ -1,0 +1,218 @@
+/** Finds the records that a {@link Question} asks for in one slice. One thread uses it. */
+final class Answerer {
+  private final Decoder decoder;
+  private final RecordTypes types;
+  private final KeptSlices kept;
+  private final ByteReader in = new ByteReader(new byte[0]);
+  private final ByteWriter values = new ByteWriter();
+  private final IntArrayList found = new IntArrayList();
+
+  /** Answers one question in one slice. */
+  private final class Inquiry {
+    final KeptSlice slice;
+    final Question question;
+    final Reply reply;
+    final IntSet seen = new IntOpenHashSet();
+    final PriorityQueue<Vertex> open;
+
+    Inquiry(KeptSlice slice, Question question, Reply reply) {
+      this.slice = slice;
+      this.question = question;
+      this.reply = reply;
+      boolean back = question.kind() == Question.Kind.PAST;
+      open = new PriorityQueue<>(back ? Vertex.BY_CLOCK.reversed() : Vertex.BY_CLOCK);
+    }
+
+    /** The records that hold a position, which are decoded if need be. Null if it is missing. */
+    @Nullable Records at(int position) {
+      Records records = slice.records;
+      if (records == null) {
+        int piece = slice.table.pieceOf(position);
+        records = slice.decodedPieces.get(piece);
+        records = records != null ? records : decode(slice, piece);
+      }
+      reply.partial |= !records.has(position);
+      return records.has(position) ? records : null;
+    }
+
+    void offer(Records records, int position) {
+      if (seen.add(position)) {
+        Vertex record = vertex(records, position);
+        reply.records.add(record);
+        open.add(record);
+      }
+    }
+
+    void offerId(long id) {
+      int position = Stamp.isRecord(id) ? slice.table.position(id) : PieceTable.ELSEWHERE;
+      Records records = position == PieceTable.ELSEWHERE ? null : at(position);
+      if (records != null) {
+        offer(records, position);
+      }
+    }
+
+    /** Records from before the question's time are returned too, which shows that they are. */
+    void past() {
+      LongStream.of(question.subjects()).forEach(this::offerId);
+      Walk walk = question.walk();
+      while (!open.isEmpty() && seen.size() < question.limit() && open.element().clock >= question.from()) {
+        Vertex record = open.remove();
+        if (walk.followsCause(record.causeIndex)) {
+          offerId(record.cause);
+        }
+        if (walk.followsPrevious(record.causeIndex, record.onStrand, record.type)) {
+          offerId(record.previous);
+        }
+      }
+    }
+
+    void future(RecordIndex index) {
+      long[] subjects = question.subjects();
+      for (int at = 0; at < subjects.length; at += 2) {
+        if (subjects[at + 1] < slice.number()) {
+          offerFollowers(index, subjects[at]);
+        }
+      }
+      while (!open.isEmpty() && seen.size() < question.limit()) {
+        Vertex record = open.remove();
+        offerFollowers(index, record.id);
+        record.followedIn = slice.number();
+      }
+    }
+
+    private void offerFollowers(RecordIndex index, long id) {
+      found.clear();
+      index.find(id, found);
+      int own = slice.table.position(id);
+      Records records = own == PieceTable.ELSEWHERE ? null : at(own);
+      if (records != null && records.next(own) != PieceTable.ELSEWHERE) {
+        found.add(records.next(own));
+      }
+      Walk walk = question.walk();
+      for (int at = 0; at < found.size(); at++) {
+        int position = found.getInt(at);
+        // Only the node's own records can follow in its own order, so others need no decoding.
+        boolean may = walk != Walk.OWN || slice.table.pieces[slice.table.pieceOf(position)].header().node() == Stamp.node(id);
+        records = may ? at(position) : null;
+        if (records != null && records.clock(position) <= question.to()) {
+          int causeIndex = records.causeIndex(position);
+          if ((records.cause(position) == id && walk.followsCause(causeIndex))
+              || (records.previous(position) == id
+                  && walk.followsPrevious(causeIndex, records.onStrand(position), records.type(position)))) {
+            offer(records, position);
+          }
+        }
+      }
+    }
+
+    void incarnations(RecordIndex index) {
+      for (long actor : question.subjects()) {
+        found.clear();
+        index.find(actor, found);
+        for (int at = 0; at < found.size(); at++) {
+          int position = found.getInt(at);
+          Records records = at(position);
+          if (records != null && records.actor(position) == actor && records.type(position).boundsIncarnation()) {
+            offer(records, position);
+          }
+        }
+      }
+    }
+
+    void steps(RecordIndex index) {
+      long address = question.subjects()[0];
+      found.clear();
+      index.find(RecordIndex.stepsKey(address), found);
+      for (int last : found.toIntArray()) {
+        Records records = at(last);
+        if (records != null && records.kind(last) == RecordKind.STEP && hasAddress(records, last, address)) {
+          addEarliestSteps(records, last);
+        }
+      }
+    }
+
+    private boolean hasAddress(Records records, int position, long address) {
+      long idCode = Values.readCode(records.seekActorId(position, in));
+      return records.type(position).role.kinds().stream()
+          .anyMatch(kind -> RecordType.address(kind, idCode) == address);
+    }
+
+    private void addEarliestSteps(Records records, int last) {
+      IntArrayList steps = new IntArrayList();
+      int start = slice.table.starts[records.piece(last)];
+      int actor = records.actorNumber(last);
+      for (int position = last; position >= start && records.clock(position) >= question.from(); ) {
+        if (records.kind(position) == RecordKind.STEP && records.clock(position) <= question.to() && records.actorNumber(position) == actor) {
+          steps.add(position);
+        }
+        long previous = records.previous(position);
+        position = Stamp.isRecord(previous) ? slice.table.position(previous) : PieceTable.ELSEWHERE;
+      }
+      int omitted = Math.max(0, steps.size() - question.limit());
+      for (int at = steps.size() - 1; at >= omitted; at--) {
+        offer(records, steps.getInt(at));
+      }
+      if (omitted > 0) {
+        reply.cutAt = Math.min(reply.cutAt, records.clock(steps.getInt(omitted - 1)));
+      }
+    }
+  }
+
+  Answerer(RecordTypes types, KeptSlices kept) {
+    this.types = types;
+    this.kept = kept;
+    decoder = new Decoder(types);
+  }
+
+  /** Only a question about the past can do without the slice's index. */
+  static boolean canAnswer(Question question, KeptSlice slice) {
+    return question.kind() == Question.Kind.PAST || slice.index != null;
+  }
+
+  /** An actor's later steps only illustrate a report, so no slice is linked again for them. */
+  static boolean mayGoWithout(Question question) {
+    return question.kind() == Question.Kind.FUTURE && question.walk() == Walk.OWN;
+  }
+
+  void answer(Question question, KeptSlice slice, Reply reply) {
+    reply.partial |= !slice.whole;
+    Inquiry inquiry = new Inquiry(slice, question, reply);
+    switch (question.kind()) {
+      case PAST -> inquiry.past();
+      case FUTURE -> inquiry.future(Objects.requireNonNull(slice.index));
+      case INCARNATIONS -> inquiry.incarnations(Objects.requireNonNull(slice.index));
+      case STEPS -> inquiry.steps(Objects.requireNonNull(slice.index));
+      case OVERLAP -> throw new WireException("a slice cannot tell whether an entity overlapped");
+    }
+  }
+
+  private Records decode(KeptSlice slice, int piece) {
+    Records records = new Records(types);
+    records.reset(slice.table, piece, piece + 1);
+    byte[] batch = slice.table.pieces[piece].bytes();
+    if (batch == null || decoder.decode(records, piece, batch) != null) {
+      records.putMissing(slice.table.starts[piece], slice.table.starts[piece + 1]);
+    }
+    slice.decodedPieces.put(piece, records);
+    kept.noteDecoded(records.heapBytes());
+    return records;
+  }
+
+  private Vertex vertex(Records records, int position) {
+    Vertex record =
+        new Vertex(
+            records.id(position),
+            records.clock(position),
+            records.type(position),
+            records.onStrand(position),
+            records.actor(position));
+    record.step = records.step(position);
+    record.cause = records.cause(position);
+    record.causeIndex = records.causeIndex(position);
+    record.previous = records.previous(position);
+    values.clear();
+    records.copyValues(position, in, values);
+    record.setValues(values.toArray());
+    return record;
+  }
+}

@@ -1,0 +1,195 @@
+/** Finds the witnesses of a slice's events, and writes their {@link Cell}s by partition. */
+final class CellWriter {
+  /** An event with no parent among so many causes goes without one. */
+  private static final int CAUSES_WALKED = 32;
+
+  /** A window's steps are sought among this many of the actor's records. */
+  private static final int RECORDS_WALKED_BACK = 256;
+
+  private final long[][] cells = new long[Keys.PARTITIONS][256];
+  private final int[] ends = new int[Keys.PARTITIONS];
+  private final LongArrayList[] incarnations = new LongArrayList[Keys.PARTITIONS];
+  private final ByteReader in = new ByteReader(new byte[0]);
+  private final ByteWriter values = new ByteWriter();
+  private final long[] senders = new long[2 * Cell.SENDERS_MAX];
+  private final Events events;
+
+  /** By position, good only for a marked record: one more than that of its first receive, or 0. */
+  private int[] firstReceives = new int[0];
+
+  private int senderCount;
+  private long parent;
+
+  CellWriter(Events events) {
+    this.events = events;
+    Arrays.setAll(incarnations, unused -> new LongArrayList());
+  }
+
+  void reset() {
+    Arrays.fill(ends, 0);
+    Stream.of(incarnations).forEach(LongArrayList::clear);
+  }
+
+  void addIncarnationEdge(Records records, int position) {
+    long actor = records.actor(position);
+    LongArrayList edges = incarnations[Keys.partition(actor)];
+    edges.add(actor);
+    edges.add(records.id(position));
+    edges.add(Stamp.tick(records.clock(position), records.kind(position).ordinal()));
+  }
+
+  /** {@code receives} are the records that receive a send which has a record of its own. */
+  void addEvents(Records records, Plan plan, IntArrayList receives) {
+    findFirstReceives(records, receives);
+    for (int event = 0; event < events.size(); event++) {
+      add(records, plan, event);
+    }
+  }
+
+  /** Each partition's blob, as {@link Messages.Part#CELLS} has it. */
+  byte[][] finish() {
+    byte[][] blobs = new byte[Keys.PARTITIONS][];
+    for (int partition = 0; partition < blobs.length; partition++) {
+      LongArrayList edges = incarnations[partition];
+      values.clear();
+      values.varint(ends[partition]).words(cells[partition], 0, ends[partition]);
+      blobs[partition] = values.varint(edges.size()).words(edges.elements(), 0, edges.size()).toArray();
+    }
+    return blobs;
+  }
+
+  private void findFirstReceives(Records records, IntArrayList receives) {
+    if (firstReceives.length < records.table.size()) {
+      firstReceives = new int[records.table.size() + records.table.size() / 8];
+    }
+    for (int event = 0; event < events.size(); event++) {
+      firstReceives[events.positions.getInt(event)] = 0;
+    }
+    for (int at = receives.size() - 1; at >= 0; at--) {
+      int send = records.table.position(records.cause(receives.getInt(at)));
+      if (send != PieceTable.ELSEWHERE) {
+        firstReceives[send] = receives.getInt(at) + 1;
+      }
+    }
+  }
+
+  private void add(Records records, Plan plan, int event) {
+    int position = events.positions.getInt(event);
+    long key = events.keys.getLong(event);
+    long[] uses = events.uses.elements();
+    int firstUse = event == 0 ? 0 : events.useEnds.getInt(event - 1);
+    int endUse = events.useEnds.getInt(event);
+    boolean needsOrder = false;
+    boolean needsValues = false;
+    boolean needsSenders = false;
+    boolean needsFirstReceive = false;
+    for (int use = firstUse; use < endUse; use++) {
+      Slot slot = plan.slot(Use.slot(uses[use]));
+      needsOrder |= slot.needsOrder();
+      needsValues |= slot.needsValues || (uses[use] & Use.UNSURE) != 0;
+      needsSenders |= slot.needsSenders;
+      needsFirstReceive |= slot.needsFirstReceive;
+      if (slot.steps != Clause.NONE && !records.onStrand(position)) {
+        uses[use] = withStepsBack(records, position, slot.steps, uses[use]);
+      }
+    }
+    senderCount = 0;
+    parent = Stamp.NONE;
+    long flags = Cell.NEW | (records.onStrand(position) ? Cell.ON_STRAND : 0);
+    flags |= needsOrder ? walkCauses(records, position, key, needsSenders ? Cell.SENDERS_MAX : 0) : 0;
+    int receive = needsFirstReceive ? firstReceives[position] - 1 : -1;
+    flags |= receive >= 0 ? Cell.HAS_FIRST_RECEIVE : 0;
+    values.clear();
+    if (needsValues) {
+      records.copyValues(position, in, values);
+    }
+    int valueWords = Cell.wordsFor(values.size());
+    long head = Cell.head(records.type(position).number, endUse - firstUse, valueWords, senderCount, flags);
+
+    int partition = Keys.partition(key);
+    int at = ends[partition] + 1;
+    ends[partition] = at + Cell.length(head);
+    if (ends[partition] > cells[partition].length) {
+      cells[partition] = Arrays.copyOf(cells[partition], 2 * ends[partition]);
+    }
+    long[] out = cells[partition];
+    out[at - 1] = key;
+    out[at] = head;
+    out[at + Cell.ID] = records.id(position);
+    out[at + Cell.CLOCK] = records.clock(position);
+    out[at + Cell.ACTOR] = records.actor(position);
+    out[at + Cell.PARENT] = parent;
+    at += Cell.USES;
+    for (int use = firstUse; use < endUse; use++) {
+      out[at++] = uses[use];
+    }
+    if (receive >= 0) {
+      out[at++] = records.id(receive);
+      out[at++] = records.actor(receive);
+    }
+    for (int word = 0; word < 2 * senderCount; word++) {
+      out[at++] = senders[word];
+    }
+    Cell.pack(values.int64(0).bytes(), out, at, valueWords);
+  }
+
+  /** Sets the parent and the senders, and returns the flags that say how they stand to it. */
+  private long walkCauses(Records records, int position, long key, int sendersMax) {
+    long flags = Cell.SHARES_PARENTS_CAUSES | Cell.LISTS_ALL_SENDERS;
+    int child = position;
+    for (int left = CAUSES_WALKED; left > 0 && Stamp.isRecord(records.cause(child)); left--) {
+      long cause = records.cause(child);
+      int at = records.table.position(cause);
+      RecordKind kind = records.kind(child);
+      if (kind == RecordKind.OVERRUN || (kind == RecordKind.WAIT && child != position)) {
+        flags &= ~Cell.SHARES_PARENTS_CAUSES;
+      }
+      boolean received = records.causeIndex(child) == 0;
+      if (at == PieceTable.ELSEWHERE || !records.has(at)) {
+        // It may be an event of this key in another slice. Only a receive is sure to be its effect.
+        parent = cause;
+        boolean caused = received && (flags & Cell.SHARES_PARENTS_CAUSES) != 0;
+        return flags | (caused ? Cell.CAUSED_BY_PARENT : 0);
+      }
+      RecordType type = records.type(at);
+      flags &= type.hidesCauses() ? ~Cell.SHARES_PARENTS_CAUSES : -1L;
+      if (records.isEvent(at) && events.find(at, key) >= 0) {
+        parent = cause;
+        boolean caused = (received || type.causesWhatFollows()) && (flags & Cell.SHARES_PARENTS_CAUSES) != 0;
+        return flags | (caused ? Cell.CAUSED_BY_PARENT : 0);
+      }
+      if (records.actorNumber(at) != records.actorNumber(child) || records.onStrand(at) != records.onStrand(child)) {
+        if (senderCount < sendersMax) {
+          senders[2 * senderCount] = records.onStrand(at) ? -cause : cause;
+          senders[2 * senderCount++ + 1] = records.actor(at);
+        } else {
+          flags &= ~Cell.LISTS_ALL_SENDERS;
+        }
+      }
+      child = at;
+    }
+    return 0;
+  }
+
+  private static long withStepsBack(Records records, int position, int steps, long use) {
+    int at = position;
+    int stepsLeft = steps;
+    long clock = records.clock(at);
+    long id = records.id(at);
+    for (int left = RECORDS_WALKED_BACK; left > 0; left--) {
+      clock = records.clock(at);
+      long previous = records.previous(at);
+      if ((records.kind(at) == RecordKind.STEP && stepsLeft-- == 0) || !Stamp.isRecord(previous)) {
+        break;
+      }
+      id = previous;
+      int before = records.table.position(previous);
+      if (before == PieceTable.ELSEWHERE || !records.has(before)) {
+        clock = Math.min(clock, records.table.pieces[records.piece(at)].header().latestEarlier());
+        break;
+      }
+      at = before;
+    }
+    return Use.withStepsBack(use, records.id(position) - id, records.clock(position) - clock);
+  }
+}

@@ -1,0 +1,86 @@
+/**
+ * The slices that this monitor answers for, within its memory. Decoded records are the largest part
+ * and the least missed, so they go first; then cells, which a takeover asks for again; then indexes.
+ */
+final class KeptSlices {
+  /** Nearly all questions are about the last few seconds. */
+  private static final long DECODED_MICROS = 3_000_000;
+
+  private static final long CELLS_MICROS = Timing.PROMISE;
+  private static final long TIDY_EVERY_MICROS = Slices.MICROS;
+  private static final int SPARE_RECORDS_MAX = 2;
+
+  private final NavigableMap<Long, KeptSlice> slices = new TreeMap<>();
+  private final ArrayDeque<Records> spare = new ArrayDeque<>();
+  private final RecordTypes types;
+  private final EngineConfig config;
+  private long tidiedAt;
+  private long decodedSinceTidied;
+
+  KeptSlices(RecordTypes types, EngineConfig config) {
+    this.types = types;
+    this.config = config;
+  }
+
+  @Nullable KeptSlice get(long slice) {
+    return slices.get(slice);
+  }
+
+  void put(KeptSlice slice) {
+    slices.put(slice.number(), slice);
+  }
+
+  void remove(KeptSlice slice) {
+    slices.remove(slice.number(), slice);
+  }
+
+  Records takeRecords() {
+    return spare.isEmpty() ? new Records(types) : spare.pop();
+  }
+
+  void noteDecoded(long bytes) {
+    decodedSinceTidied += bytes;
+  }
+
+  void tidy(long now) {
+    if (now - tidiedAt < TIDY_EVERY_MICROS && decodedSinceTidied < config.sliceBytes / 8) {
+      return;
+    }
+    tidiedAt = now;
+    decodedSinceTidied = 0;
+    long decodedRoom = config.sliceBytes * 3 / 8;
+    long cellRoom = config.sliceBytes / 4;
+    long indexRoom = config.sliceBytes / 4;
+    for (Iterator<KeptSlice> all = slices.descendingMap().values().iterator(); all.hasNext(); ) {
+      KeptSlice slice = all.next();
+      Records records = slice.records;
+      decodedRoom -= records == null ? 0 : records.heapBytes();
+      if (records != null && (decodedRoom < 0 || now - slice.linkedAt > DECODED_MICROS)) {
+        slice.records = null;
+        if (spare.size() < SPARE_RECORDS_MAX) {
+          spare.push(records);
+        }
+      }
+      for (Records piece : slice.decodedPieces.isEmpty() ? List.<Records>of() : slice.decodedPieces.values()) {
+        decodedRoom -= piece.heapBytes();
+      }
+      if (!slice.decodedPieces.isEmpty() && (decodedRoom < 0 || now - slice.usedAt > Timing.RETRY)) {
+        slice.decodedPieces.clear();
+      }
+      cellRoom -= slice.cellBytes;
+      // Cells that were just made may not have been asked for by all their owners yet.
+      long age = now - slice.linkedAt;
+      if (slice.outline != null && ((cellRoom < 0 && age > Timing.RETRY) || age > CELLS_MICROS)) {
+        slice.dropCells();
+      }
+      indexRoom -= slice.index == null ? 0 : slice.index.heapBytes();
+      boolean idle = now - Math.max(slice.usedAt, slice.linkedAt) > Timing.RETRY && !slice.beingLinked;
+      if (idle && indexRoom < 0) {
+        slice.index = null;
+      }
+      if (idle && now - Math.max(slice.usedAt, Slices.lastMicro(slice.number())) > config.searchMicros + Timing.PROMISE) {
+        all.remove();
+      }
+    }
+  }
+}

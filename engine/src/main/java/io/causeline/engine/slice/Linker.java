@@ -1,0 +1,214 @@
+/** Reads one sealed slice at a time. One thread uses it. */
+final class Linker {
+  private final Decoder decoder;
+  private final Events events = new Events();
+  private final CellWriter cells = new CellWriter(events);
+  private final ByteReader in = new ByteReader(new byte[0]);
+  private final LongArrayList indexKeys = new LongArrayList();
+  private final IntArrayList indexPositions = new IntArrayList();
+  private final IntArrayList receives = new IntArrayList();
+  private final IntArrayList stepped = new IntArrayList();
+  private final List<RecordType> typesSeen = new ArrayList<>();
+
+  /** By the type's number, for the slice at hand. */
+  private @Nullable Handling[] handlings = new Handling[0];
+
+  /** By the actor's number: whether its last step has been indexed. */
+  private final BitSet lastStepSeen = new BitSet();
+
+  private Remarks remarks = new Remarks();
+  private long messages;
+  private int planVersionNeeded;
+
+  /** What is done with the records of one type. */
+  private static final class Handling {
+    final RecordType type;
+    final Route[] routes;
+    final String[] steppedKinds;
+    final boolean boundsIncarnation;
+    long firstClock = Long.MAX_VALUE;
+    long lastClock;
+
+    Handling(RecordType type, Plan plan) {
+      this.type = type;
+      routes = plan.routes(type);
+      boundsIncarnation = type.boundsIncarnation();
+      steppedKinds =
+          type.role.kinds().stream()
+              .filter(kind -> type.kind == RecordKind.STEP && plan.steppedKinds().contains(kind))
+              .toArray(String[]::new);
+    }
+
+    void noteClock(long clock) {
+      firstClock = Math.min(firstClock, clock);
+      lastClock = Math.max(lastClock, clock);
+    }
+  }
+
+  Linker(RecordTypes types) {
+    decoder = new Decoder(types);
+  }
+
+  /**
+   * Returns null if the slice must be sealed again later: the disk has lost a piece, which is then
+   * forgotten, or a record was read under newer rules than these.
+   */
+  @Nullable Linked link(Sealed sealed, PieceTable table, Records records, Plan plan, PieceSource source) {
+    begin(table, records);
+    boolean whole = sealed.extent().whole();
+    sealed.holes().forEach(remarks::add);
+    sealed.pieces().forEach(piece -> remarks.addHeader(piece.header(), plan.edition().version()));
+    for (int piece = 0; piece < table.pieces.length; piece++) {
+      BatchHeader header = table.pieces[piece].header();
+      byte[] batch = table.pieces[piece].bytes();
+      if (batch == null) {
+        source.index().forget(header);
+        return null;
+      }
+      String problem = decoder.decode(records, piece, batch);
+      if (problem == null) {
+        read(records, table.starts[piece], table.starts[piece + 1], plan);
+      } else {
+        whole = false;
+        long to = Math.max(header.since(), Math.max(header.watermark(), header.latest()));
+        String reason = "its records could not be read: " + problem;
+        remarks.add(Remark.of(Remark.Kind.LOST_EVENTS, header.node(), header.since(), to, reason));
+      }
+    }
+    if (planVersionNeeded > plan.edition().version()) {
+      return null;
+    }
+    cells.addEvents(records, plan, receives);
+    var index = new RecordIndex(indexKeys.elements(), indexPositions.elements(), indexKeys.size(), table.size());
+    byte[] outline = outline(sealed.extent(), whole, plan, source.retentionMicros());
+    return new Linked(records, index, outline, cells.finish(), whole, messages);
+  }
+
+  private void begin(PieceTable table, Records records) {
+    records.reset(table, 0, table.pieces.length);
+    events.reset(table.size());
+    cells.reset();
+    indexKeys.clear();
+    indexPositions.clear();
+    receives.clear();
+    stepped.clear();
+    typesSeen.clear();
+    lastStepSeen.clear();
+    Arrays.fill(handlings, null);
+    remarks = new Remarks();
+    messages = 0;
+    planVersionNeeded = 0;
+  }
+
+  /** Goes through a piece from its end, so that each actor's last step is met first. */
+  private void read(Records records, int start, int end, Plan plan) {
+    long firstId = records.id(start);
+    for (int position = end - 1; position >= start; position--) {
+      Handling handling = handling(records.type(position), plan);
+      long cause = records.cause(position);
+      long previous = records.previous(position);
+      if (Stamp.isRecord(cause) && cause != previous) {
+        index(cause, position);
+      }
+      if (Stamp.isRecord(previous) && previous < firstId) {
+        index(previous, position);
+      }
+      if (cause == Stamp.UNKNOWN || previous == Stamp.UNKNOWN) {
+        remarks.unknownCause(records.clock(position));
+      }
+      if (Stamp.isRecord(cause) && records.causeIndex(position) == 0 && !records.onStrand(position)) {
+        receives.add(position);
+      }
+      if (handling.type.kind == RecordKind.STEP) {
+        messages++;
+      }
+      if (handling.steppedKinds.length > 0) {
+        indexStep(records, position, handling);
+      } else if (handling.boundsIncarnation) {
+        handling.noteClock(records.clock(position));
+        index(records.actor(position), position);
+        cells.addIncarnationEdge(records, position);
+      }
+      if (handling.routes.length > 0) {
+        events.match(records, position, handling.type, handling.routes, remarks);
+      }
+    }
+  }
+
+  private Handling handling(RecordType type, Plan plan) {
+    if (type.number >= handlings.length) {
+      handlings = Arrays.copyOf(handlings, 2 * type.number);
+    }
+    Handling handling = handlings[type.number];
+    if (handling == null) {
+      handling = new Handling(type, plan);
+      handlings[type.number] = handling;
+      typesSeen.add(type);
+      planVersionNeeded = Math.max(planVersionNeeded, type.planVersion());
+    }
+    return handling;
+  }
+
+  private void index(long key, int position) {
+    indexKeys.add(key);
+    indexPositions.add(position);
+  }
+
+  private void indexStep(Records records, int position, Handling handling) {
+    Role role = handling.type.role;
+    if (!role.idComparable()) {
+      handling.noteClock(records.clock(position));
+    } else if (!lastStepSeen.get(records.actorNumber(position))) {
+      lastStepSeen.set(records.actorNumber(position));
+      for (String kind : handling.steppedKinds) {
+        long address =
+            role.nature() == Role.Nature.ENTITY && kind.equals(role.kind())
+                ? records.actor(position)
+                : RecordType.address(kind, Values.readCode(records.seekActorId(position, in)));
+        index(RecordIndex.stepsKey(address), position);
+        stepped.add(Outline.print(address));
+      }
+    }
+  }
+
+  private byte[] outline(Extent sealed, boolean whole, Plan plan, long retentionMicros) {
+    events.remarkOnMatches(remarks);
+    List<RecordType> routed = new ArrayList<>();
+    for (RecordType type : typesSeen) {
+      Handling handling = Objects.requireNonNull(handlings[type.number]);
+      remarkOnIds(handling);
+      if (handling.routes.length > 0) {
+        routed.add(type);
+      }
+    }
+    long[] prints = new long[(stepped.size() + 1) / 2];
+    for (int at = 0; at < stepped.size(); at++) {
+      prints[at / 2] |= Integer.toUnsignedLong(stepped.getInt(at)) << at % 2 * Integer.SIZE;
+    }
+    var extent = new Extent(sealed.slice(), sealed.lastSlice(), whole, sealed.latest(), sealed.latestEarlier(), sealed.runs());
+    ByteWriter out = new ByteWriter();
+    new Outline(extent, plan.edition().version(), remarks.clockError(), retentionMicros, remarks.all(), prints).write(out);
+    ByteWriter legend = new ByteWriter();
+    Legend.write(legend, routed, plan);
+    return out.blob(legend.toArray()).toArray();
+  }
+
+  /** An entity is known by its id, so one that is absent or hashed anew hides its hand-offs. */
+  private void remarkOnIds(Handling handling) {
+    Role role = handling.type.role;
+    for (long clock : handling.lastClock == 0 ? new long[0] : new long[] {handling.firstClock, handling.lastClock}) {
+      for (String kind : handling.steppedKinds) {
+        remarks.widen(Remark.Kind.STEPS_WITHOUT_ID, kind, "", 0, clock);
+      }
+      if (handling.boundsIncarnation && hidesIdentity(role)) {
+        remarks.widen(Remark.Kind.HIDDEN_HAND_OFF, "id", "", 0, clock);
+      } else if (handling.boundsIncarnation) {
+        remarks.widen(Remark.Kind.ID_SCHEME, "", "", role.idScheme(), clock);
+      }
+    }
+  }
+
+  private static boolean hidesIdentity(Role role) {
+    return !role.idComparable() && role.nature() == Role.Nature.ENTITY;
+  }
+}

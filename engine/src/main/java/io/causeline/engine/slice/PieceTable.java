@@ -1,0 +1,62 @@
+/** Gives each record of a slice's pieces a position, from 0. */
+final class PieceTable {
+  /** The position of a record that is in none of the pieces. */
+  static final int ELSEWHERE = -1;
+
+  final Piece[] pieces;
+
+  /** The first position of each piece, and then the number of records. */
+  final int[] starts;
+
+  private final long[] firstIds;
+
+  /** An open-addressed table from a node to its first piece, which is stored plus one. */
+  private final int[] byNode;
+
+  PieceTable(List<Piece> byNodeAndNumber) {
+    pieces =
+        byNodeAndNumber.stream().filter(piece -> piece.header().records() > 0).toArray(Piece[]::new);
+    starts = new int[pieces.length + 1];
+    firstIds = new long[pieces.length + 1];
+    byNode = new int[HashCommon.nextPowerOfTwo(4 * pieces.length + 1)];
+    for (int piece = 0; piece < pieces.length; piece++) {
+      BatchHeader header = pieces[piece].header();
+      firstIds[piece] = Stamp.record(header.node(), header.firstSeq());
+      starts[piece + 1] = Math.addExact(starts[piece], header.records());
+      int slot = slotOf(header.node());
+      byNode[slot] = byNode[slot] == 0 ? piece + 1 : byNode[slot];
+    }
+  }
+
+  int size() {
+    return starts[pieces.length];
+  }
+
+  int position(long id) {
+    int node = Stamp.node(id);
+    for (int piece = byNode[slotOf(node)] - 1; piece >= 0 && Stamp.node(firstIds[piece]) == node; piece++) {
+      long offset = id - firstIds[piece];
+      if (offset < starts[piece + 1] - starts[piece]) {
+        return offset < 0 ? ELSEWHERE : starts[piece] + (int) offset;
+      }
+    }
+    return ELSEWHERE;
+  }
+
+  long id(int piece, int position) {
+    return firstIds[piece] + position - starts[piece];
+  }
+
+  int pieceOf(int position) {
+    int found = Arrays.binarySearch(starts, position);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  private int slotOf(int node) {
+    int slot = node & byNode.length - 1;
+    while (byNode[slot] != 0 && Stamp.node(firstIds[byNode[slot] - 1]) != node) {
+      slot = slot + 1 & byNode.length - 1;
+    }
+    return slot;
+  }
+}

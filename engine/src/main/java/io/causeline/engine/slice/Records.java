@@ -1,0 +1,199 @@
+/**
+ * The decoded records of some pieces of a slice, by position, in arrays that are used again.
+ *
+ * <pre>
+ * 0  clock (52 bits) | cause's index (12)      0 where a piece could not be read
+ * 1  cause
+ * 2  previous
+ * 3  type (20) | actor's number (28) | kind (4) | on a strand | is an event
+ * </pre>
+ */
+final class Records {
+  private static final int WORDS = 4;
+  private static final int ACTOR_SHIFT = RecordTypes.BITS;
+  private static final int ACTOR_MASK = (1 << 28) - 1;
+  private static final int KIND_SHIFT = 48;
+  private static final long ON_STRAND = 1L << 52;
+  private static final long IS_EVENT = 1L << 53;
+  private static final int OFFSET_BITS = 23;
+  private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
+  private static final RecordKind[] KINDS = RecordKind.values();
+
+  final RecordTypes types;
+  PieceTable table = new PieceTable(List.of());
+
+  /** By piece; null for those that are not decoded here. */
+  byte[] @Nullable [] bytes = new byte[0][];
+
+  private int first;
+  private long[] words = new long[0];
+
+  /** The step, above the offset of the record's fields in its piece. */
+  private long[] stepsAndOffsets = new long[0];
+
+  /** How far ahead the next record of the same order lies, if that is in the same piece. */
+  private int[] nexts = new int[0];
+
+  /** Two words for each actor of each piece: its identity, and its piece above its id's offset. */
+  private long[] actors = new long[64];
+
+  private int actorCount;
+  private int firstPiece;
+
+  Records(RecordTypes types) {
+    this.types = types;
+  }
+
+  /** Empties this for the pieces in {@code from..to-1}. */
+  void reset(PieceTable pieces, int from, int to) {
+    table = pieces;
+    firstPiece = from;
+    first = pieces.starts[from];
+    bytes = new byte[to - from][];
+    actorCount = 0;
+    int count = pieces.starts[to] - first;
+    if (nexts.length < count) {
+      int room = to - from == 1 ? count : count + count / 8;
+      words = new long[Math.multiplyExact(room, WORDS)];
+      stepsAndOffsets = new long[room];
+      nexts = new int[room];
+    }
+  }
+
+  long heapBytes() {
+    long pieceBytes = Stream.of(bytes).mapToLong(piece -> piece == null ? 0 : piece.length).sum();
+    return pieceBytes + 44L * nexts.length + 8L * actors.length;
+  }
+
+  void setBytes(int piece, byte[] batch) {
+    bytes[piece - firstPiece] = batch;
+  }
+
+  int addActor(long identity, int piece, int idOffset) {
+    if (2 * actorCount == actors.length) {
+      actors = Arrays.copyOf(actors, 2 * actors.length);
+    }
+    actors[2 * actorCount] = identity;
+    actors[2 * actorCount + 1] = (long) piece << OFFSET_BITS | idOffset;
+    return actorCount++;
+  }
+
+  void put(int position, BatchReader from, long cause, RecordType type, int actor, long step) {
+    int at = (position - first) * WORDS;
+    words[at] = Stamp.tick(from.clock(), from.causeIndex());
+    words[at + 1] = cause;
+    words[at + 2] = from.previous();
+    words[at + 3] =
+        type.number
+            | (long) actor << ACTOR_SHIFT
+            | (long) type.kind.ordinal() << KIND_SHIFT
+            | (from.onStrand() ? ON_STRAND : 0);
+    stepsAndOffsets[position - first] = step << OFFSET_BITS | from.valuesOffset();
+    nexts[position - first] = 0;
+  }
+
+  void putMissing(int from, int to) {
+    Arrays.fill(words, (from - first) * WORDS, (to - first) * WORDS, 0);
+  }
+
+  void setNext(int position, int next) {
+    nexts[position - first] = next - position;
+  }
+
+  void markEvent(int position) {
+    words[(position - first) * WORDS + 3] |= IS_EVENT;
+  }
+
+  private long word(int position, int word) {
+    return words[(position - first) * WORDS + word];
+  }
+
+  boolean has(int position) {
+    return word(position, 0) != 0;
+  }
+
+  long clock(int position) {
+    return Stamp.clock(word(position, 0));
+  }
+
+  int causeIndex(int position) {
+    return Stamp.index(word(position, 0));
+  }
+
+  long cause(int position) {
+    return word(position, 1);
+  }
+
+  long previous(int position) {
+    return word(position, 2);
+  }
+
+  /** {@link PieceTable#ELSEWHERE} unless it is in the same piece. */
+  int next(int position) {
+    int ahead = nexts[position - first];
+    return ahead == 0 ? PieceTable.ELSEWHERE : position + ahead;
+  }
+
+  RecordType type(int position) {
+    return types.get(Cell.type(word(position, 3)));
+  }
+
+  RecordKind kind(int position) {
+    return KINDS[(int) (word(position, 3) >>> KIND_SHIFT) & 15];
+  }
+
+  boolean onStrand(int position) {
+    return (word(position, 3) & ON_STRAND) != 0;
+  }
+
+  boolean isEvent(int position) {
+    return (word(position, 3) & IS_EVENT) != 0;
+  }
+
+  /** An actor has a number in each piece that it has records in. */
+  int actorNumber(int position) {
+    return (int) (word(position, 3) >>> ACTOR_SHIFT) & ACTOR_MASK;
+  }
+
+  long actor(int position) {
+    return actors[2 * actorNumber(position)];
+  }
+
+  long step(int position) {
+    return stepsAndOffsets[position - first] >>> OFFSET_BITS;
+  }
+
+  int piece(int position) {
+    return (int) (actors[2 * actorNumber(position) + 1] >>> OFFSET_BITS);
+  }
+
+  long id(int position) {
+    return table.id(piece(position), position);
+  }
+
+  ByteReader seekActorId(int position, ByteReader in) {
+    return in.reset(bytesOf(position), (int) actors[2 * actorNumber(position) + 1] & OFFSET_MASK);
+  }
+
+  ByteReader seekFields(int position, ByteReader in) {
+    return in.reset(bytesOf(position), (int) stepsAndOffsets[position - first] & OFFSET_MASK);
+  }
+
+  /** Appends the actor's id and the fields. */
+  void copyValues(int position, ByteReader in, ByteWriter out) {
+    copy(seekActorId(position, in), 1, out);
+    copy(seekFields(position, in), type(position).fields().size(), out);
+  }
+
+  private static void copy(ByteReader in, int values, ByteWriter out) {
+    int start = in.position();
+    for (int left = values; left > 0; left--) {
+      Values.skip(in);
+    }
+    out.raw(in.bytes(), start, in.position() - start);
+  }
+
+  private byte[] bytesOf(int position) {
+    return Objects.requireNonNull(bytes[piece(position) - firstPiece]);
+  }
+}

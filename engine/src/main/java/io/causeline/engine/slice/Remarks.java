@@ -1,0 +1,100 @@
+/** Gathers what a slice's outline must say, in few remarks. */
+final class Remarks {
+  /** More unknown causes than this in one slice are told as one stretch of time. */
+  private static final int UNKNOWN_CAUSES_APART = 64;
+
+  /** Past so many remarks in one slice, what could be read of a key is left out. */
+  private static final int KEYS_NAMED_MAX = 200;
+
+  private record Subject(Remark.Kind kind, int node, String subject, String reason, long number, List<@Nullable Object> key) {}
+
+  private static final class Span {
+    long from = Long.MAX_VALUE;
+    long to;
+    long count;
+  }
+
+  private final List<Remark> single = new ArrayList<>();
+  private final Map<Subject, Span> spans = new LinkedHashMap<>();
+  private final LongArrayList unknownCauses = new LongArrayList();
+  private int clockError;
+
+  int clockError() {
+    return clockError;
+  }
+
+  void add(Remark remark) {
+    single.add(remark);
+  }
+
+  /** Widens the one remark that has this kind, subject, reason and number. */
+  void widen(Remark.Kind kind, String subject, String reason, long number, long clock) {
+    widen(new Subject(kind, 0, subject, reason, number, List.of()), clock);
+  }
+
+  void unreadableKey(String slot, String reason, List<@Nullable Object> key, long clock) {
+    List<@Nullable Object> named = spans.size() < KEYS_NAMED_MAX ? key : List.of();
+    widen(new Subject(Remark.Kind.UNREADABLE_KEY, 0, slot, reason, 0, named), clock);
+  }
+
+  private void widen(Subject subject, long clock) {
+    Span span = spans.computeIfAbsent(subject, unused -> new Span());
+    span.from = Math.min(span.from, clock);
+    span.to = Math.max(span.to, clock);
+    span.count++;
+  }
+
+  void unknownCause(long clock) {
+    unknownCauses.add(clock);
+  }
+
+  void addHeader(BatchHeader header, int rulesVersion) {
+    int node = header.node();
+    long end = Math.max(header.watermark(), header.latest());
+    int error = header.clockErrorMicros();
+    if (error > Timing.CLOCK_ERROR_MAX) {
+      String reason = "its clock may be wrong by " + error / 1_000 + " ms";
+      add(Remark.of(Remark.Kind.LOST_EVENTS, node, header.since(), Math.max(header.since(), end), reason));
+    } else {
+      clockError = Math.max(clockError, error);
+    }
+    for (Notice notice : header.notices()) {
+      if (notice instanceof Notice.Loss loss) {
+        Remark.Kind kind =
+            switch (loss.scope()) {
+              case STEPS -> Remark.Kind.LOST_STEPS;
+              case ALL -> Remark.Kind.LOST_EVENTS;
+              case PEER -> Remark.Kind.UNMONITORED_PEER;
+            };
+        long from = Math.max(1, loss.from());
+        add(Remark.of(kind, node, from, Math.max(from, loss.to()), loss.reason()));
+      }
+    }
+    if (header.abandonsEntities()) {
+      add(Remark.of(Remark.Kind.HIDDEN_HAND_OFF, node, end, end, ""));
+    }
+    if (header.firstSeq() + header.records() > 0) {
+      // Only a node that is behind the rules is named, since only that leaves a gap.
+      int behind = header.planVersion() < rulesVersion ? node : 0;
+      widen(new Subject(Remark.Kind.PLAN_USED, behind, "", "", header.planVersion(), List.of()), end);
+    }
+  }
+
+  List<Remark> all() {
+    List<Remark> all = new ArrayList<>(single);
+    spans.forEach(
+        (of, span) -> {
+          boolean counted =
+              of.kind == Remark.Kind.UNREADABLE_KEY || of.kind == Remark.Kind.UNREADABLE_VALUE;
+          long number = counted ? span.count : of.number;
+          all.add(new Remark(of.kind, of.node, span.from, span.to, of.subject, of.reason, number, of.key));
+        });
+    unknownCauses.unstableSort(null);
+    boolean apart = unknownCauses.size() <= UNKNOWN_CAUSES_APART;
+    for (int at = 0; at < unknownCauses.size(); at += apart ? 1 : unknownCauses.size()) {
+      long from = unknownCauses.getLong(at);
+      all.add(Remark.of(Remark.Kind.UNKNOWN_CAUSE, 0, from, apart ? from : unknownCauses.topLong(), ""));
+    }
+    return all;
+  }
+}

@@ -1,0 +1,241 @@
+/**
+ * One monitor's half for slices. It does only what it is asked for: a slice is sealed and linked
+ * when some key's owner wants its cells or has a question about it. So checking, a takeover's replay
+ * and late checking are all one path, and a slice that everybody skips costs nothing.
+ */
+public final class SliceOwner {
+  /** An asker repeats what it still wants, so what is older than this has been given up. */
+  private static final long WANTED_MICROS = 3 * Timing.RETRY;
+
+  private record Letter(String from, byte[] message) {}
+
+  private record Asker(String monitor, Request.Purpose purpose) {}
+
+  private record Wanted(Request request, long at) {}
+
+  private record Asked(String by, long ticket, Question question, long at) {}
+
+  private record Attempt(long changes, long rosterTime, long at) {}
+
+  private record Finished(KeptSlice slice, Linker linker, @Nullable Linked linked, @Nullable Throwable failure) {}
+
+  private final EngineConfig config;
+  private final PieceSource source;
+  private final Post post;
+  private final RecordTypes types = new RecordTypes();
+  private final Sealer sealer;
+  private final KeptSlices kept;
+  private final Answerer answerer;
+  private final Letters letters = new Letters();
+  private final Queue<Letter> inbox = new ConcurrentLinkedQueue<>();
+  private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
+  private final NavigableMap<Long, Map<Asker, Wanted>> requests = new TreeMap<>();
+  private final List<Asked> questions = new ArrayList<>();
+  private final NavigableMap<Long, Attempt> failedSeals = new TreeMap<>();
+  private final ArrayDeque<Linker> idleLinkers = new ArrayDeque<>();
+  private Plan plan = new Plan();
+  private int linking;
+  private Runnable wake = () -> {};
+  private volatile long messages;
+
+  public SliceOwner(EngineConfig config, PieceSource source, Post post) {
+    this.config = config;
+    this.source = source;
+    this.post = post;
+    sealer = new Sealer(source);
+    kept = new KeptSlices(types, config);
+    answerer = new Answerer(types, kept);
+  }
+
+  /** Sets what is run, on any thread, when a slice has been linked and a turn is due. */
+  public void onLinked(Runnable action) {
+    wake = action;
+  }
+
+  /** Queues a message for the next turn. Any thread may call it. */
+  public void receive(String from, byte[] message) {
+    inbox.add(new Letter(from, message));
+  }
+
+  /** How many messages the slices that were linked here for checking have held. */
+  public long messages() {
+    return messages;
+  }
+
+  /** Takes one turn, and returns whether another is due at once. It throws what linking threw. */
+  public boolean tick(Situation situation) {
+    if (situation.rules().version() != plan.edition().version()) {
+      // Linkers may still be reading the old plan, so it is replaced and not changed.
+      plan = new Plan();
+      plan.install(situation.rules());
+    }
+    long now = situation.now();
+    for (Letter letter = inbox.poll(); letter != null; letter = inbox.poll()) {
+      read(letter, now);
+    }
+    for (Finished done = finished.poll(); done != null; done = finished.poll()) {
+      finish(done, now);
+    }
+    serve(situation, purpose -> purpose != Request.Purpose.LATE_CHECKING);
+    questions.removeIf(asked -> answer(asked, situation) || now - asked.at > WANTED_MICROS);
+    letters.send(post::toKeyOwner);
+    serve(situation, purpose -> purpose == Request.Purpose.LATE_CHECKING);
+    kept.tidy(now);
+    failedSeals.values().removeIf(attempt -> now - attempt.at > WANTED_MICROS);
+    return !finished.isEmpty() || !inbox.isEmpty();
+  }
+
+  private void read(Letter letter, long now) {
+    ByteReader in = new ByteReader(letter.message);
+    while (in.remaining() > 0) {
+      switch (Messages.next(in)) {
+        case REQUEST -> want(letter.from, Request.read(in), now);
+        case WITHDRAWAL -> {
+          Asker asker = new Asker(letter.from, in.oneOf(Request.Purpose.values()));
+          requests.headMap(in.varint()).values().forEach(askers -> askers.remove(asker));
+        }
+        case QUESTION -> questions.add(new Asked(letter.from, in.varint(), Question.read(in), now));
+        default -> throw new WireException("a slice's owner was sent what is for a key's owner");
+      }
+    }
+  }
+
+  private void want(String monitor, Request request, long now) {
+    Map<Asker, Wanted> askers = requests.computeIfAbsent(request.slice(), unused -> new LinkedHashMap<>());
+    Asker asker = new Asker(monitor, request.purpose());
+    Wanted earlier = askers.get(asker);
+    long partitions = request.partitions() | (earlier == null ? 0 : earlier.request.partitions());
+    long at = Math.max(now, Slices.lastMicro(request.slice()));
+    askers.put(asker, new Wanted(new Request(request.purpose(), request.slice(), partitions), at));
+  }
+
+  private void serve(Situation situation, Predicate<Request.Purpose> purposes) {
+    var due = requests.headMap(Slices.endedBy(situation.rosterTime()), true);
+    for (Map<Asker, Wanted> askers : due.values()) {
+      askers
+          .entrySet()
+          .removeIf(
+              entry ->
+                  purposes.test(entry.getKey().purpose)
+                      && (serve(entry.getKey().monitor, entry.getValue().request, situation)
+                          || situation.now() - entry.getValue().at > WANTED_MICROS));
+    }
+    due.values().removeIf(Map::isEmpty);
+  }
+
+  private boolean serve(String monitor, Request request, Situation situation) {
+    KeptSlice slice = sealed(request.slice(), situation);
+    if (slice == null) {
+      return false;
+    }
+    if (request.purpose() == Request.Purpose.FINDING_RECORDS) {
+      slice.sealed.extent().write(letters.begin(monitor, Messages.Part.EXTENT));
+      return true;
+    }
+    byte[] message = slice.cellsMessage(request);
+    if (message == null) {
+      // Late checking leaves a thread free, or with only one thread waits until that is idle.
+      link(slice, request.purpose() == Request.Purpose.CHECKING ? config.threads : Math.max(1, config.threads - 1), situation.now());
+      return false;
+    }
+    post.toKeyOwner(monitor, message);
+    return true;
+  }
+
+  private boolean answer(Asked asked, Situation situation) {
+    List<KeptSlice> slices = new ArrayList<>(asked.question.slices().length);
+    int left = 0;
+    for (long number : asked.question.slices()) {
+      KeptSlice slice = sealed(number, situation);
+      if (slice != null && Answerer.canAnswer(asked.question, slice)) {
+        slices.add(slice);
+      } else if (slice != null && Answerer.mayGoWithout(asked.question)) {
+        left++;
+      } else if (slice != null) {
+        link(slice, config.threads, situation.now());
+      }
+    }
+    if (slices.size() + left < asked.question.slices().length) {
+      return false;
+    }
+    Reply reply = new Reply();
+    reply.partial = left > 0;
+    slices.forEach(slice -> answerer.answer(asked.question, slice, reply));
+    letters.reply(asked.by, asked.ticket, reply);
+    return true;
+  }
+
+  /** A slice that lacked pieces is sealed again once more have come. */
+  private @Nullable KeptSlice sealed(long number, Situation situation) {
+    long now = situation.now();
+    KeptSlice slice = kept.get(number);
+    if (slice == null || (!slice.sealed.holes().isEmpty() && !slice.beingLinked && isOutdated(slice, situation))) {
+      var attempt = new Attempt(source.index().changes(number), situation.rosterTime(), now);
+      Attempt last = failedSeals.get(number);
+      if (last != null && last.changes == attempt.changes && last.rosterTime == attempt.rosterTime && now - last.at < Slices.MICROS / 2) {
+        return null;
+      }
+      Sealed sealed = sealer.seal(number, situation);
+      if (sealed == null) {
+        failedSeals.put(number, attempt);
+        return null;
+      }
+      slice = new KeptSlice(sealed);
+      slice.counted = kept.get(number) != null;
+      slice.sealedAt = now;
+      kept.put(slice);
+    }
+    slice.usedAt = now;
+    return slice;
+  }
+
+  private boolean isOutdated(KeptSlice slice, Situation situation) {
+    boolean holdsNone = slice.sealed.pieces().isEmpty() && slice.sealedAt != situation.now();
+    return holdsNone || source.index().changes(slice.number()) != slice.sealed.changes();
+  }
+
+  private void link(KeptSlice slice, int threads, long now) {
+    if (slice.beingLinked || linking >= threads || now < slice.notBefore) {
+      return;
+    }
+    slice.beingLinked = true;
+    linking++;
+    Linker linker = idleLinkers.isEmpty() ? new Linker(types) : idleLinkers.pop();
+    Records records = slice.table.size() == 0 ? new Records(types) : kept.takeRecords();
+    Plan rules = plan;
+    Runnable task =
+        () -> {
+          try {
+            Linked linked = linker.link(slice.sealed, slice.table, records, rules, source);
+            finished.add(new Finished(slice, linker, linked, null));
+          } catch (RuntimeException | Error failure) {
+            finished.add(new Finished(slice, linker, null, failure));
+          }
+          wake.run();
+        };
+    // A slice with few records takes less time to link than to hand to another thread.
+    Executor executor = slice.table.size() < 2_000 ? Runnable::run : config.executor;
+    executor.execute(task);
+  }
+
+  private void finish(Finished done, long now) {
+    if (done.failure != null) {
+      throw new IllegalStateException("linking slice " + done.slice.number() + " failed", done.failure);
+    }
+    KeptSlice slice = done.slice;
+    linking--;
+    idleLinkers.push(done.linker);
+    slice.beingLinked = false;
+    if (done.linked == null) {
+      slice.notBefore = now + Slices.MICROS;
+      if (source.index().changes(slice.number()) != slice.sealed.changes()) {
+        kept.remove(slice);
+      }
+      return;
+    }
+    slice.take(done.linked, now);
+    kept.noteDecoded(done.linked.records().heapBytes());
+    messages += slice.counted ? 0 : done.linked.messages();
+    slice.counted = true;
+  }
+}

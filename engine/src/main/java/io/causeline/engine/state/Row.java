@@ -1,0 +1,203 @@
+/**
+ * One key's words while it is judged: its {@link Cell}s, and after them its {@link Notes}. A cell is
+ * named by the offset of its first word, and a use by its number in the row.
+ */
+public final class Row {
+  public static final int NO_CELL = -1;
+
+  /** A row with more cells than this finds them by a map, and not by looking at each. */
+  private static final int FEW_CELLS = 24;
+
+  public long key;
+  public long[] words = new long[256];
+  public int length;
+  public final Notes notes = new Notes();
+
+  public int cellCount;
+  public int useCount;
+  int block;
+
+  private int[] cells = new int[32];
+  private int[] useWords = new int[64];
+  private int[] useCells = new int[64];
+  private long[] packed = new long[256];
+  private final Long2IntOpenHashMap cellById = new Long2IntOpenHashMap(0);
+  private boolean mapped;
+  private final ByteReader in = new ByteReader(new byte[0]);
+  private byte[] valueBytes = new byte[64];
+
+  void reset(long ofKey, int inBlock, int wordCount) {
+    key = ofKey;
+    block = inBlock;
+    length = wordCount;
+    words = words.length < length ? new long[2 * length] : words;
+  }
+
+  /** Adds a cell that has just come, and returns it. */
+  public int append(long[] from, int cell) {
+    int count = Cell.length(from[cell]);
+    if (length + count > words.length) {
+      words = Arrays.copyOf(words, 2 * (length + count));
+    }
+    System.arraycopy(from, cell, words, length, count);
+    length += count;
+    return length - count;
+  }
+
+  /** Finds the cells, their uses and the notes. Call it before any of those are read. */
+  public void parse() {
+    cellCount = 0;
+    useCount = 0;
+    mapped = false;
+    notes.clear();
+    for (int at = 0; at < length; ) {
+      long head = words[at];
+      if (Notes.isNote(head)) {
+        at = notes.read(words, at);
+        continue;
+      }
+      int uses = Cell.uses(head);
+      if (cellCount == cells.length) {
+        cells = Arrays.copyOf(cells, 2 * cellCount);
+      }
+      if (useCount + uses > useWords.length) {
+        useWords = Arrays.copyOf(useWords, 2 * (useCount + uses));
+        useCells = Arrays.copyOf(useCells, useWords.length);
+      }
+      cells[cellCount++] = at;
+      for (int use = 0; use < uses; use++) {
+        useWords[useCount] = at + Cell.USES + use;
+        useCells[useCount++] = at;
+      }
+      at += Cell.length(head);
+    }
+  }
+
+  /** Leaves out the uses that were dropped, the cells that have none left, and their notes. */
+  public void compact() {
+    int room = length + notes.words();
+    packed = packed.length < room ? new long[2 * room] : packed;
+    int end = 0;
+    for (int number = 0; number < cellCount; number++) {
+      int cell = cells[number];
+      long head = words[cell];
+      int kept = 0;
+      for (int at = cell + Cell.USES; at < cell + Cell.firstReceiveAt(head); at++) {
+        packed[end + Cell.USES + kept] = words[at];
+        kept += Use.slot(words[at]) == 0 ? 0 : 1;
+      }
+      if (kept > 0) {
+        packed[end] = Cell.withUses(head, kept);
+        for (int word = 1; word < Cell.USES; word++) {
+          packed[end + word] = words[cell + word];
+        }
+        end += Cell.USES + kept;
+        for (int at = cell + Cell.firstReceiveAt(head); at < cell + Cell.length(head); at++) {
+          packed[end++] = words[at];
+        }
+        notes.keepExcerptOf(words[cell + Cell.ID]);
+      }
+    }
+    length = notes.write(packed, end);
+    long[] old = words;
+    words = packed;
+    packed = old;
+  }
+
+  public int cellAt(int number) {
+    return cells[number];
+  }
+
+  public int cellOf(int use) {
+    return useCells[use];
+  }
+
+  public long use(int use) {
+    return words[useWords[use]];
+  }
+
+  public void setUse(int use, long word) {
+    words[useWords[use]] = word;
+  }
+
+  /** 0 once the use is dropped. */
+  public int slot(int use) {
+    return Use.slot(words[useWords[use]]);
+  }
+
+  public boolean useIs(int use, long flag) {
+    return (words[useWords[use]] & flag) != 0;
+  }
+
+  public void setUseFlag(int use, long flag, boolean on) {
+    setUse(use, on ? use(use) | flag : use(use) & ~flag);
+  }
+
+  public void drop(int use) {
+    setUse(use, 0);
+  }
+
+  public long id(int cell) {
+    return words[cell + Cell.ID];
+  }
+
+  public long clock(int cell) {
+    return words[cell + Cell.CLOCK];
+  }
+
+  public long actor(int cell) {
+    return words[cell + Cell.ACTOR];
+  }
+
+  public boolean is(int cell, long flag) {
+    return (words[cell] & flag) != 0;
+  }
+
+  public void set(int cell, long flag, boolean on) {
+    words[cell] = on ? words[cell] | flag : words[cell] & ~flag;
+  }
+
+  /** The cell of a record, or {@link #NO_CELL}. */
+  public int find(long id) {
+    if (cellCount > FEW_CELLS) {
+      if (!mapped) {
+        mapped = true;
+        cellById.clear();
+        cellById.trim(cellCount);
+        cellById.defaultReturnValue(NO_CELL);
+        for (int number = 0; number < cellCount; number++) {
+          cellById.put(id(cells[number]), cells[number]);
+        }
+      }
+      return cellById.get(id);
+    }
+    for (int number = 0; number < cellCount; number++) {
+      if (id(cells[number]) == id) {
+        return cells[number];
+      }
+    }
+    return NO_CELL;
+  }
+
+  /** The actor's id and the fields, of a cell that came with them. */
+  public @Nullable Object[] values(int cell, RecordType type) {
+    int count = Cell.valueWords(words[cell]);
+    valueBytes = valueBytes.length < count * Long.BYTES ? new byte[2 * count * Long.BYTES] : valueBytes;
+    Cell.unpack(words, cell + Cell.valuesAt(words[cell]), count, valueBytes);
+    in.reset(valueBytes, 0);
+    @Nullable Object[] values = new Object[1 + type.fields().size()];
+    for (int at = 0; at < values.length; at++) {
+      values[at] = count == 0 ? Values.UNREADABLE : Values.read(in);
+    }
+    return values;
+  }
+
+  /** Rewrites the numbers of types and slots in a row that another engine has written. */
+  public void translate(Legend legend, BiConsumer<String, Long> droppedTrigger) {
+    for (int at = 0; at < length; at += Notes.isNote(words[at]) ? Notes.length(words[at]) : Cell.length(words[at])) {
+      if (!Notes.isNote(words[at])) {
+        legend.translate(words, at, droppedTrigger);
+      }
+    }
+  }
+}

@@ -1,0 +1,220 @@
+/**
+ * One partition's rows, and when to look at each next. A block begins with one word:
+ *
+ * <pre>
+ * slice at which it is due (32 bits) | length (22) | size (6) | is saved | has changed | has a trigger
+ * </pre>
+ */
+public final class Rows {
+  public static final long NEVER = Long.MAX_VALUE;
+  public static final int WORDS_MAX = Arena.WORDS_MAX - 1;
+
+  private static final long HAS_TRIGGER = 1;
+  private static final long CHANGED = 2;
+  private static final long SAVED = 4;
+  private static final int SIZE_SHIFT = 3;
+  private static final int LENGTH_SHIFT = 9;
+  private static final int DUE_SHIFT = 32;
+  private static final long FLAGS = CHANGED | SAVED;
+
+  /** A timer further off than this goes off early, with others, so that there are few lists. */
+  private static final int NEAR_SLICES = 128;
+
+  private static final int FAR_SLICES_TOGETHER = 16;
+  private static final long SLICES_AHEAD_MAX = 1 << 30;
+
+  private final Arena arena;
+  private final Long2IntOpenHashMap blocks = new Long2IntOpenHashMap();
+  private final Wheel due = new Wheel();
+  private final LongArrayList changed = new LongArrayList();
+  private final LongArrayList removed = new LongArrayList();
+  private boolean tracksChanges;
+  private long slice;
+
+  /** It keeps the compiler from dropping the reads that warm the cache. */
+  long warmth;
+
+  public Rows(Arena arena) {
+    this.arena = arena;
+  }
+
+  public Arena arena() {
+    return arena;
+  }
+
+  public int size() {
+    return blocks.size();
+  }
+
+  public long[] keys() {
+    return blocks.keySet().toLongArray();
+  }
+
+  public long[] keysWithTrigger() {
+    return blocks.long2IntEntrySet().stream()
+        .filter(entry -> (arena.get(entry.getIntValue()) & HAS_TRIGGER) != 0)
+        .mapToLong(Long2IntMap.Entry::getLongKey)
+        .toArray();
+  }
+
+  /** Reads the rows of some keys in short loops, so that their cache misses overlap. */
+  public void warm(long[] keys, int from, int to, int[] scratch) {
+    for (int at = from; at < to; at++) {
+      scratch[at - from] = blocks.get(keys[at]);
+    }
+    long sum = 0;
+    for (int at = 0; at < to - from; at++) {
+      sum += scratch[at] == Arena.NONE ? 0 : arena.get(scratch[at]);
+    }
+    for (int at = 0; at < to - from; at++) {
+      for (int word = scratch[at] == Arena.NONE ? 0 : Math.min(64, length(arena.get(scratch[at]))); word > 0; word -= 8) {
+        sum += arena.get(scratch[at] + word);
+      }
+    }
+    warmth += sum;
+  }
+
+  /** Copies a key's row out. It is empty if the key has none. */
+  public void load(long key, Row into) {
+    int block = blocks.get(key);
+    int length = block == Arena.NONE ? 0 : length(arena.get(block));
+    into.reset(key, block, length);
+    if (length > 0) {
+      arena.read(block + 1, into.words, length);
+    }
+  }
+
+  /**
+   * Writes back the row that was loaded last. Returns false, and has then dropped the key, if there
+   * is no room for it.
+   *
+   * @param dueAt the time by which to look at it again
+   */
+  public boolean store(Row row, boolean hasTrigger, long dueAt) {
+    int block = row.block;
+    long header = block == Arena.NONE ? 0 : arena.get(block);
+    int oldSize = (int) (header >>> SIZE_SHIFT) & 63;
+    int size = Arena.sizeFor(1 + Math.min(row.length, WORDS_MAX));
+    boolean fits = row.length > 0 && row.length <= WORDS_MAX;
+    if (block != Arena.NONE && fits && size <= oldSize && size >= oldSize - 2) {
+      size = oldSize;
+    } else {
+      if (block != Arena.NONE) {
+        arena.free(block, oldSize);
+      }
+      block = fits ? arena.allocate(size) : Arena.NONE;
+      if (block == Arena.NONE) {
+        remove(row, header);
+        return row.length == 0;
+      }
+      blocks.put(row.key, block);
+    }
+    if (tracksChanges && (header & CHANGED) == 0) {
+      changed.add(row.key);
+      tracksChanges = changed.size() < 4L * blocks.size() + 100_000;
+    }
+    arena.write(block + 1, row.words, row.length);
+    arena.put(
+        block,
+        schedule(row.key, header, dueAt) << DUE_SHIFT
+            | (long) row.length << LENGTH_SHIFT
+            | (long) size << SIZE_SHIFT
+            | header & SAVED
+            | CHANGED
+            | (hasTrigger ? HAS_TRIGGER : 0));
+    return true;
+  }
+
+  private void remove(Row row, long header) {
+    if (row.block != Arena.NONE) {
+      blocks.remove(row.key);
+      if (tracksChanges && (header & SAVED) != 0) {
+        removed.add(row.key);
+      }
+    }
+  }
+
+  /** A timer that is still to come, and early enough, serves as well as a new one. */
+  private long schedule(long key, long header, long dueAt) {
+    int oldAhead = header >>> DUE_SHIFT == 0 ? 0 : (int) (header >>> DUE_SHIFT) - (int) slice;
+    long ahead = dueAt == NEVER ? Long.MAX_VALUE : Math.min(SLICES_AHEAD_MAX, Math.max(1, Slices.of(dueAt) - slice));
+    if (oldAhead > 0 && oldAhead <= ahead) {
+      return header >>> DUE_SHIFT;
+    } else if (dueAt == NEVER) {
+      return 0;
+    }
+    long at = slice + ahead - (ahead > NEAR_SLICES ? (slice + ahead) % FAR_SLICES_TOGETHER : 0);
+    // A word of 0 means that there is no timer.
+    at += (int) at == 0 ? 1 : 0;
+    due.add(at, key);
+    return at & 0xFFFF_FFFFL;
+  }
+
+  /** Moves on to a slice. Timers that are set from now on go off after it. */
+  public void moveTo(long lastSlice) {
+    slice = lastSlice;
+  }
+
+  /** The next keys whose timers have gone off, or null. Some may not be {@link #isDue due}. */
+  public @Nullable LongArrayList pollDue() {
+    return due.poll(slice);
+  }
+
+  public boolean isDue(long key) {
+    int block = blocks.get(key);
+    long dueAt = block == Arena.NONE ? 0 : arena.get(block) >>> DUE_SHIFT;
+    return dueAt != 0 && (int) dueAt - (int) slice <= 0;
+  }
+
+  /** Whether {@link #write} can give the changes alone. */
+  public boolean tracksChanges() {
+    return tracksChanges;
+  }
+
+  /**
+   * Writes all rows, or those that have changed since they were last saved.
+   *
+   * @param saves false for a copy that is no checkpoint
+   */
+  public void write(ByteWriter out, boolean whole, boolean saves, Row scratch) {
+    out.varint(whole ? 0 : removed.size()).words(removed.elements(), 0, whole ? 0 : removed.size());
+    for (long key : whole ? keys() : changed.toLongArray()) {
+      int block = blocks.get(key);
+      long header = block == Arena.NONE ? 0 : arena.get(block);
+      if (whole || (header & CHANGED) != 0) {
+        scratch.reset(key, block, length(header));
+        arena.read(block + 1, scratch.words, scratch.length);
+        out.varint(scratch.length).int64(key).words(scratch.words, 0, scratch.length);
+        arena.put(block, saves ? header & ~FLAGS | SAVED : header);
+      }
+    }
+    out.varint(0);
+    if (saves) {
+      changed.clear();
+      removed.clear();
+      tracksChanges = true;
+    }
+  }
+
+  /** Applies what {@link #write} wrote. Returns false if there was no room for all of it. */
+  public boolean read(ByteReader in, Row scratch, Consumer<Row> translate) {
+    for (long key : Messages.words(in)) {
+      load(key, scratch);
+      scratch.length = 0;
+      store(scratch, false, NEVER);
+    }
+    boolean fits = true;
+    for (int length = in.count(); length > 0; length = in.count()) {
+      long key = in.int64();
+      scratch.reset(key, blocks.get(key), Math.min(length, in.remaining()));
+      in.words(scratch.words, 0, length);
+      translate.accept(scratch);
+      fits &= store(scratch, true, NEVER);
+    }
+    return fits;
+  }
+
+  private static int length(long header) {
+    return (int) header >>> LENGTH_SHIFT;
+  }
+}

@@ -1,0 +1,22 @@
+/** The keys to wake when an actor takes its next step, by the print of its address. */
+public final class Watches {
+  private final Int2ObjectMap<LongArrayList> keysByPrint = new Int2ObjectOpenHashMap<>();
+
+  public void add(long address, long key) {
+    keysByPrint.computeIfAbsent(Outline.print(address), unused -> new LongArrayList(1)).add(key);
+  }
+
+  /** Moves the keys of the actors that have stepped to a list. It goes through the smaller side. */
+  public void wake(Supplier<IntSet> stepped, LongCollection woken) {
+    if (keysByPrint.isEmpty()) {
+      return;
+    }
+    IntSet prints = stepped.get();
+    for (int print : (prints.size() < keysByPrint.size() ? prints : keysByPrint.keySet()).toIntArray()) {
+      LongArrayList keys = prints.contains(print) ? keysByPrint.remove(print) : null;
+      if (keys != null) {
+        woken.addAll(keys);
+      }
+    }
+  }
+}
