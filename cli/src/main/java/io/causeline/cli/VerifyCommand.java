@@ -2,6 +2,7 @@ package io.causeline.cli;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
+import io.causeline.api.Status;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
@@ -12,18 +13,24 @@ import io.causeline.truth.Truth;
 import io.causeline.verifier.CannotVerify;
 import io.causeline.verifier.Claims;
 import io.causeline.verifier.Compactor;
+import io.causeline.verifier.KeyedHash;
 import io.causeline.verifier.Outcome;
 import io.causeline.verifier.Sighting;
 import io.causeline.verifier.Verifier;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,6 +56,12 @@ final class VerifyCommand implements Callable<Integer> {
       description = "How far the log and the agents may disagree on a time. Default: 100.")
   long toleranceMillis = Verifier.DEFAULT_TOLERANCE.toMillis();
 
+  @Option(
+      names = "--hash-key",
+      paramLabel = "FILE",
+      description = "The agents' key, if the rules hash anything.")
+  @Nullable Path hashKey;
+
   @Option(names = "--json", description = "Print the result as one JSON object.")
   boolean json;
 
@@ -66,7 +79,8 @@ final class VerifyCommand implements Callable<Integer> {
     Outcome outcome;
     try {
       var verifier = new Verifier(logs, Duration.ofMillis(toleranceMillis), System.err::println);
-      outcome = verifier.check(rules, claims(client, verifier.endMicros()));
+      KeyedHash key = hashKey == null ? null : new KeyedHash(Files.readAllBytes(hashKey));
+      outcome = verifier.check(rules, claims(client, verifier.endMicros()), key);
     } catch (CannotVerify e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }
@@ -86,12 +100,25 @@ final class VerifyCommand implements Callable<Integer> {
     if (!Watcher.awaitChecked(client, end, Duration.ofSeconds(waitSeconds))) {
       System.err.println("Checking has not reached the log's end after " + waitSeconds + " s.");
     }
+    Status status = client.status();
     // Gaps first: a gap can narrow in favour of a report, but a report never gives way to a gap.
     List<Gap> gaps = client.gaps().stream().map(compactor::compact).toList();
     Map<String, Instant> installedAt = new HashMap<>();
-    client.status().rules().forEach(rule -> installedAt.put(rule.name(), rule.since()));
+    status.rules().forEach(rule -> installedAt.put(rule.name(), rule.since()));
     List<Report> reports = client.reports().stream().map(compactor::compact).toList();
-    return new Claims(reports, gaps, sightings, false, installedAt);
+    return new Claims(reports, gaps, sightings, false, installedAt, checkedThrough(status));
+  }
+
+  /** A node that has ended was checked only up to its end. An earlier run may have had its name. */
+  private static Map<String, Instant> checkedThrough(Status status) {
+    Instant all = Objects.requireNonNullElse(status.checkedThrough(), Instant.EPOCH);
+    Map<String, Instant> byNode = new HashMap<>();
+    for (Status.Node node : status.nodes()) {
+      Instant through =
+          node.state().equals("live") || all.isBefore(node.since()) ? all : node.since();
+      byNode.merge(node.name(), through, BinaryOperator.maxBy(Comparator.naturalOrder()));
+    }
+    return byNode;
   }
 
   private static String describe(Outcome outcome) {
@@ -104,7 +131,7 @@ final class VerifyCommand implements Callable<Integer> {
             %,d messages, %,d triggers, %,d violations
             %,d reported, %,d under a gap, %,d missed
             %,d false, %,d false links, %,d short chains, %,d late, %,d changed or lost
-            %,d gaps leave %.4f%% of triggers unchecked; %,d reports are too close to call
+            %,d gaps; %.4f%% of triggers are unchecked; %,d reports are too close to call
             Delay until %s: p99 %,d ms, at most %,d ms
             %s\
             """,
@@ -125,6 +152,8 @@ final class VerifyCommand implements Callable<Integer> {
             outcome.watched() ? "a client saw it" : "acknowledged (no watcher ran)",
             outcome.delayP99Ms(),
             outcome.delayMaxMs(),
-            outcome.passed() ? "PASSED" : "FAILED");
+            outcome.passed()
+                ? "PASSED"
+                : outcome.nothingChecked() ? "FAILED: nothing was checked" : "FAILED");
   }
 }

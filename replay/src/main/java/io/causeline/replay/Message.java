@@ -16,4 +16,8 @@ record Message(Type type, List<? extends @Nullable Object> values) {
   static Message builtIn(String name) {
     return new Message(new Type(List.of("(" + name + ")"), List.of()), List.of());
   }
+
+  boolean isBuiltIn() {
+    return type.classNames().get(0).startsWith("(");
+  }
 }

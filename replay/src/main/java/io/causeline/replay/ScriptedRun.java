@@ -50,6 +50,7 @@ final class ScriptedRun {
     private long last = Stamp.NONE;
     private long head = Stamp.NONE;
     private int sendsSinceLast;
+    private boolean sendsRoots;
 
     private Lane(Owner owner, boolean strand) {
       this.owner = owner;
@@ -115,6 +116,10 @@ final class ScriptedRun {
   }
 
   Cause send(Lane lane, Message message) {
+    // A thread sets up a continuation with no record of its own, once it has a record to name.
+    if (lane.sendsRoots && (lane.last == Stamp.NONE || !message.isBuiltIn())) {
+      return new Cause(write(RecordKind.ROOT, lane, lane.head(), message), 0);
+    }
     if (!reader.shape(message.type(), EventKind.SEND, lane.owner.role).types().isEmpty()) {
       return new Cause(write(RecordKind.SEND, lane, lane.head(), message), 0);
     }
@@ -135,8 +140,20 @@ final class ScriptedRun {
     return lane;
   }
 
-  void join(Lane strand, Cause send, Message message) {
-    begin(RecordKind.JOIN, strand, send, message);
+  /** A thread's strand begins. It has no record until it sends or waits. */
+  Lane thread(int node) {
+    Lane lane = threadLane(node);
+    lane.sendsRoots = true;
+    return lane;
+  }
+
+  void join(Lane lane, Cause send, Message message) {
+    begin(RecordKind.JOIN, lane, send, message);
+  }
+
+  /** The lane reads a result that comes before what follows, but does not cause it. */
+  void waited(Lane lane, Cause send, Message message) {
+    write(RecordKind.WAIT, lane, send, message);
   }
 
   /** The actor runs outside a step, resuming an earlier record of its own, or none. */

@@ -95,6 +95,8 @@ public final class TruthPlayer {
       }
       case RECEIVE -> run.receive(lane(event), cause(event, Cause.UNKNOWN), message);
       case JOIN -> run.join(lane(event), cause(event, Cause.UNKNOWN), message);
+      case WAIT -> run.waited(lane(event), cause(event, Cause.UNKNOWN), message);
+      case THREAD -> node.lanes.add(run.thread(node.id));
       case ASIDE -> run.aside(lane(event), cause(event, Cause.NONE));
       case FAIL -> run.fail(lane(event));
       case STOP -> run.stop(lane(event));

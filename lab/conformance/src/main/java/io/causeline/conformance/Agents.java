@@ -39,6 +39,7 @@ final class Agents {
   private final Set<Twist> twists;
   private final Dice dice;
   private final long tickMicros;
+  private final Disguise disguise;
 
   /** By node, from 1: until when it reads events under an older plan, which names none of them. */
   private final long[] oldPlanUntil;
@@ -49,7 +50,7 @@ final class Agents {
   /** A batch, and when it reaches the engine. */
   record Arrival(long at, int node, byte[] batch) {}
 
-  Agents(Recording recording, Set<Twist> twists, Dice dice, long tickMicros) {
+  Agents(Recording recording, Set<Twist> twists, Dice dice, long tickMicros, long seed) {
     this.recording = recording;
     this.twists = twists;
     this.dice = dice;
@@ -57,6 +58,8 @@ final class Agents {
     clockError = twists.contains(Twist.SKEWED_CLOCKS) ? (int) tickMicros * dice.pick(1, 3) : 0;
     List<Entry> all = recording.nodes.stream().flatMap(List::stream).toList();
     end = all.stream().mapToLong(entry -> entry.clock).max().orElseThrow() + clockError + 1;
+    disguise =
+        new Disguise(twists, new Dice(seed, "hashing"), recording.nodes.size(), end, tickMicros);
     boolean late = twists.contains(Twist.LATE_RULES);
     rulesInstalledAt = late ? dice.between(RandomRun.START_MICROS, end) : JOINED_AT - 1;
     oldPlanUntil = new long[recording.nodes.size() + 1];
@@ -173,18 +176,19 @@ final class Agents {
       long stride = idle ? 1_000_000 : Math.min(1_000_000, tickMicros * 40);
       watermark = Math.min(end, watermark + dice.between(stride / 20, stride));
       for (; earliestFrom[next] <= watermark; next++) {
-        write(writer, entries.get(next), entries.get(next).clock <= oldPlanUntil[node]);
+        write(writer, node, entries.get(next));
       }
       byte[] batch = writer.finish(watermark, clockError, version, watermark == end);
       batches.add(new Arrival(watermark + clockError, node, batch));
-      if (dice.percent(25)) {
+      if (dice.percent(25) && !twists.contains(Twist.EXPIRED_IDS)) {
         writer.startEpoch();
       }
     }
     return batches;
   }
 
-  private void write(BatchWriter writer, Entry entry, boolean oldPlan) {
+  private void write(BatchWriter writer, int node, Entry entry) {
+    boolean oldPlan = entry.clock <= oldPlanUntil[node];
     if (entry.sentAs == Stamp.UNKNOWN) {
       Notice.Scope scope = plain(entry) ? Notice.Scope.STEPS : Notice.Scope.ALL;
       writer.notice(new Notice.Loss(entry.clock, entry.clock, scope, "ring full"));
@@ -195,8 +199,11 @@ final class Agents {
         entry.kind,
         entry.clock,
         who.actor(),
-        oldPlan ? oldRoles.computeIfAbsent(who.role(), Agents::underOldPlan) : who.role(),
-        who.id(),
+        disguise.role(
+            node,
+            entry,
+            oldPlan ? oldRoles.computeIfAbsent(who.role(), Agents::underOldPlan) : who.role()),
+        disguise.id(node, entry),
         entry.step,
         entry.onStrand,
         sentAs(entry.previous));
@@ -207,7 +214,9 @@ final class Agents {
               entry.shape.name(), name -> new Shape(name, List.of(), List.of(), PLAN_VERSION - 1)));
     } else {
       writer.message(entry.shape);
-      entry.values.forEach(writer::value);
+      for (int field = 0; field < entry.values.size(); field++) {
+        writer.value(disguise.value(node, entry, field));
+      }
     }
   }
 

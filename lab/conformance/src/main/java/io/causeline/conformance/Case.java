@@ -1,6 +1,9 @@
 package io.causeline.conformance;
 
 import io.causeline.report.Gap;
+import io.causeline.report.Json;
+import io.causeline.report.Report;
+import io.causeline.rules.Rule;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
 import io.causeline.truth.EventIds;
@@ -8,12 +11,18 @@ import io.causeline.truth.Truth;
 import io.causeline.truth.TruthEvent;
 import io.causeline.verifier.Claims;
 import io.causeline.verifier.Outcome;
+import io.causeline.verifier.Sighting;
 import io.causeline.verifier.Verifier;
+import io.causeline.wire.Values;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +38,14 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
   }
 
   static Case of(long seed) {
+    return of(seed, Twist.drawOfApplication(seed));
+  }
+
+  /** The seed's faults, on an application with these twists. */
+  static Case of(long seed, Set<Twist> ofApplication) {
     var dice = new Dice(seed, "case");
-    Set<Twist> twists = Twist.draw(seed, dice);
+    Set<Twist> twists = Twist.drawOfFaults(seed, dice);
+    twists.addAll(ofApplication);
     // A slow run goes on well after its silent node has come back.
     int slowest = twists.contains(Twist.SILENT_NODE) ? 100_000 : 1_000;
     long tickMicros = dice.pick(1_000, slowest, 10_000, 40_000);
@@ -45,31 +60,73 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
   Result run() {
     RuleSet ruleSet;
     try {
-      ruleSet = RandomRules.compile(rules);
+      ruleSet = RandomRules.compile(rules, twists);
     } catch (RuleException e) {
       throw new IllegalStateException("Seed " + seed + " has bad rules", e);
     }
     Truth truth = truth();
     var dice = new Dice(seed, "faults");
     var recording = new Recording(truth, ruleSet.capturePlan(Agents.PLAN_VERSION));
-    var agents = new Agents(recording, twists, dice, tickMicros);
+    var agents = new Agents(recording, twists, dice, tickMicros, seed);
     var monitors = new Monitors(ruleSet, agents, truth.nodes().size(), twists, dice, tickMicros);
     Claims claims;
     try {
-      claims = monitors.run();
+      claims = twists.contains(Twist.ODD_VALUES) ? readBack(monitors.run()) : monitors.run();
     } catch (RuntimeException | AssertionError crash) {
       List<StackTraceElement> top = Stream.of(crash.getStackTrace()).limit(4).toList();
       return Result.broken("crash: " + crash + " at " + top);
     }
     Duration tolerance = Duration.of(2L * agents.clockError, ChronoUnit.MICROS);
-    Outcome outcome = new Verifier(truth, tolerance).check(ruleSet, claims);
+    Outcome outcome = new Verifier(truth, tolerance).check(ruleSet, claims, Disguise.key());
     List<String> faults = new ArrayList<>(outcome.details());
     faults.addAll(monitors.ledger.faults);
-    if (twists.isEmpty() && !claims.gaps().isEmpty()) {
-      Gap gap = claims.gaps().get(0);
-      faults.add("needless gap: " + gap.withSuspects(List.of()));
-    }
+    claims.gaps().stream()
+        .filter(gap -> isNeedless(gap, ruleSet))
+        .limit(1)
+        .forEach(gap -> faults.add("needless gap: " + gap.withSuspects(List.of())));
     return new Result(outcome, faults, claims);
+  }
+
+  private boolean isNeedless(Gap gap, RuleSet ruleSet) {
+    Set<Twist> harmful = EnumSet.complementOf(EnumSet.copyOf(Twist.HARMLESS));
+    harmful.retainAll(twists);
+    if (harmful.equals(Set.of(Twist.ONE_KEY_UNREADABLE))) {
+      List<Map<String, Object>> keys = gap.keys();
+      Object spoilt = Values.normalize(Disguise.spoiltKey(twists));
+      return (keys == null
+              || !keys.stream()
+                  .allMatch(key -> Objects.equals(Values.normalize(key.get("x")), spoilt)))
+          && ruleSet.rules().stream()
+              .anyMatch(rule -> gap.rules().contains(rule.name()) && isKeyedThroughout(rule));
+    }
+    // A pattern that expects a plain id cannot tell whether a hashed one equals it.
+    boolean meetsHashedId =
+        rules.stream().anyMatch(rule -> rule.contains("any(") || rule.contains("Named"));
+    return harmful.isEmpty()
+        || (Set.of(Twist.HASHED_IDS, Twist.HASHED_KEYS).containsAll(harmful) && !meetsHashedId);
+  }
+
+  private static boolean isKeyedThroughout(Rule rule) {
+    int key = rule.variables().indexOf("x");
+    return rule.patterns().stream().allMatch(pattern -> pattern.bound().contains(key));
+  }
+
+  /** The claims as a client would read them. */
+  private static Claims readBack(Claims claims) {
+    return new Claims(
+        readBack(claims.reports(), Report[].class),
+        readBack(claims.gaps(), Gap[].class),
+        readBack(claims.sightings(), Sighting[].class),
+        claims.recordsLost(),
+        claims.installedAt());
+  }
+
+  private static <T> List<T> readBack(List<T> items, Class<T[]> type) {
+    try {
+      return List.of(Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(items), type));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** The smallest case found, with fewer twists, rules, clauses or events, that fails likewise. */
@@ -109,7 +166,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     for (int fewer = 8; fewer < events; fewer += 1 + fewer / 16) {
       cases.add(new Case(seed, twists, tickMicros, fewer, rules));
     }
-    return cases.stream();
+    return cases.stream().filter(simpler -> RandomRules.compiles(simpler.rules, simpler.twists));
   }
 
   String summary() {

@@ -68,7 +68,7 @@ final class Monitors {
       config.searchBudget = dice.pick(2, 8, 30);
       config.chainEventsPerSecond = 20 * config.searchBudget;
     }
-    if (twists.contains(Twist.SHORT_STEP_LOG)) {
+    if (twists.contains(Twist.SHORT_STEP_LOG) || twists.contains(Twist.EXPIRED_IDS)) {
       config.stepLogMicros = tickMicros * dice.pick(10, 50);
     }
     for (var rule : ruleSet.rules()) {

@@ -1,5 +1,6 @@
 package io.causeline.conformance;
 
+import io.causeline.rules.Rule;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
@@ -35,20 +36,34 @@ final class RandomRules {
     List<String> rules = new ArrayList<>();
     for (int wanted = dice.pick(1, 2, 3); rules.size() < wanted; ) {
       String rule = new RandomRules(dice, twists, tickMicros).rule("r" + rules.size());
-      try {
-        compile(List.of(rule));
+      // The compiler refuses some, such as one with a variable that an alternative leaves unbound.
+      if (compiles(List.of(rule), twists)) {
         rules.add(rule);
-      } catch (RuleException expected) {
-        // Such as a variable that one alternative leaves unbound.
       }
     }
     return rules;
   }
 
-  static RuleSet compile(List<String> rules) throws RuleException {
+  /** Where a hash is added in mid-run, it must also leave the rules as they were. */
+  static boolean compiles(List<String> rules, Set<Twist> twists) {
+    try {
+      List<String> meanings = fingerprints(compile(rules, twists));
+      return !twists.contains(Twist.HASH_ADDED)
+          || meanings.equals(fingerprints(compile(rules, Set.of())));
+    } catch (RuleException refused) {
+      return false;
+    }
+  }
+
+  private static List<String> fingerprints(RuleSet rules) {
+    return rules.rules().stream().map(Rule::fingerprint).toList();
+  }
+
+  static RuleSet compile(List<String> rules, Set<Twist> twists) throws RuleException {
     String text = String.join("", rules);
     return RuleCompiler.compile(
-        "random", "show n\n" + (text.contains("Named") ? NAMED : "") + text);
+        "random",
+        "show n\n" + Disguise.declarations(twists) + (text.contains("Named") ? NAMED : "") + text);
   }
 
   private String rule(String name) {
@@ -106,7 +121,7 @@ final class RandomRules {
     if (dice.percent(20)) {
       text.append(" unless ").append(selector(clauseVariables("u"), "", known)).append(" between");
     }
-    if (dice.percent(25)) {
+    if (dice.percent(twists.contains(Twist.EXPIRED_IDS) ? 70 : 25)) {
       text.append(" through ").append(dice.pick("E", "E(x)", "Hub", "W, E(x)", "Named, Hub(0)"));
     }
     if (steps) {

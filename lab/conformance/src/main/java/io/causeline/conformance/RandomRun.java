@@ -1,10 +1,8 @@
 package io.causeline.conformance;
 
-import io.causeline.truth.ActorKind;
 import io.causeline.truth.EventIds;
-import io.causeline.truth.Field;
-import io.causeline.truth.MessageType;
 import io.causeline.truth.Schema;
+import io.causeline.truth.Surroundings;
 import io.causeline.truth.Truth;
 import io.causeline.truth.TruthLog;
 import java.io.IOException;
@@ -19,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A small actor system that does random things and logs them: entities that move, a hot actor,
- * workers that are spawned and stop, timers, futures, persistence callbacks and dead letters.
+ * workers that are spawned and stop, threads, timers, futures, persistence callbacks and dead
+ * letters.
  *
  * <p>Every message has a key {@code k}, a small value {@code v} and a serial number {@code n}. A
  * key's messages lie between its {@code Open} and its {@code Close}.
@@ -33,15 +32,7 @@ final class RandomRun {
   static final long FREEZE_MICROS = 6_000_000;
   private static final int EVENTS_BEFORE_FREEZE = 36;
 
-  private static final Schema SCHEMA = new Schema();
-  private static final List<MessageType> TYPES =
-      List.of(type("A"), type("B"), type("C", "app.Base"), type("D", "app.Base"), type("Noise"));
-  private static final MessageType OPEN = type("Open");
-  private static final MessageType CLOSE = type("Close");
-  private static final ActorKind ENTITY = SCHEMA.entity("E", Field.number("id"));
-  private static final ActorKind HUB = SCHEMA.actor("Hub", Field.number("id"));
-  private static final ActorKind WORKER = SCHEMA.actor("W", Field.number("id"));
-
+  private final Vocabulary words;
   private final Dice dice;
   private final Set<Twist> twists;
   private final long tickMicros;
@@ -57,6 +48,12 @@ final class RandomRun {
 
   /** Continuations that wait for an ask's reply. */
   private final List<Asker> askers = new ArrayList<>();
+
+  /** The strand that each node's one thread is on. */
+  private final Map<TruthLog, Integer> threads = new HashMap<>();
+
+  /** Completions that anyone may read, any number of times. */
+  private final List<Long> results = new ArrayList<>();
 
   private final Life hub;
   private long now = START_MICROS;
@@ -80,16 +77,17 @@ final class RandomRun {
   private record Asker(TruthLog log, int owner, long setUp) {}
 
   private RandomRun(Dice dice, Set<Twist> twists, long tickMicros) {
+    words = Vocabulary.of(twists);
     this.dice = dice;
     this.twists = twists;
     this.tickMicros = tickMicros;
     hubPercent = dice.pick(0, 10, 25, 50);
     for (int left = dice.pick(1, 2, 3, 3, 4); left > 0; left--) {
-      logs.add(TruthLog.inMemory(logs.size(), "n" + (logs.size() + 1), SCHEMA, this::tick));
+      logs.add(TruthLog.inMemory(logs.size(), "n" + (logs.size() + 1), words.schema(), this::tick));
     }
-    logs.forEach(log -> workers.add(new Life(log, log.start(WORKER, workers.size()))));
+    logs.forEach(log -> workers.add(new Life(log, log.start(words.worker(), workers.size()))));
     living.addAll(logs);
-    hub = new Life(logs.get(0), logs.get(0).start(HUB, 0));
+    hub = new Life(logs.get(0), logs.get(0).start(words.hub(), 0));
   }
 
   /** A run with fewer events is the beginning of one with more. */
@@ -114,11 +112,6 @@ final class RandomRun {
     }
   }
 
-  private static MessageType type(String name, String... supertypes) {
-    List<Field> fields = List.of(Field.number("k"), Field.prefixed("v", ""), Field.number("n"));
-    return SCHEMA.message("app." + name, List.of(supertypes), fields);
-  }
-
   private long tick() {
     events++;
     boolean tied = twists.contains(Twist.TIED_CLOCKS) && dice.percent(70);
@@ -136,17 +129,50 @@ final class RandomRun {
     if (openKeys.isEmpty() || (openKeys.size() < 3 && dice.percent(4))) {
       openKeys.add(keys++);
       if (!twists.contains(Twist.UNTRUE_HISTORY) || dice.percent(70)) {
-        dice.pick(living).rootSend(OPEN, keys - 1, 0, serial++);
+        dice.pick(living).rootSend(words.open(), keys - 1, 0, serial++);
       }
     } else if (pending.isEmpty() || dice.percent(8)) {
       long key = dice.pick(openKeys);
-      route(dice.pick(living).rootSend(dice.pick(TYPES), key, dice.below(3), serial++), key);
+      TruthLog log = dice.pick(living);
+      if (waits(70)) {
+        emit(log, thread(log), null, key);
+      } else {
+        route(log.rootSend(dice.pick(words.types()), key, dice.below(3), serial++), key);
+      }
     } else {
       int next = dice.below(dice.percent(60) ? Math.min(2, pending.size()) : pending.size());
       BooleanSupplier action = pending.remove(next);
       if (!action.getAsBoolean()) {
         pending.add(action);
       }
+    }
+  }
+
+  private boolean waits(int chance) {
+    return twists.contains(Twist.WAITS) && dice.percent(chance);
+  }
+
+  /** Now and then the thread takes a new task of its pool. */
+  private int thread(TruthLog log) {
+    if (!threads.containsKey(log) || dice.percent(20)) {
+      threads.put(log, log.thread(Surroundings.NONE));
+    }
+    return threads.get(log);
+  }
+
+  private void read(TruthLog log, int lane, long result) {
+    if (dice.percent(50)) {
+      log.join(lane, result);
+    } else {
+      log.waited(lane, result);
+    }
+  }
+
+  private void awaitReply(TruthLog log, long reply, long key) {
+    if (isUsable(key)) {
+      int lane = thread(log);
+      read(log, lane, reply);
+      emit(log, lane, null, key);
     }
   }
 
@@ -171,7 +197,10 @@ final class RandomRun {
   /** A send has zero or more receives. */
   private void route(long send, long key) {
     for (int left = dice.pick(0, 1, 1, 1, 1, 1, 1, 1, 1, 2); left > 0; left--) {
-      if (!askers.isEmpty() && dice.percent(30)) {
+      if (waits(15)) {
+        TruthLog log = dice.pick(living);
+        later(log, () -> awaitReply(log, send, key));
+      } else if (!askers.isEmpty() && dice.percent(30)) {
         Asker asker = askers.remove(dice.below(askers.size()));
         later(asker.log, () -> resume(asker, isUsable(key) ? send : EventIds.NONE, key));
       } else if (dice.percent(hubPercent)) {
@@ -192,7 +221,7 @@ final class RandomRun {
       // The log cannot show the order of two incarnations that start at one clock reading.
       now += life != null && life.startedAt == now ? 1 : 0;
       TruthLog log = dice.pick(living);
-      life = new Life(log, log.start(ENTITY, id));
+      life = new Life(log, log.start(words.entity(), id));
       life.startedAt = now;
       entities.put(id, life);
     }
@@ -253,7 +282,7 @@ final class RandomRun {
         parent.log,
         () -> {
           int id = twists.contains(Twist.REUSED_NAMES) ? dice.below(2) : workers.size();
-          var child = new Life(parent.log, parent.log.start(WORKER, id, spawn));
+          var child = new Life(parent.log, parent.log.start(words.worker(), id, spawn));
           workers.add(child);
           emit(child.log, child.lane, child, key);
         });
@@ -261,6 +290,12 @@ final class RandomRun {
 
   /** Sends a message, or sets up a continuation. */
   private void emit(TruthLog log, int lane, @Nullable Life actor, long inherited) {
+    if (!results.isEmpty() && waits(15)) {
+      read(log, lane, results.get(results.size() - 1 - dice.below(Math.min(3, results.size()))));
+    }
+    if (waits(12)) {
+      results.add(log.send(lane, Schema.COMPLETION));
+    }
     int choice = dice.below(100);
     if (choice < 7) {
       long setUp = log.send(lane, Schema.TIMER);
@@ -274,9 +309,9 @@ final class RandomRun {
     } else if (!openKeys.isEmpty()) {
       long key = dice.percent(80) && isUsable(inherited) ? inherited : dice.pick(openKeys);
       if (choice < 24 && actor != null && openKeys.remove(key)) {
-        log.send(lane, CLOSE, key, 0, serial++);
+        log.send(lane, words.close(), key, 0, serial++);
       } else {
-        route(log.send(lane, dice.pick(TYPES), key, dice.below(3), serial++), key);
+        route(log.send(lane, dice.pick(words.types()), key, dice.below(3), serial++), key);
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.causeline.conformance;
 
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /** What makes a case hard. With no twist, the engine must decide every trigger. */
@@ -41,7 +42,26 @@ enum Twist {
   /** The engine that acts dies with findings unstored, and so does its heir. */
   CRASHES(true),
   /** The rules are removed in mid-run. */
-  REMOVED_RULES(true);
+  REMOVED_RULES(true),
+  /** Threads send in order, and threads, steps and continuations wait for results. */
+  WAITS(false),
+  /** Keys and ids cross the limit of 64 bits, and values are decimals. */
+  ODD_VALUES(false),
+  /** The entities' ids are hashed. */
+  HASHED_IDS(false),
+  /** So are the keys, which join those ids. */
+  HASHED_KEYS(false),
+  /** One node lacks the cluster's key, so it can read nothing that is hashed. */
+  WRONG_KEY(true),
+  /** Ids are hashed from mid-run on, and the rules keep their state. */
+  HASH_ADDED(true),
+  /** A field other than the key is unreadable, on the messages of one key only. */
+  ONE_KEY_UNREADABLE(true),
+  /** The step log is so short that records outlive the one that gave their actor's id. */
+  EXPIRED_IDS(true);
+
+  /** With only these, the engine must still decide every trigger. */
+  static final Set<Twist> HARMLESS = EnumSet.of(WAITS, ODD_VALUES);
 
   /** Whether a chain may rightly lack events because of it. */
   final boolean cutsChains;
@@ -50,7 +70,31 @@ enum Twist {
     this.cutsChains = cutsChains;
   }
 
-  static Set<Twist> draw(long seed, Dice dice) {
+  /**
+   * Drawn apart from the faults, so that rare seeds from before these twists keep their meaning.
+   */
+  static Set<Twist> drawOfApplication(long seed) {
+    var dice = new Dice(seed, "application");
+    Set<Twist> twists = EnumSet.noneOf(Twist.class);
+    if (dice.percent(35)) {
+      twists.add(WAITS);
+    }
+    if (dice.percent(10)) {
+      twists.add(ODD_VALUES);
+    }
+    if (dice.percent(8)) {
+      twists.add(dice.percent(50) ? EXPIRED_IDS : ONE_KEY_UNREADABLE);
+    }
+    if (dice.percent(15)) {
+      twists.add(dice.pick(List.of(HASHED_IDS, HASHED_KEYS, HASH_ADDED)));
+      if (dice.percent(40)) {
+        twists.add(WRONG_KEY);
+      }
+    }
+    return twists;
+  }
+
+  static Set<Twist> drawOfFaults(long seed, Dice dice) {
     var extras = new Dice(seed, "installation");
     Set<Twist> twists = EnumSet.noneOf(Twist.class);
     for (int left = dice.pick(0, 0, 0, 1, 1, 1, 2, 4); left > 0; left--) {

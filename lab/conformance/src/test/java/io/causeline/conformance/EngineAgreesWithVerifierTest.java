@@ -2,6 +2,7 @@ package io.causeline.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +29,6 @@ class EngineAgreesWithVerifierTest {
         740621995, 7311, 23740, 9201, 830003962, 840066359
       })
   void onRareCasesThatOnceFailed(long seed) {
-    assertThat(Case.of(seed).run().faults()).isEmpty();
+    assertThat(Case.of(seed, Set.of()).run().faults()).isEmpty();
   }
 }

@@ -91,7 +91,7 @@ class VerifierAgreesWithClosureTest {
     long[] violations = new long[rules.size()];
     long[] triggers = new long[rules.size()];
     for (long seed = 0; seed < 300; seed++) {
-      Truth truth = RandomRun.of(seed, Set.of(), 1_000, 300);
+      Truth truth = RandomRun.of(seed, seed % 2 == 0 ? Set.of() : Set.of(Twist.WAITS), 1_000, 300);
       var closure = new Closure(truth);
       var outcomes = new Verifier(truth, Duration.ZERO).check(compiled, NOTHING).rules();
       int i = 0;
@@ -169,8 +169,12 @@ class VerifierAgreesWithClosureTest {
       return sameLane(e, f)
           && isHead(e)
           && !isHead(f)
-          && (events.get(f).continuation()
-              || IntStream.range(e + 1, f).noneMatch(g -> sameLane(g, f) && isHead(g)));
+          && events.get(e).kind() != EventKind.WAIT
+          && IntStream.range(e + 1, f).noneMatch(g -> sameLane(g, f) && isHead(g) && !isRead(g));
+    }
+
+    private boolean isRead(int e) {
+      return Set.of(EventKind.JOIN, EventKind.WAIT).contains(events.get(e).kind());
     }
 
     private boolean isHead(int e) {
@@ -192,7 +196,13 @@ class VerifierAgreesWithClosureTest {
 
     boolean beforeThroughHub(int e, int f) {
       List<String> allowed = List.of("Hub/0", actor(e), actor(f));
-      return before(e, f) && close(edges, g -> allowed.contains(actor(g))).get(f).get(e);
+      IntPredicate passable =
+          g ->
+              g == e
+                  || sameLane(g, e)
+                  || sameLane(g, f)
+                  || (!actor(g).isEmpty() && allowed.contains(actor(g)));
+      return before(e, f) && close(edges, passable).get(f).get(e);
     }
 
     /** The steps that the event's actor began after the trigger, up to the event. */
@@ -216,7 +226,7 @@ class VerifierAgreesWithClosureTest {
     }
 
     IntStream receives(String type) {
-      return of(type, Set.of(EventKind.RECEIVE, EventKind.JOIN));
+      return of(type, Set.of(EventKind.RECEIVE, EventKind.JOIN, EventKind.WAIT));
     }
 
     /** The receives of B with the trigger's key. */

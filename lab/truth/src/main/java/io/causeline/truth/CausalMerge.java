@@ -91,6 +91,8 @@ final class CausalMerge {
       source.lanes.add(new Life(new Incarnation(at.lane(), kind, kind.id().value(at.value(0)))));
     } else if (at.kind() == EventKind.STRAND) {
       source.lanes.add(life(source, at.owner()));
+    } else if (at.kind() == EventKind.THREAD) {
+      source.lanes.add(new Life(null));
     }
     Life life = life(source, at.lane());
     if (at.kind() == EventKind.RECEIVE) {

@@ -88,7 +88,7 @@ public final class Cursor {
     return kind == EventKind.ROOT || kind == EventKind.DEAD_LETTER ? TruthLog.NO_LANE : lane;
   }
 
-  /** The index of a send's message type, or of a start's actor kind. */
+  /** The index of a send's message type, a start's actor kind, or a thread's surroundings. */
   public int type() {
     return type;
   }
@@ -129,7 +129,11 @@ public final class Cursor {
         owner = (int) get() - 1;
         readCause();
       }
-      case RECEIVE, JOIN, ASIDE -> {
+      case THREAD -> {
+        lane = lanes++;
+        type = (int) get();
+      }
+      case RECEIVE, JOIN, WAIT, ASIDE -> {
         readLane(tag);
         readCause();
       }

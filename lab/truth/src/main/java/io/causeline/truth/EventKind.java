@@ -13,9 +13,13 @@ public enum EventKind {
   ASIDE,
   /** A continuation begins, receiving the message that set it up. */
   STRAND,
-  /** A continuation receives its future's completion, or an ask's reply. */
+  /** A lane reads the result of a future that it made itself, which causes what follows. */
   JOIN,
   FAIL,
   STOP,
-  DEAD_LETTER
+  DEAD_LETTER,
+  /** A thread's strand begins: it is new, or takes a pool's task or an HTTP request. */
+  THREAD,
+  /** A lane reads a result that orders what follows but does not cause it, as a cached one does. */
+  WAIT
 }

@@ -1,5 +1,6 @@
 package io.causeline.truth;
 
+import java.math.BigDecimal;
 import java.util.List;
 
 /** A message's field or an actor's id. The log stores a whole number; this says what it means. */
@@ -10,7 +11,9 @@ public record Field(String name, Form form, List<String> texts) {
     NUMBER,
     FLAG,
     PREFIXED,
-    ONE_OF
+    ONE_OF,
+    SCALED,
+    SCALED_TEXT
   }
 
   public static Field number(String name) {
@@ -32,13 +35,31 @@ public record Field(String name, Form form, List<String> texts) {
     return new Field(name, Form.ONE_OF, List.of(texts));
   }
 
-  /** Returns a Long, a Boolean or a String. */
+  /** The number {@code first + n * step}, logged as n. It may be a fraction, or of any width. */
+  public static Field scaled(String name, String first, String step) {
+    return new Field(name, Form.SCALED, List.of(first, step));
+  }
+
+  /** The digits of such a number, as text. */
+  public static Field scaledText(String name, String first, String step) {
+    return new Field(name, Form.SCALED_TEXT, List.of(first, step));
+  }
+
+  /** Returns a Long, a BigDecimal, a Boolean or a String. */
   public Object value(long stored) {
     return switch (form) {
       case NUMBER -> stored;
       case FLAG -> stored != 0;
       case PREFIXED -> texts.get(0) + stored;
       case ONE_OF -> texts.get((int) stored);
+      case SCALED -> scale(stored);
+      case SCALED_TEXT -> scale(stored).toPlainString();
     };
+  }
+
+  private BigDecimal scale(long stored) {
+    return new BigDecimal(texts.get(1))
+        .multiply(BigDecimal.valueOf(stored))
+        .add(new BigDecimal(texts.get(0)));
   }
 }

@@ -9,7 +9,8 @@ package io.causeline.truth;
  * tag    = 1 + the kind's ordinal, or CLOCK; plus SAME_LANE if the lane is left out
  * START             kind, id, cause
  * STRAND            owner + 1, cause
- * RECEIVE JOIN ASIDE  lane, cause
+ * THREAD            surroundings
+ * RECEIVE JOIN WAIT ASIDE  lane, cause
  * SEND              lane, type, fields
  * ROOT              type, fields
  * FAIL STOP         lane

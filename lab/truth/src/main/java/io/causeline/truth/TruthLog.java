@@ -140,9 +140,22 @@ public final class TruthLog implements AutoCloseable {
     return newLane();
   }
 
-  /** A continuation receives an ask's reply, or a send of {@link Schema#COMPLETION}. */
-  public synchronized long join(int continuation, long send) {
-    return caused(EventKind.JOIN, continuation, send);
+  /** A thread's strand begins. Returns its lane, whose sends are roots in one order. */
+  public synchronized int thread(Surroundings surroundings) {
+    begin();
+    put(surroundings.ordinal());
+    commit(EventKind.THREAD);
+    return newLane();
+  }
+
+  /** A lane reads its own future's result: an ask's reply, or a {@link Schema#COMPLETION}. */
+  public synchronized long join(int lane, long send) {
+    return caused(EventKind.JOIN, lane, send);
+  }
+
+  /** A lane reads a result that does not cause what follows: a cached one, or one in a stream. */
+  public synchronized long waited(int lane, long send) {
+    return caused(EventKind.WAIT, lane, send);
   }
 
   /**

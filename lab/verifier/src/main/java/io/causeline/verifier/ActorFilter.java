@@ -25,6 +25,10 @@ final class ActorFilter {
     return pattern.id() instanceof Term.Literal literal ? literal.value() : null;
   }
 
+  boolean namesKind() {
+    return pattern.kind() != null;
+  }
+
   /** Only a bare {@code any} fits an event that has no actor. */
   boolean admitsKind(int life) {
     return life == Run.NONE ? pattern.equals(ActorPattern.ANY) : kind.test(life);

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 
 /** Works out what a true report's chain must hold, and says what it lacks. */
@@ -26,6 +27,9 @@ final class ChainDuties {
 
   /** A report grows by the matching events that turn up this long after it was settled. */
   private static final long GROWTH_MICROS = 10_000_000;
+
+  /** A chain shows this many of the matches that are unordered or late, and may gain as many. */
+  private static final int MATCHES_SHOWN = 3;
 
   private final Report report;
   private final Chain chain;
@@ -63,7 +67,7 @@ final class ChainDuties {
     return lacking;
   }
 
-  /** An aside, and a start that nothing spawned, are passed through but need not be shown. */
+  /** An aside, a thread's beginning and a start that nothing spawned need not be shown. */
   private void requireCauses(int anchor, long asOf) {
     IntSet linked = chain.leadingTo(anchor);
     var seen = new IntOpenHashSet();
@@ -72,6 +76,7 @@ final class ChainDuties {
         cause -> {
           boolean optional =
               run.kind(cause) == EventKind.ASIDE
+                  || run.kind(cause) == EventKind.THREAD
                   || (run.kind(cause) == EventKind.START && run.link[cause] == Run.NONE);
           if (!optional && !linked.contains(cause)) {
             lackUnlessCut(cause, asOf, "a cause of " + desk.fields().describe(anchor));
@@ -87,26 +92,75 @@ final class ChainDuties {
   private void requireUnordered() {
     long from = inquiry.window.earliest + 2 * desk.tolerance();
     long to = run.time(trigger) + GROWTH_MICROS - desk.tolerance();
-    for (int event : matching(from, to)) {
-      if (inquiry.matches(event).stream().anyMatch(match -> inquiry.related(event, match))) {
+    int[] unordered =
+        Arrays.stream(matching(from, to))
+            .filter(
+                event ->
+                    inquiry.matches(event).stream()
+                        .noneMatch(match -> inquiry.related(event, match)))
+            .toArray();
+    Arrays.stream(unordered)
+        .filter(chain::holds)
+        .forEach(event -> requireCauses(event, Math.max(run.time(event), run.time(trigger))));
+    requireNearest(
+        unordered, run.time(trigger), "a matching event that is not ordered before the trigger");
+  }
+
+  private void requireLate(long settledAt) {
+    int[] late =
+        Arrays.stream(matching(settledAt, settledAt + GROWTH_MICROS - desk.tolerance()))
+            .filter(event -> inquiry.window.contains(event) == Answer.NO)
+            .toArray();
+    requireNearest(late, settledAt, "a matching event that came late");
+  }
+
+  /**
+   * A match may be left out for three that are as near to the trigger. One that came after the
+   * verdict may be left out for any three, since the report takes those that turn up first.
+   */
+  private void requireNearest(int[] matches, long settledAt, String what) {
+    int[] shown =
+        report.matches().stream()
+            .mapToInt(chain::event)
+            .filter(event -> event != Run.NONE)
+            .toArray();
+    for (int event : matches) {
+      if (chain.holds(event) || isFull() || mayBeLost.test(run.time(event))) {
         continue;
       }
-      if (chain.holds(event)) {
-        requireCauses(event, Math.max(run.time(event), run.time(trigger)));
-      } else if (!isFull() && !mayBeLost.test(run.time(event))) {
-        lack(event, "a matching event that is not ordered before the trigger");
+      boolean afterVerdict = run.time(event) + desk.tolerance() >= settledAt;
+      long reach = afterVerdict ? Long.MAX_VALUE : distance(event) + 2 * desk.tolerance();
+      if (Arrays.stream(shown).filter(other -> distance(other) <= reach).count() < MATCHES_SHOWN) {
+        lack(event, what);
+        return;
       }
     }
   }
 
-  private void requireLate(long settledAt) {
-    for (int event : matching(settledAt, settledAt + GROWTH_MICROS - desk.tolerance())) {
-      if (inquiry.window.contains(event) == Answer.NO
-          && !chain.holds(event)
-          && !isFull()
-          && !mayBeLost.test(run.time(event))) {
-        lack(event, "a matching event that came late");
-      }
+  private long distance(int event) {
+    return Math.abs(run.time(event) - run.time(trigger));
+  }
+
+  /** A pattern that gives no id still names where the event should have come from. */
+  private void requireWayToAnyNamed(IntSet reached, long settledAt) {
+    IntPredicate named =
+        life ->
+            life != Run.NONE
+                && inquiry.plan.senders().stream()
+                    .anyMatch(actor -> actor.admits(life, inquiry.trigger.bindings()));
+    boolean ownActor =
+        run.life(trigger) != Run.NONE
+            && inquiry.plan.senders().stream()
+                .anyMatch(
+                    actor ->
+                        actor.namesKind()
+                            && actor.admits(run.life(trigger), inquiry.trigger.bindings()));
+    if (ownActor || reached.intStream().anyMatch(event -> named.test(run.life(event)))) {
+      return;
+    }
+    int step = firstStepCaused(named, settledAt - desk.tolerance());
+    if (step != Run.NONE && !mayBeLost.test(run.time(step))) {
+      lackUnlessCut(step, settledAt, "the path from the trigger to the actor");
     }
   }
 
@@ -114,14 +168,7 @@ final class ChainDuties {
     IntSet reached = chain.reachedFrom(trigger);
     StepWindow window = inquiry.window.steps;
     if (window == null) {
-      IntArrayList lives = Window.named(inquiry.plan, inquiry.trigger, desk);
-      boolean arrives =
-          lives.contains(run.life(trigger))
-              || reached.intStream().anyMatch(event -> lives.contains(run.life(event)));
-      int step = arrives ? Run.NONE : firstStepCaused(lives, settledAt - desk.tolerance());
-      if (step != Run.NONE && !mayBeLost.test(run.time(step))) {
-        lackUnlessCut(step, settledAt, "the path from the trigger to the actor");
-      }
+      requireWayToAnyNamed(reached, settledAt);
       return;
     }
     int[] steps = window.steps().intStream().limit(inquiry.plan.clause().withinSteps()).toArray();
@@ -149,9 +196,9 @@ final class ChainDuties {
                 });
   }
 
-  private int firstStepCaused(IntArrayList lives, long until) {
+  private int firstStepCaused(IntPredicate lives, long until) {
     var seen = new IntOpenHashSet();
-    var queue = lives.isEmpty() ? new IntArrayList() : IntArrayList.of(trigger);
+    var queue = IntArrayList.of(trigger);
     IntConsumer visit =
         effect -> {
           if (run.time(effect) < until && seen.add(effect)) {
@@ -160,7 +207,7 @@ final class ChainDuties {
         };
     for (int i = 0; i < queue.size() && i < EVENTS_MAX; i++) {
       int event = queue.getInt(i);
-      if (run.kind(event) == EventKind.RECEIVE && lives.contains(run.life(event))) {
+      if (run.kind(event) == EventKind.RECEIVE && lives.test(run.life(event))) {
         return event;
       }
       run.forEachEffect(event, visit);

@@ -5,6 +5,7 @@ import io.causeline.report.Report;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the monitors say of a run.
@@ -13,15 +14,28 @@ import java.util.Map;
  * @param sightings what clients saw earlier, and when
  * @param recordsLost true if records are known to have been lost at times that no gap shows
  * @param installedAt by rule name; no earlier trigger is the rule's concern
+ * @param checkedThrough by node name, the time up to which the monitors have dealt with that node.
+ *     They never heard of a node that is missing. Null if they have dealt with the whole run
  */
 public record Claims(
     List<Report> reports,
     List<Gap> gaps,
     List<Sighting> sightings,
     boolean recordsLost,
-    Map<String, Instant> installedAt) {
+    Map<String, Instant> installedAt,
+    @Nullable Map<String, Instant> checkedThrough) {
 
-  /** For rules that were installed before the run. */
+  /** For monitors that have dealt with the whole run. */
+  public Claims(
+      List<Report> reports,
+      List<Gap> gaps,
+      List<Sighting> sightings,
+      boolean recordsLost,
+      Map<String, Instant> installedAt) {
+    this(reports, gaps, sightings, recordsLost, installedAt, null);
+  }
+
+  /** For rules that were also installed before the run. */
   public Claims(
       List<Report> reports, List<Gap> gaps, List<Sighting> sightings, boolean recordsLost) {
     this(reports, gaps, sightings, recordsLost, Map.of());

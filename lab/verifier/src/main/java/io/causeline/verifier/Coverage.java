@@ -25,6 +25,7 @@ final class Coverage {
 
   private final Run run;
   private final Rule rule;
+  private final Hashes hashes;
   private final SpanTree all;
 
   /** By the variables that a listed key names, then by their values. */
@@ -41,7 +42,8 @@ final class Coverage {
     }
   }
 
-  Coverage(Run run, Rule rule, List<Span> ofAllRules) {
+  Coverage(Run run, Rule rule, Hashes hashes, List<Span> ofAllRules) {
+    this.hashes = hashes;
     this.run = run;
     this.rule = rule;
     List<Span> spans =
@@ -74,7 +76,11 @@ final class Coverage {
       return Window.NEVER;
     }
     String node = run.nodeName(trigger.event());
-    Integer range = Keys.partition(rule.name(), values(clause.indexKey(), trigger));
+    List<@Nullable Object> key = new ArrayList<>();
+    clause
+        .indexKey()
+        .forEach(variable -> key.add(hashes.sent(rule, variable, trigger.bindings()[variable])));
+    Integer range = Keys.partition(rule.name(), key);
     Predicate<Span> inRange = span -> allows(span.gap.keyRanges(), range);
     Predicate<Span> fits = span -> inRange.test(span) && allows(span.gap.nodes(), node);
     long seenAt = filed(byRange, range).firstSeen(from, to, span -> true, Window.NEVER);
@@ -94,7 +100,7 @@ final class Coverage {
     List<Integer> variables = key.keySet().stream().map(rule.variables()::indexOf).toList();
     if (!variables.contains(-1)) {
       List<@Nullable Object> values = new ArrayList<>(key.size());
-      key.values().forEach(value -> values.add(value == null ? null : Fields.normal(value)));
+      key.values().forEach(value -> values.add(value == null ? null : hashes.logged(value)));
       file(index.computeIfAbsent(variables, first -> new HashMap<>()), values, span);
     }
   }

@@ -3,26 +3,47 @@ package io.causeline.verifier;
 import io.causeline.report.Event;
 import io.causeline.report.Times;
 import io.causeline.truth.EventKind;
+import io.causeline.truth.Surroundings;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the logged events that a report's description of an event could mean. */
 record Descriptions(Desk desk, long clusterAhead) {
   /** How far apart the application and the agent can time one event, pauses included. */
   private static final long TIME_SEARCHED_MICROS = 2_000_000;
 
+  /** A report shows this for an id that the monitors could not read, or no longer have. */
+  private static final String UNKNOWN_ID = "UNREADABLE";
+
   long time(Event described) {
     return Times.micros(described.time()) - clusterAhead;
   }
 
   /** True if actor and step pin the event down, so that no link is needed to find it. */
-  static boolean inActorsOrder(Event described) {
-    return described.actor() != null && !described.continuation();
+  boolean inActorsOrder(Event described) {
+    return described.actor() != null && !described.continuation() && !mayBeFrameworks(described);
+  }
+
+  /** True if the event is a pool's, a server's or a stream's own, which no application can log. */
+  boolean isUnlogged(Event described) {
+    return mayBeFrameworks(described)
+        && desk.run().schema.messages().stream()
+            .noneMatch(type -> !type.builtIn() && type.simpleName().equals(described.message()));
+  }
+
+  private boolean mayBeFrameworks(Event described) {
+    String actor = described.actor();
+    return desk.strands().hasUnloggedEvents()
+        && (actor == null
+            || desk.run().schema.kinds().stream()
+                .noneMatch(kind -> actor.startsWith(kind.name() + "/")));
   }
 
   IntArrayList search(Event described) {
-    Run run = desk.run();
     var found = new IntArrayList(2);
     IntConsumer offer =
         event -> {
@@ -30,11 +51,10 @@ record Descriptions(Desk desk, long clusterAhead) {
             found.add(event);
           }
         };
-    String actor = described.actor();
-    if (actor != null && !described.continuation()) {
+    Run run = desk.run();
+    if (inActorsOrder(described)) {
       long step = described.step() == null ? 0 : described.step();
-      Object id = Fields.normal(actor.substring(actor.indexOf('/') + 1));
-      for (int life : desk.lives().withId(id).toIntArray()) {
+      for (int life : livesOf(Objects.requireNonNull(described.actor()))) {
         int end = run.laneEnd(life);
         int event = Ranges.first(run.laneFirst[life], end, each -> run.step(each) >= step);
         for (; event < end && run.step(event) == step; event++) {
@@ -42,31 +62,29 @@ record Descriptions(Desk desk, long clusterAhead) {
         }
       }
     } else {
+      long time = time(described);
       for (int node = 0; node < run.nodes.size(); node++) {
         if (run.nodes.get(node).name().equals(described.node())) {
-          searchByTime(described, node, offer);
+          desk.strands()
+              .forEachBetween(
+                  node, time - TIME_SEARCHED_MICROS, time + TIME_SEARCHED_MICROS, offer);
         }
       }
     }
     return found;
   }
 
-  private void searchByTime(Event described, int node, IntConsumer offer) {
+  private int[] livesOf(String actor) {
     Run run = desk.run();
-    long from = time(described) - TIME_SEARCHED_MICROS;
-    long to = time(described) + TIME_SEARCHED_MICROS;
-    int end = run.nodeFirst[node + 1];
-    int lone = Ranges.first(run.nodeFirstLone[node], end, event -> run.time(event) >= from);
-    for (; lone < end && run.time(lone) <= to; lone++) {
-      offer.accept(lone);
-    }
-    if (described.continuation()) {
-      for (int event = run.nodeFirst[node]; event < run.nodeFirstLone[node]; event++) {
-        if (run.time(event) >= from && run.time(event) <= to) {
-          offer.accept(event);
-        }
-      }
-    }
+    return idOf(actor).equals(UNKNOWN_ID)
+        ? IntStream.range(0, run.laneOwner.length)
+            .filter(lane -> run.laneOwner[lane] == lane)
+            .toArray()
+        : desk.lives().withId(idOf(actor)).toIntArray();
+  }
+
+  private Object idOf(String actor) {
+    return desk.hashes().logged(actor.substring(actor.indexOf('/') + 1));
   }
 
   /** A continuation's step is not compared: it races with its actor. */
@@ -80,11 +98,15 @@ record Descriptions(Desk desk, long clusterAhead) {
   private boolean actorFits(Event described, int event) {
     Run run = desk.run();
     int life = run.life(event);
+    String actor = described.actor();
     if (life == Run.NONE) {
-      return described.actor() == null;
+      return actor == null
+          || (run.surroundings(event) != Surroundings.NONE && mayBeFrameworks(described));
     }
     boolean onStrand = run.onStrand(event);
-    return (run.actorKind(life).name() + "/" + run.actorId(life)).equals(described.actor())
+    return actor != null
+        && actor.startsWith(run.actorKind(life).name() + "/")
+        && (idOf(actor).equals(run.actorId(life)) || idOf(actor).equals(UNKNOWN_ID))
         && onStrand == described.continuation()
         && (onStrand || described.step() == null || described.step() == run.step(event));
   }
@@ -104,17 +126,21 @@ record Descriptions(Desk desk, long clusterAhead) {
             field ->
                 !logged.containsKey(field.getKey())
                     || (field.getValue() != null
-                        && Fields.normal(field.getValue()).equals(logged.get(field.getKey()))));
+                        && desk.hashes()
+                            .logged(field.getValue())
+                            .equals(logged.get(field.getKey()))));
   }
 
-  private static Event.Kind reportedKind(EventKind kind) {
+  /** The beginning of a thread's strand is no event of a chain. */
+  private static Event.@Nullable Kind reportedKind(EventKind kind) {
     return switch (kind) {
       case SEND, ROOT -> Event.Kind.SEND;
-      case RECEIVE, STRAND, JOIN, ASIDE -> Event.Kind.RECEIVE;
+      case RECEIVE, STRAND, JOIN, WAIT, ASIDE -> Event.Kind.RECEIVE;
       case START -> Event.Kind.START;
       case STOP -> Event.Kind.STOP;
       case FAIL -> Event.Kind.FAIL;
       case DEAD_LETTER -> Event.Kind.DEAD_LETTER;
+      case THREAD -> null;
     };
   }
 }

@@ -5,12 +5,33 @@ package io.causeline.verifier;
  *
  * @param tolerance by how many microseconds the log and the monitors may differ about an interval
  */
-record Desk(Run run, Fields fields, Lives lives, Horizons horizons, long tolerance, Order order) {
+record Desk(
+    Run run,
+    Fields fields,
+    Lives lives,
+    Horizons horizons,
+    Strands strands,
+    Hashes hashes,
+    long tolerance,
+    Order order) {
   Desk(Run run, Fields fields, Lives lives, Horizons horizons, long tolerance) {
-    this(run, fields, lives, horizons, tolerance, new Order(run, horizons));
+    this(
+        run,
+        fields,
+        lives,
+        horizons,
+        new Strands(run),
+        Hashes.NONE,
+        tolerance,
+        new Order(run, horizons));
   }
 
   Desk forAnotherThread() {
-    return new Desk(run, fields, lives, horizons, tolerance);
+    return with(hashes);
+  }
+
+  Desk with(Hashes others) {
+    return new Desk(
+        run, fields, lives, horizons, strands, others, tolerance, new Order(run, horizons));
   }
 }

@@ -1,6 +1,7 @@
 package io.causeline.verifier;
 
 import io.causeline.truth.MessageType;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -19,14 +20,19 @@ final class Fields {
     this.payloads = payloads;
   }
 
-  /** The number 42 and the text "42" are one value. */
+  /** The number 42, the decimal 42.0 and the text "42" are one value, at any width. */
   static Object normal(Object value) {
     if (value instanceof String text
         && !text.isEmpty()
         && text.charAt(0) <= '9'
-        && WHOLE.matcher(text).matches()
-        && new BigInteger(text).bitLength() < Long.SIZE) {
-      return Long.valueOf(text);
+        && WHOLE.matcher(text).matches()) {
+      return normal(new BigDecimal(text));
+    } else if (value instanceof BigInteger whole) {
+      return normal(new BigDecimal(whole));
+    } else if (value instanceof BigDecimal decimal) {
+      BigDecimal number = decimal.stripTrailingZeros();
+      boolean isLong = number.scale() <= 0 && number.toBigInteger().bitLength() < Long.SIZE;
+      return isLong ? (Object) number.longValue() : number;
     }
     return value;
   }

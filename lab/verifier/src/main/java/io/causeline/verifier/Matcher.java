@@ -117,7 +117,7 @@ final class Matcher {
   private static List<EventKind> kindsOf(Pattern pattern) {
     return switch (pattern.kind()) {
       case SEND -> List.of(EventKind.SEND, EventKind.ROOT);
-      case RECEIVE -> List.of(EventKind.RECEIVE, EventKind.JOIN);
+      case RECEIVE -> List.of(EventKind.RECEIVE, EventKind.JOIN, EventKind.WAIT);
       case START -> List.of(EventKind.START);
       case STOP -> List.of(EventKind.STOP);
       case FAIL -> List.of(EventKind.FAIL);

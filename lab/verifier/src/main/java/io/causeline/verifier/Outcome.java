@@ -10,7 +10,11 @@ import java.util.List;
  *
  * @param violations each is reported, under a gap or missed
  * @param doubtful reports that the log can neither confirm nor refute
- * @param uncheckedShare of all triggers, counted once for each clause, those under a gap
+ * @param unchecked triggers, counted once for each clause, that are under a gap or that checking
+ *     never reached
+ * @param uncheckedBesidesStreams the same, without those of {@code caused by} and {@code cause}
+ *     whose causes reach a stream
+ * @param uncheckedShare of all triggers
  * @param watched false if no watcher ran, so that delays end when reports were acknowledged
  * @param details the first few failures of each kind, in words
  */
@@ -28,6 +32,8 @@ public record Outcome(
     long changed,
     long doubtful,
     long gaps,
+    long unchecked,
+    long uncheckedBesidesStreams,
     double uncheckedShare,
     long delayP99Ms,
     long delayMaxMs,
@@ -42,8 +48,15 @@ public record Outcome(
   /** From a late violation's settling to the first word of it, in the log's time. */
   public record LateSpan(Instant settledAt, Instant seenAt) {}
 
+  /** Such a run breaks no promise, but it shows none to be kept either. */
+  @JsonProperty
+  public boolean nothingChecked() {
+    return unchecked == triggers && reported == 0;
+  }
+
   @JsonIgnore
   public boolean passed() {
-    return missed + falseReports + falseLinks + shortChains + late + changed == 0;
+    return !nothingChecked()
+        && missed + falseReports + falseLinks + shortChains + late + changed == 0;
   }
 }

@@ -32,6 +32,7 @@ final class Placement {
   private final Map<String, Slot> slots = new LinkedHashMap<>();
   private final Set<Link> standing = new LinkedHashSet<>();
   private final List<String> falsehoods = new ArrayList<>();
+  private final UnloggedEvents unlogged;
 
   private static final class Slot {
     final Event described;
@@ -46,9 +47,14 @@ final class Placement {
   Placement(Report report, Descriptions descriptions) {
     this.descriptions = descriptions;
     run = descriptions.desk().run();
-    report.events().forEach(event -> slots.put(event.id(), new Slot(event)));
+    unlogged = new UnloggedEvents(report, descriptions);
+    report.events().stream()
+        .filter(event -> !unlogged.holds(event.id()))
+        .forEach(event -> slots.put(event.id(), new Slot(event)));
     for (Link link : report.links()) {
-      if (!slots.containsKey(link.from()) || !slots.containsKey(link.to())) {
+      if (unlogged.holds(link.from()) || unlogged.holds(link.to())) {
+        continue;
+      } else if (!slots.containsKey(link.from()) || !slots.containsKey(link.to())) {
         falsehoods.add(link + " names an event that the chain lacks");
       } else if (standing.add(link)) {
         slot(link.from()).links.add(link);
@@ -146,6 +152,7 @@ final class Placement {
     }
     var chain = new Chain(events, falsehoods);
     standing.forEach(link -> chain.addLink(link.from(), link.to()));
+    unlogged.bridge(chain);
     return chain;
   }
 
@@ -157,14 +164,14 @@ final class Placement {
   private void findOptions() {
     Deque<Slot> found = new ArrayDeque<>();
     for (Slot slot : slots.values()) {
-      if (Descriptions.inActorsOrder(slot.described)) {
+      if (descriptions.inActorsOrder(slot.described)) {
         slot.options = descriptions.search(slot.described);
         found.add(slot);
       }
     }
     spread(found);
     for (Slot slot : slots.values()) {
-      if (slot.options.isEmpty() && !Descriptions.inActorsOrder(slot.described)) {
+      if (slot.options.isEmpty() && !descriptions.inActorsOrder(slot.described)) {
         slot.options = descriptions.search(slot.described);
         spread(new ArrayDeque<>(List.of(slot)));
       }
@@ -177,7 +184,7 @@ final class Placement {
       for (Link link : known.links) {
         boolean forward = link.from().equals(known.described.id());
         Slot next = slot(forward ? link.to() : link.from());
-        if (!next.options.isEmpty() || Descriptions.inActorsOrder(next.described)) {
+        if (!next.options.isEmpty() || descriptions.inActorsOrder(next.described)) {
           continue;
         }
         IntConsumer offer =

@@ -155,7 +155,7 @@ final class ReportAudit {
     for (int variable = 0; variable < rule.whenVariableCount(); variable++) {
       Object stated = report.bindings().get(rule.variables().get(variable));
       Object value = trigger.bindings()[variable];
-      if (stated == null ? value != null : !Fields.normal(stated).equals(value)) {
+      if (stated == null ? value != null : !desk.hashes().logged(stated).equals(value)) {
         return false;
       }
     }

@@ -3,10 +3,13 @@ package io.causeline.verifier;
 import io.causeline.report.Report;
 import io.causeline.rules.Clause;
 import io.causeline.rules.History;
+import io.causeline.rules.Relation;
 import io.causeline.rules.Rule;
+import io.causeline.truth.Surroundings;
 import io.causeline.verifier.Inquiry.Breach;
 import io.causeline.verifier.Outcome.RuleOutcome;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +54,8 @@ final class RuleAudit {
     this.tally = tally;
     this.progress = progress;
     triggers = new Triggers(kinds, rule);
-    standingGaps = new Coverage(desk.run(), rule, timeline.gaps);
-    gapsEverSeen = new Coverage(desk.run(), rule, timeline.gapVersions);
+    standingGaps = new Coverage(desk.run(), rule, desk.hashes(), timeline.gaps);
+    gapsEverSeen = new Coverage(desk.run(), rule, desk.hashes(), timeline.gapVersions);
   }
 
   RuleOutcome run() {
@@ -103,7 +107,11 @@ final class RuleAudit {
       }
       for (Trigger trigger : triggers.at(event, own)) {
         settled.triggers++;
-        settled.unchecked += standingGaps.seenAt(plan.clause(), trigger, 0) == Window.NEVER ? 0 : 1;
+        if (timeline.isBeyondChecking(event)
+            || standingGaps.seenAt(plan.clause(), trigger, 0) != Window.NEVER) {
+          settled.unchecked++;
+          settled.uncheckedByStreams += causesReachStream(plan.clause(), event) ? 1 : 0;
+        }
         for (Breach breach : new Inquiry(plan, trigger, own).breaches()) {
           var found = new Found(trigger, breach);
           if (breach.certain() && breach.partner() != Run.NONE) {
@@ -115,6 +123,31 @@ final class RuleAudit {
       }
     }
     return new Sweep(settled, pairs);
+  }
+
+  /** Whether the clause asks about causes, and those of the trigger lead into a stream. */
+  private boolean causesReachStream(Clause clause, int trigger) {
+    boolean backward = clause.relation() == Relation.CAUSED_BY;
+    if (!desk.strands().hasStreams() || !(backward || clause.relation() == Relation.CAUSES)) {
+      return false;
+    }
+    Run run = desk.run();
+    var seen = IntOpenHashSet.of(trigger);
+    var pending = IntArrayList.of(trigger);
+    IntConsumer visit =
+        event -> {
+          if (seen.add(event)) {
+            pending.push(event);
+          }
+        };
+    while (!pending.isEmpty() && run.surroundings(pending.topInt()) != Surroundings.STREAM) {
+      if (backward) {
+        run.forEachCause(pending.popInt(), visit);
+      } else {
+        run.forEachEffect(pending.popInt(), visit);
+      }
+    }
+    return !pending.isEmpty();
   }
 
   private Map<Violation, Report> checkReports(ClausePlan plan) {

@@ -4,6 +4,7 @@ import io.causeline.truth.ActorKind;
 import io.causeline.truth.EventKind;
 import io.causeline.truth.NodeLog;
 import io.causeline.truth.Schema;
+import io.causeline.truth.Surroundings;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -117,7 +118,7 @@ final class Run {
     return isOneOf(SENDS, event);
   }
 
-  /** Whether the event begins a stretch of activity, and so causes the sends that follow it. */
+  /** Whether the event begins a stretch of activity, and may have a predecessor in another lane. */
   boolean opens(int event) {
     return isOneOf(OPENERS, event);
   }
@@ -152,7 +153,13 @@ final class Run {
   }
 
   boolean onStrand(int event) {
-    return kind(laneFirst[lane(event)]) == EventKind.STRAND;
+    EventKind first = kind(laneFirst[lane(event)]);
+    return first == EventKind.STRAND || first == EventKind.THREAD;
+  }
+
+  Surroundings surroundings(int event) {
+    int first = laneFirst[lane(event)];
+    return kind(first) == EventKind.THREAD ? Surroundings.values()[type(first)] : Surroundings.NONE;
   }
 
   ActorKind actorKind(int life) {
@@ -215,7 +222,7 @@ final class Run {
     }
   }
 
-  /** The direct causes. A continuation's send has several: its set-up and what it joined. */
+  /** The direct causes. A send has several: what began its step or strand, and each join since. */
   void forEachCause(int event, IntConsumer consumer) {
     if (opens(event)) {
       if (link[event] != NONE) {
@@ -226,7 +233,7 @@ final class Run {
       do {
         do {
           earlier--;
-        } while (!opens(earlier));
+        } while (!opens(earlier) || kind(earlier) == EventKind.WAIT);
         consumer.accept(earlier);
       } while (kind(earlier) == EventKind.JOIN);
     }
@@ -234,11 +241,11 @@ final class Run {
 
   void forEachEffect(int event, IntConsumer consumer) {
     forEachLinkedFrom(event, consumer);
-    int end = opens(event) ? laneEnd(lane(event)) : event;
+    int end = opens(event) && kind(event) != EventKind.WAIT ? laneEnd(lane(event)) : event;
     for (int later = event + 1; later < end; later++) {
       if (!opens(later)) {
         consumer.accept(later);
-      } else if (kind(later) != EventKind.JOIN) {
+      } else if (kind(later) != EventKind.JOIN && kind(later) != EventKind.WAIT) {
         return;
       }
     }

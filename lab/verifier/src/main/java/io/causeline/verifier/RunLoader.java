@@ -177,7 +177,11 @@ final class RunLoader {
 
   private void fill(int node, Cursor at, int event, int[] numbers) {
     EventKind kind = at.kind();
-    boolean typed = kind == EventKind.SEND || kind == EventKind.ROOT || kind == EventKind.START;
+    boolean typed =
+        kind == EventKind.SEND
+            || kind == EventKind.ROOT
+            || kind == EventKind.START
+            || kind == EventKind.THREAD;
     run.traits[event] =
         (char) (kind.ordinal() << Run.KIND_SHIFT | (typed ? at.type() : Run.NO_TYPE));
     run.link[event] = Run.NONE;
@@ -192,6 +196,8 @@ final class RunLoader {
     if (kind == EventKind.START) {
       run.laneOwner[lane] = lane;
       run.laneId[lane] = at.value(0);
+    } else if (kind == EventKind.THREAD) {
+      run.laneOwner[lane] = Run.NONE;
     } else if (kind == EventKind.STRAND) {
       run.laneOwner[lane] =
           at.owner() == TruthLog.NO_LANE ? Run.NONE : run.laneOwner[firstLane + at.owner()];
@@ -200,7 +206,7 @@ final class RunLoader {
 
   private boolean beginsLane(int event) {
     return switch (run.kind(event)) {
-      case START, STRAND, ROOT, DEAD_LETTER -> true;
+      case START, STRAND, THREAD, ROOT, DEAD_LETTER -> true;
       default -> false;
     };
   }

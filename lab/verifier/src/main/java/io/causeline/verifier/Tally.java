@@ -18,6 +18,7 @@ final class Tally {
 
   long triggers;
   long unchecked;
+  long uncheckedByStreams;
   long violations;
   long reported;
   long underGap;
@@ -48,6 +49,7 @@ final class Tally {
   void add(Tally later) {
     triggers += later.triggers;
     unchecked += later.unchecked;
+    uncheckedByStreams += later.uncheckedByStreams;
     violations += later.violations;
     reported += later.reported;
     underGap += later.underGap;
@@ -79,6 +81,8 @@ final class Tally {
         count(Failure.CHANGED),
         doubtful,
         gaps,
+        unchecked,
+        unchecked - uncheckedByStreams,
         triggers == 0 ? 0 : (double) unchecked / triggers,
         delayMillis(0.99),
         delayMillis(1),

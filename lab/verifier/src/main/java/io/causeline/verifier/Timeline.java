@@ -33,6 +33,7 @@ final class Timeline {
   private final Claims claims;
   private final long watchedUntil;
   private final SpanTree gapsByTime;
+  private final long[] checkedThrough;
   private final Map<String, Long> firstSeen = new HashMap<>();
 
   Timeline(Run run, Claims claims) {
@@ -56,6 +57,22 @@ final class Timeline {
         .forEach(gaps::add);
     gapVersions.addAll(gaps);
     gapsByTime = new SpanTree(gaps);
+    Map<String, Instant> byNode = claims.checkedThrough();
+    checkedThrough =
+        run.nodes.stream()
+            .mapToLong(
+                node ->
+                    byNode == null
+                        ? Window.NEVER
+                        : Times.micros(byNode.getOrDefault(node.name(), Instant.EPOCH))
+                            - clusterAhead
+                            + MARGIN_MICROS)
+            .toArray();
+  }
+
+  /** Whether the monitors never got as far as this event, or never heard from its node. */
+  boolean isBeyondChecking(int event) {
+    return run.time(event) > checkedThrough[run.node(event)];
   }
 
   /**

@@ -1,17 +1,19 @@
 package io.causeline.verifier;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.causeline.report.Json;
 import io.causeline.report.Report;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleSet;
 import io.causeline.truth.Truth;
 import io.causeline.verifier.RunLoader.Loaded;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Works out every violation from a ground-truth log alone, and holds the monitors to it. */
 public final class Verifier {
@@ -45,21 +47,23 @@ public final class Verifier {
     return desk.run().endMicros;
   }
 
+  /** For rules that hash nothing. */
   public Outcome check(RuleSet rules, Claims claims) {
-    if (!rules.hashing().fields().isEmpty() || !rules.hashing().actorKinds().isEmpty()) {
-      throw new CannotVerify(
-          "The rules hash some values, so reports cannot be set against the log");
-    }
+    return check(rules, claims, null);
+  }
+
+  public Outcome check(RuleSet rules, Claims claims, @Nullable KeyedHash key) {
+    var kinds = new Kinds(desk.run(), desk.fields(), rules.kinds());
+    Desk reading = desk.with(Hashes.of(kinds, rules.hashing(), key));
     var tally = new Tally();
     var timeline = new Timeline(desk.run(), claims);
     checkStillServed(claims, tally);
     checkClausesExist(rules, timeline.reports, tally);
-    var kinds = new Kinds(desk.run(), desk.fields(), rules.kinds());
     for (Rule rule : rules.rules()) {
       tally.rules.add(
           progress.phase(
               "Rule " + rule.name(),
-              () -> new RuleAudit(rule, kinds, desk, timeline, tally, progress).run()));
+              () -> new RuleAudit(rule, kinds, reading, timeline, tally, progress).run()));
     }
     return tally.outcome(desk.run().messages, timeline.gaps.size(), timeline.watched);
   }
@@ -95,23 +99,17 @@ public final class Verifier {
   }
 
   private static boolean hasOnlyGrown(Report seen, Report now) {
-    return fixedPart(seen).equals(fixedPart(now))
-        && now.matches().containsAll(seen.matches())
-        && new HashSet<>(now.events()).containsAll(seen.events())
-        && new HashSet<>(now.links()).containsAll(seen.links());
+    return seen.equals(now)
+        || (fixedPart(seen).equals(fixedPart(now))
+            && now.matches().containsAll(seen.matches())
+            && new HashSet<>(now.events()).containsAll(seen.events())
+            && new HashSet<>(now.links()).containsAll(seen.links()));
   }
 
-  /** Growth may cut a chain short, so {@code complete} is not fixed. */
-  private static List<?> fixedPart(Report report) {
-    return Arrays.asList(
-        report.rule(),
-        report.clause(),
-        report.summary(),
-        report.bindings(),
-        report.trigger(),
-        report.missing(),
-        report.assumes(),
-        report.settledAt(),
-        report.acknowledgedAt());
+  /** It is read from the JSON, so that a field which reports gain later is fixed too. */
+  private static ObjectNode fixedPart(Report report) {
+    return Json.MAPPER
+        .<ObjectNode>valueToTree(report)
+        .remove(List.of("matches", "events", "links"));
   }
 }

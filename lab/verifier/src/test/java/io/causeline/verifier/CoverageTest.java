@@ -68,7 +68,7 @@ class CoverageTest {
     int unaffected = 0;
     for (int round = 0; round < 200; round++) {
       List<Span> spans = Stream.generate(this::span).limit(round).toList();
-      var coverage = new Coverage(run, rule, spans);
+      var coverage = new Coverage(run, rule, Hashes.NONE, spans);
       for (int event = 0; event < run.size; event++) {
         var trigger = new Trigger(event, new Object[] {value(), value()}, Answer.YES);
         long tolerance = random.nextInt(3);

@@ -19,9 +19,11 @@ import io.causeline.truth.TruthLog;
 import io.causeline.wire.Keys;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -162,6 +164,67 @@ class VerifierTest {
     assertThat(check(shrunk).changed()).isEqualTo(1);
     Claims lost = new Claims(List.of(), List.of(), List.of(Sighting.of(START, whole)), false);
     assertThat(check(lost).changed()).isEqualTo(1);
+  }
+
+  @Test
+  void failsAReportWhoseCompletenessChanged() throws RuleException {
+    Report cut = report("r1", 1, events, links, List.of("ack"), false);
+    List<Sighting> seen = List.of(Sighting.of(START, report("r1", 1)));
+    assertFails(check(new Claims(List.of(cut), List.of(), seen, false)), Outcome::changed, 1);
+  }
+
+  @Test
+  void failsARunInWhichNothingWasChecked() throws RuleException {
+    var all =
+        new Gap(
+            "g", List.of("paid"), Times.instant(START), null, "test", null, null, null, List.of());
+    assertThat(checkGap(all, START).passed()).isFalse();
+
+    var neverBroken =
+        RuleCompiler.compile("r", RULE.replace("Payment sends Ack", "any sends Request"));
+    Function<Map<String, Instant>, Outcome> checkedThrough =
+        byNode ->
+            verifier.check(
+                neverBroken, new Claims(List.of(), List.of(), List.of(), false, Map.of(), byNode));
+    Instant end = Times.instant(START + 9 * SECOND);
+    assertThat(checkedThrough.apply(Map.of("east", end)).passed()).isTrue();
+    assertThat(checkedThrough.apply(Map.of("another", end)).passed()).isFalse();
+    assertThat(checkedThrough.apply(Map.of("east", end.minusSeconds(60))).passed()).isFalse();
+  }
+
+  @Test
+  void failsAChainThatStopsAtItsTriggerThoughThatLedToTheActor() throws RuleException {
+    var rule =
+        RuleCompiler.compile(
+            "r",
+            "rule paid { when any sends Request(shipment: s) must cause Dock sends Never within 1500ms }");
+    Function<Integer, Outcome> withEvents =
+        count ->
+            verifier.check(
+                rule,
+                new Claims(
+                    List.of(
+                        new Report(
+                            "r",
+                            "paid",
+                            1,
+                            "",
+                            "",
+                            Map.of("s", 1L),
+                            "request",
+                            List.of(),
+                            "Never",
+                            true,
+                            null,
+                            Times.instant(START),
+                            null,
+                            events.subList(0, count),
+                            links.subList(0, count - 1))),
+                    List.of(),
+                    List.of(),
+                    false));
+    assertFails(withEvents.apply(1), Outcome::shortChains, 1);
+    assertThat(withEvents.apply(2).details()).isEmpty();
   }
 
   @Test

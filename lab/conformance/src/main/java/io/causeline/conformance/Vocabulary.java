@@ -1,0 +1,55 @@
+package io.causeline.conformance;
+
+import io.causeline.truth.ActorKind;
+import io.causeline.truth.Field;
+import io.causeline.truth.MessageType;
+import io.causeline.truth.Schema;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** The messages and actors of a {@link RandomRun}. {@code key} is the form of keys and of ids. */
+record Vocabulary(
+    Schema schema,
+    Field key,
+    List<MessageType> types,
+    MessageType open,
+    MessageType close,
+    ActorKind entity,
+    ActorKind hub,
+    ActorKind worker) {
+  private static final String LAST_BUT_ONE_LONG = Long.toString(Long.MAX_VALUE - 1);
+  private static final Vocabulary PLAIN =
+      of(Field.number("k"), Field.prefixed("v", ""), Field.number("id"));
+  private static final Vocabulary ODD =
+      of(
+          Field.scaled("k", LAST_BUT_ONE_LONG, "1"),
+          Field.scaled("v", "0", "0.50"),
+          Field.scaledText("id", LAST_BUT_ONE_LONG, "1"));
+
+  static Vocabulary of(Set<Twist> twists) {
+    return twists.contains(Twist.ODD_VALUES) ? ODD : PLAIN;
+  }
+
+  private static Vocabulary of(Field key, Field value, Field entityId) {
+    var schema = new Schema();
+    List<Field> fields = List.of(key, value, Field.number("n"));
+    Function<String, MessageType> plain = name -> schema.message("app." + name, List.of(), fields);
+    Function<String, MessageType> derived =
+        name -> schema.message("app." + name, List.of("app.Base"), fields);
+    return new Vocabulary(
+        schema,
+        key,
+        List.of(
+            plain.apply("A"),
+            plain.apply("B"),
+            derived.apply("C"),
+            derived.apply("D"),
+            plain.apply("Noise")),
+        plain.apply("Open"),
+        plain.apply("Close"),
+        schema.entity("E", entityId),
+        schema.actor("Hub", Field.number("id")),
+        schema.actor("W", Field.number("id")));
+  }
+}
