@@ -2,13 +2,13 @@ package io.causeline.dispatch;
 
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
+import io.causeline.truth.Surroundings;
 import io.causeline.truth.TruthClock;
 import io.causeline.truth.TruthLog;
 import io.causeline.workload.FreightTruth;
 import io.causeline.workload.Generator;
 import io.causeline.workload.Kind;
 import io.causeline.workload.Load;
-import io.causeline.workload.Message;
 import io.causeline.workload.World;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -107,6 +107,11 @@ public final class Dispatch implements Callable<Integer> {
   @Option(names = "--bug-rate", description = "The share of flows with a planted bug.")
   double bugRate = 0.02;
 
+  @Option(
+      names = "--entrances",
+      description = "Let a third of the flows in through HTTP, a stream and a pool of threads.")
+  boolean entrances;
+
   @Option(names = "--seed")
   long seed = 1;
 
@@ -153,7 +158,7 @@ public final class Dispatch implements Callable<Integer> {
 
     if (index < lanes) {
       placement().placeAll(system);
-      generate(new Generator(world, load, index, lanes), site);
+      generate(new Generator(world, load, index, lanes), site, system);
     } else {
       pause(leave ? seconds : warmUpSeconds + rampSeconds + seconds + Generator.TAIL_SECONDS);
     }
@@ -190,12 +195,24 @@ public final class Dispatch implements Callable<Integer> {
     }
   }
 
-  private void generate(Generator generator, Site site) throws InterruptedException {
-    Lane root = Lane.ofRoot(site.truth());
-    Generator.Sink gateway =
-        (long key, Message message) ->
-            site.locate(Kind.GATEWAY, index)
-                .tell(new Tag(root.send(message), false, null).attachTo(message));
+  private void generate(Generator generator, Site site, ActorSystem<?> system)
+      throws InterruptedException {
+    Lane root = Lane.ofThread(site.truth(), Surroundings.FRAMEWORK);
+    try (Entrances others = entrances ? new Entrances(site, system, root) : null) {
+      generate(
+          generator,
+          site,
+          (key, message) -> {
+            if (others == null || !others.admit(key, message)) {
+              site.locate(Kind.GATEWAY, index)
+                  .tell(new Tag(root.send(message), false, null).attachTo(message));
+            }
+          });
+    }
+  }
+
+  private void generate(Generator generator, Site site, Generator.Sink gateway)
+      throws InterruptedException {
     for (int i = 0; i < warmUpSeconds * WARM_UP_FLOWS_PER_SECOND; i++) {
       generator.warmUp(gateway);
       pause(1.0 / WARM_UP_FLOWS_PER_SECOND);

@@ -2,6 +2,7 @@ package io.causeline.dispatch;
 
 import io.causeline.truth.EventIds;
 import io.causeline.truth.Schema;
+import io.causeline.truth.Surroundings;
 import io.causeline.truth.TruthLog;
 import io.causeline.workload.FreightTruth;
 import io.causeline.workload.Kind;
@@ -9,7 +10,7 @@ import io.causeline.workload.Message;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What one actor, or the generator, writes to the ground truth, if the run keeps one. */
+/** What one actor, or one strand of a thread, writes to the ground truth, if the run keeps one. */
 final class Lane {
   private final @Nullable TruthLog log;
   private final int number;
@@ -20,8 +21,8 @@ final class Lane {
     this.number = number;
   }
 
-  static Lane ofRoot(@Nullable TruthLog log) {
-    return new Lane(log, TruthLog.NO_LANE);
+  static Lane ofThread(@Nullable TruthLog log, Surroundings surroundings) {
+    return new Lane(log, log == null ? TruthLog.NO_LANE : log.thread(surroundings));
   }
 
   static Lane start(@Nullable TruthLog log, Kind kind, long id) {
@@ -30,6 +31,23 @@ final class Lane {
 
   long send(Message message) {
     return log == null ? EventIds.NONE : FreightTruth.send(log, number, message);
+  }
+
+  /**
+   * Work is handed to another thread or to a stream, which passes the result to {@link #follow}.
+   */
+  long handOver() {
+    return log == null ? EventIds.NONE : log.send(number, Schema.CALLBACK);
+  }
+
+  /** What this lane does next comes after that send, but is not caused by it. */
+  void follow(long send) {
+    write(truth -> truth.waited(number, send));
+  }
+
+  /** What this lane does next is caused by that send. */
+  void join(long send) {
+    write(truth -> truth.join(number, send));
   }
 
   long setTimer() {

@@ -47,6 +47,7 @@ class DispatchTest {
             "--members=" + members,
             "--truth=" + dir.resolve("truth"),
             "--journal=" + dir.resolve("journal"),
+            "--entrances",
             "--rate=1000",
             "--seconds=2",
             "--warm-up=1",

@@ -9,6 +9,7 @@ import java.util.List;
  * What the log says of the monitors' work.
  *
  * @param violations each is reported, under a gap or missed
+ * @param underGapBesidesStreams see {@code uncheckedBesidesStreams}
  * @param doubtful reports that the log can neither confirm nor refute
  * @param unchecked triggers, counted once for each clause, that are under a gap or that checking
  *     never reached
@@ -24,6 +25,7 @@ public record Outcome(
     long violations,
     long reported,
     long underGap,
+    long underGapBesidesStreams,
     long missed,
     @JsonProperty("false") long falseReports,
     long falseLinks,
@@ -43,7 +45,8 @@ public record Outcome(
     List<String> details) {
 
   /** One rule's share. */
-  public record RuleOutcome(String name, long triggers, long violations, long reported) {}
+  public record RuleOutcome(
+      String name, long triggers, long violations, long reported, long unchecked) {}
 
   /** From a late violation's settling to the first word of it, in the log's time. */
   public record LateSpan(Instant settledAt, Instant seenAt) {}

@@ -51,10 +51,8 @@ final class Placement {
     report.events().stream()
         .filter(event -> !unlogged.holds(event.id()))
         .forEach(event -> slots.put(event.id(), new Slot(event)));
-    for (Link link : report.links()) {
-      if (unlogged.holds(link.from()) || unlogged.holds(link.to())) {
-        continue;
-      } else if (!slots.containsKey(link.from()) || !slots.containsKey(link.to())) {
+    for (Link link : unlogged.otherLinks()) {
+      if (!slots.containsKey(link.from()) || !slots.containsKey(link.to())) {
         falsehoods.add(link + " names an event that the chain lacks");
       } else if (standing.add(link)) {
         slot(link.from()).links.add(link);

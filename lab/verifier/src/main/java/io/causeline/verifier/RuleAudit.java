@@ -62,6 +62,7 @@ final class RuleAudit {
     long triggersBefore = tally.triggers;
     long violationsBefore = tally.violations;
     long reportedBefore = tally.reported;
+    long uncheckedBefore = tally.unchecked;
     History history = rule.history();
     boolean needsEnds = rule.clauses().stream().anyMatch(ClausePlan::isClosedByHistory);
     HistoryEvents ends =
@@ -76,7 +77,8 @@ final class RuleAudit {
         rule.name(),
         tally.triggers - triggersBefore,
         tally.violations - violationsBefore,
-        tally.reported - reportedBefore);
+        tally.reported - reportedBefore,
+        tally.unchecked - uncheckedBefore);
   }
 
   private void checkTriggers(ClausePlan plan, Map<Violation, Report> reports) {
@@ -220,6 +222,7 @@ final class RuleAudit {
       into.delays.add(Math.max(0, toldAt - settledAt));
     } else if (firstSeen(standingGaps, clause, ways) != Window.NEVER) {
       into.underGap++;
+      into.underGapByStreams += causesReachStream(clause, first.trigger.event()) ? 1 : 0;
     } else {
       into.fail(Failure.MISSED, () -> describe(clause, first));
       return;

@@ -22,6 +22,7 @@ final class Tally {
   long violations;
   long reported;
   long underGap;
+  long underGapByStreams;
   long doubtful;
   final LongArrayList delays = new LongArrayList();
   final List<RuleOutcome> rules = new ArrayList<>();
@@ -53,6 +54,7 @@ final class Tally {
     violations += later.violations;
     reported += later.reported;
     underGap += later.underGap;
+    underGapByStreams += later.underGapByStreams;
     doubtful += later.doubtful;
     delays.addAll(later.delays);
     rules.addAll(later.rules);
@@ -73,6 +75,7 @@ final class Tally {
         violations,
         reported,
         underGap,
+        underGap - underGapByStreams,
         count(Failure.MISSED),
         count(Failure.FALSE_REPORT),
         count(Failure.FALSE_LINK),

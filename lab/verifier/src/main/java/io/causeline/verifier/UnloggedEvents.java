@@ -22,6 +22,8 @@ final class UnloggedEvents {
   private final Set<String> ids;
   private final Map<String, List<String>> later = new HashMap<>();
 
+  private final List<Link> otherLinks = new ArrayList<>();
+
   UnloggedEvents(Report report, Descriptions descriptions) {
     desk = descriptions.desk();
     ids =
@@ -32,8 +34,15 @@ final class UnloggedEvents {
     for (Link link : report.links()) {
       if (holds(link.from()) || holds(link.to())) {
         later.computeIfAbsent(link.from(), first -> new ArrayList<>()).add(link.to());
+      } else {
+        otherLinks.add(link);
       }
     }
+  }
+
+  /** The links that touch none of these events. */
+  List<Link> otherLinks() {
+    return otherLinks;
   }
 
   boolean holds(String id) {
@@ -46,11 +55,9 @@ final class UnloggedEvents {
       int first = chain.event(from);
       for (String to : first == Run.NONE ? Set.<String>of() : reachedFrom(from)) {
         int second = chain.event(to);
-        if (second == Run.NONE) {
-          continue;
-        } else if (desk.order().before(first, second)) {
+        if (second != Run.NONE && desk.order().before(first, second)) {
           chain.addLink(from, to);
-        } else {
+        } else if (second != Run.NONE) {
           chain.falsehoods.add(
               "no path joins "
                   + desk.fields().describe(first)

@@ -52,6 +52,10 @@ public sealed interface Message {
 
   record Arrive(long shipment) implements Message {}
 
+  record AskReady(long shipment) implements Message {}
+
+  record Ready(long shipment) implements Message {}
+
   record PrintLabel(long shipment) implements Message {}
 
   record LabelCopy(long shipment) implements Message {}

@@ -1,12 +1,14 @@
 package io.causeline.workload;
 
 import io.causeline.workload.Message.Acknowledge;
+import io.causeline.workload.Message.AskReady;
 import io.causeline.workload.Message.Capture;
 import io.causeline.workload.Message.CaptureAck;
 import io.causeline.workload.Message.Debit;
 import io.causeline.workload.Message.Debited;
 import io.causeline.workload.Message.Invoice;
 import io.causeline.workload.Message.Post;
+import io.causeline.workload.Message.Ready;
 import io.causeline.workload.Message.Recheck;
 import io.causeline.workload.Message.Refund;
 import io.causeline.workload.Message.Retry;
@@ -21,6 +23,11 @@ final class Payment extends Actor {
 
   Payment(World world, long id) {
     super(world, id);
+  }
+
+  @Override
+  public boolean defers(Message message) {
+    return message instanceof AskReady && !has(ACKNOWLEDGED);
   }
 
   @Override
@@ -43,6 +50,8 @@ final class Payment extends Actor {
       } else {
         tell(context, Kind.BANK, id, new Debit(id, world.amount(id)));
       }
+    } else if (message instanceof AskReady) {
+      context.reply(Kind.GATEWAY, 0, new Ready(id));
     } else if (message instanceof Settle) {
       if (script == Script.ACK_AFTER_RELEASE) {
         acknowledge(context);
@@ -75,7 +84,7 @@ final class Payment extends Actor {
     switch (Script.of(id)) {
       case ACK_TO_BUSY_ACTOR, ACK_THROUGH_UNRELATED, BONDED_ACK_BY_LEDGER ->
           tell(context, Kind.LEDGER, id, ack);
-      case ACK_UNHEARD -> context.send(Kind.ARCHIVE, id, ack);
+      case ACK_UNHEARD, ACK_AWAITED_OUTSIDE -> context.send(Kind.ARCHIVE, id, ack);
       default -> context.send(Kind.SHIPMENT, id, ack);
     }
   }

@@ -59,7 +59,10 @@ public enum Script {
   CLAIM_JUST_IN_TIME(Outcome.NEAR_MISS, 1),
   RETRY_JUST_IN_TIME(Outcome.NEAR_MISS, 1),
   LABEL_COPIED_FIRST(Outcome.NEAR_MISS, 1),
-  TRUCK_SWAP_ANNOUNCED(Outcome.NEAR_MISS, 1);
+  TRUCK_SWAP_ANNOUNCED(Outcome.NEAR_MISS, 1),
+
+  /** Nobody hears the ack. It comes before the release only because the outside waits for it. */
+  ACK_AWAITED_OUTSIDE(Outcome.HEALTHY, 0);
 
   /** Whether a script breaks a reference rule. */
   public enum Outcome {
@@ -113,7 +116,8 @@ public enum Script {
     return this == ACK_TO_BUSY_ACTOR
         || this == ACK_UNHEARD
         || this == ACK_AFTER_RELEASE
-        || this == ACK_THROUGH_UNRELATED;
+        || this == ACK_THROUGH_UNRELATED
+        || this == ACK_AWAITED_OUTSIDE;
   }
 
   /** The scripts with that outcome, each as often as its weight. Dealt in turn, none is missed. */

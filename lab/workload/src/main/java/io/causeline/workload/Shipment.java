@@ -2,6 +2,7 @@ package io.causeline.workload;
 
 import io.causeline.workload.Message.Arrive;
 import io.causeline.workload.Message.Arrived;
+import io.causeline.workload.Message.AskReady;
 import io.causeline.workload.Message.Book;
 import io.causeline.workload.Message.Cancel;
 import io.causeline.workload.Message.Cancelled;
@@ -21,6 +22,7 @@ import io.causeline.workload.Message.Permit;
 import io.causeline.workload.Message.Price;
 import io.causeline.workload.Message.PrintLabel;
 import io.causeline.workload.Message.Quote;
+import io.causeline.workload.Message.Ready;
 import io.causeline.workload.Message.Rebook;
 import io.causeline.workload.Message.Recheck;
 import io.causeline.workload.Message.Reconfirm;
@@ -56,7 +58,9 @@ final class Shipment extends Actor {
 
   @Override
   public boolean defers(Message message) {
-    return message instanceof Arrive && has(BOOKED) && !has(PAID) && !Script.of(id).skipsAck();
+    return message instanceof AskReady
+        ? !has(BOOKED)
+        : message instanceof Arrive && has(BOOKED) && !has(PAID) && !Script.of(id).skipsAck();
   }
 
   @Override
@@ -82,6 +86,8 @@ final class Shipment extends Actor {
         mark(RECOVERING);
         context.send(Kind.PAYMENT, id, new Recheck(id));
       }
+    } else if (message instanceof AskReady) {
+      context.reply(Kind.GATEWAY, 0, new Ready(id));
     } else if (message instanceof Cancelled) {
       switch (script) {
         case REBOOKED_AFTER_CANCEL -> tell(context, Kind.PLANNER, id, new Rebook(id));

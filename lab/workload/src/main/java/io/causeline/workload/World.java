@@ -110,7 +110,7 @@ public final class World {
   public Service service(long shipment) {
     double draw = draw(shipment, Choice.SERVICE);
     return switch (Script.of(shipment)) {
-      case ACK_THROUGH_UNRELATED -> Service.STANDARD;
+      case ACK_THROUGH_UNRELATED, ACK_AWAITED_OUTSIDE -> Service.STANDARD;
       case BONDED_ACK_BY_LEDGER, BONDED_TRUCK_EARLY -> Service.BONDED;
       case EXPRESS_WAITS_FOR_TRUCK, CONFIRMED_TWICE, CONFIRMED_AGAIN_LATER, ACK_JUST_IN_TIME ->
           Service.EXPRESS;
