@@ -7,6 +7,7 @@ import io.causeline.rules.RuleException;
 import io.causeline.simulator.Figures;
 import io.causeline.simulator.Settings;
 import io.causeline.simulator.Simulation;
+import io.causeline.workload.Hardships;
 import io.causeline.workload.Load;
 import io.causeline.workload.RuleFile;
 import io.causeline.workload.Script;
@@ -89,6 +90,17 @@ final class SimCommand implements Callable<Integer> {
       split = ",",
       description = "Plant only these, such as ACK_UNHEARD.")
   @Nullable List<Script> bugs;
+
+  @Option(
+      names = "--awkward",
+      description = "Slow hops, long chains, acks that travel with no key, and one very busy node.")
+  boolean awkward;
+
+  @Option(
+      names = "--old-acks",
+      paramLabel = "SECONDS",
+      description = "A third of the releases come at least this long after their ack.")
+  double oldAckSeconds;
 
   @Option(names = "--burst", paramLabel = "X", description = "Multiply the rate for a while.")
   double burst = 1;
@@ -176,7 +188,10 @@ final class SimCommand implements Callable<Integer> {
     try (Watcher unused = process == 0 ? Watcher.start(client, truth) : null) {
       figures = Simulation.run(settings, host);
     }
-    Map<String, Number> summary = figures.summary(seconds, ruleText);
+    if (figures.shortfall() != null) {
+      System.err.println("THE SIMULATORS DID NOT HOLD THEIR RATE: " + figures.shortfall());
+    }
+    Map<String, Object> summary = figures.summary(ruleText);
     if (json) {
       Out.json(summary);
     } else {
@@ -227,7 +242,14 @@ final class SimCommand implements Callable<Integer> {
             burstSeconds == null ? Math.min(30, seconds / 2) : burstSeconds);
     try {
       Load load =
-          new Load(rate, seconds, bugRate, bugs == null ? List.of() : bugs, surge, rampSeconds);
+          new Load(
+              rate,
+              seconds,
+              bugRate,
+              bugs == null ? List.of() : bugs,
+              surge,
+              rampSeconds,
+              new Hardships(awkward, oldAckSeconds));
       return new Settings(
           seed,
           nodes,

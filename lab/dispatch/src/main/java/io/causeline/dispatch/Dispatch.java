@@ -144,7 +144,7 @@ public final class Dispatch implements Callable<Integer> {
             List.of(),
             new Load.Burst(burst, burstStart, burstSeconds),
             rampSeconds);
-    World world = new World(seed, rate, actors == null ? World.referenceActors(rate) : actors);
+    World world = new World(seed, load, actors == null ? World.referenceActors(rate) : actors);
     TruthLog log =
         truth == null
             ? null

@@ -14,6 +14,7 @@ final class Link {
   private ByteBuffer out = ByteBuffer.allocate(FIRST_BYTES);
   private int written;
   private int frameStart;
+  private long unsentSince;
 
   Link(SocketChannel channel) {
     this.channel = channel;
@@ -27,8 +28,16 @@ final class Link {
     return out.position() > 0;
   }
 
+  /** When the link last went from having nothing to write to having something. */
+  long unsentSince() {
+    return unsentSince;
+  }
+
   /** Returns a buffer for a body of at most so many bytes. {@link #endFrame} must follow. */
   ByteBuffer beginFrame(int bytesMax) {
+    if (!hasUnsent()) {
+      unsentSince = System.nanoTime();
+    }
     if (out.remaining() < Character.BYTES + bytesMax) {
       out.flip().position(written);
       out = ByteBuffer.allocate(2 * (out.remaining() + bytesMax) + FIRST_BYTES).put(out);

@@ -46,13 +46,14 @@ final class Mesh implements AutoCloseable {
   private final Selector selector = Selector.open();
   private final List<Peer> peers;
   private final List<Link> unflushed = new ArrayList<>();
-  private final Figures peerFigures = new Figures();
+  private final Figures peerFigures;
   private int greeted;
   private int finished;
 
   Mesh(Settings settings, int self, int[] ownMonitorIds, Listener listener) throws IOException {
     this.settings = settings;
     this.self = self;
+    peerFigures = new Figures(settings.load());
     this.ownMonitorIds = ownMonitorIds;
     this.listener = listener;
     peers = settings.workers().stream().map(address -> new Peer()).toList();
@@ -101,6 +102,11 @@ final class Mesh implements AutoCloseable {
   /** Whether every other worker is done or dead, and nothing waits to be written. */
   boolean isDone() {
     return finished == peers.size() - 1 && unflushed.isEmpty();
+  }
+
+  /** How long the slowest link has gone without taking all that it was given. */
+  double secondsBehind() {
+    return unflushed.isEmpty() ? 0 : (System.nanoTime() - unflushed.get(0).unsentSince()) / 1e9;
   }
 
   Figures peerFigures() {

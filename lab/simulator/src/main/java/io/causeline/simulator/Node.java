@@ -179,7 +179,7 @@ final class Node {
     int to = kind.isNodeLocal() ? number : network.locate(kind, id);
     long withThis = visited | 1L << (number % Long.SIZE);
     figures.sent(message, to != number, hops + 1, withThis);
-    network.post(
+    var envelope =
         new Envelope(
             to,
             kind,
@@ -189,7 +189,13 @@ final class Node {
             thread.stampId(),
             thread.stampBits(),
             hops + 1,
-            withThis));
+            withThis);
+    long waitMs = world.hopMs(number, kind, envelope.id());
+    if (waitMs == 0) {
+      network.post(envelope);
+    } else {
+      network.after(waitMs, () -> network.post(envelope));
+    }
   }
 
   /** One actor handling one message. */
@@ -208,8 +214,8 @@ final class Node {
       truth.receive(cell.lane, cause.truthId());
       thread.push();
       recorder.step(thread, cell.state, message, cause.stampId(), cause.stampBits());
-      figures.received(message);
-      if (message instanceof Message.CaptureAck) {
+      figures.received(message, number);
+      if (message instanceof Message.CaptureAck || message instanceof Message.Nudge) {
         cell.ackedAtNanos = System.nanoTime();
       }
       try {

@@ -46,10 +46,10 @@ public final class VirtualRun implements Node.Network {
   /** The monitors know node {@code n} as {@code n + 1}. */
   public VirtualRun(
       long seed, int nodeCount, Load load, CapturePlan plan, Consumer<byte[]> batches) {
-    World world = new World(seed, load.rate(), World.referenceActors(load.rate()));
-    placement = new Placement(nodeCount);
+    World world = new World(seed, load, World.referenceActors(load.rate()));
+    placement = new Placement(nodeCount, load);
     generator = new Generator(world, load, 0, 1);
-    Figures figures = new Figures();
+    Figures figures = new Figures(load);
     for (int number = 0; number < nodeCount; number++) {
       MemoryNode recorder =
           new MemoryNode(number + 1, plan, RING_RECORDS, () -> now * 1_000, batches);

@@ -41,27 +41,30 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   private static final long ROUND_NANOS = 500_000;
   private static final long SKEW_MICROS_MAX = 5_000_000;
 
-  private record Timer(long dueNanos, Runnable task) {}
+  /** {@code turn} keeps timers that are due together in the order in which they were set. */
+  private record Timer(long dueNanos, long turn, Runnable task) {}
 
   private final Settings settings;
   private final int self;
   private final World world;
   private final Placement placement;
   private final Generator generator;
-  private final Figures figures = new Figures();
+  private final Figures figures;
   private final List<Node> nodes = new ArrayList<>();
   private final Queue<Envelope> inbox = new ArrayDeque<>();
   private final Queue<Timer> timers =
-      new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
+      new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::turn));
   private final Sender sender = Sender.start();
   private final Mesh mesh;
+  private long turns;
 
   Worker(Settings settings, int self, Simulation.Host host, TruthClock clock) throws IOException {
     this.settings = settings;
     this.self = self;
+    figures = new Figures(settings.load());
     int workers = settings.workers().size();
-    world = new World(settings.seed(), settings.load().rate(), settings.actors());
-    placement = new Placement(settings.nodes());
+    world = new World(settings.seed(), settings.load(), settings.actors());
+    placement = new Placement(settings.nodes(), settings.load());
     generator = new Generator(world, settings.load(), self, workers);
     for (int number = self; number < settings.nodes(); number += workers) {
       String name = "sim-" + number;
@@ -126,6 +129,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
       }
       generator.advanceTo(
           (now - start) / 1e9 - settings.load().rampSeconds(), EVENTS_PER_ROUND, this::inject);
+      figures.behind(self, Math.max(generator.secondsBehind(), mesh.secondsBehind()));
       int round = inbox.size();
       for (int i = 0; i < round; i++) {
         Envelope envelope = inbox.remove();
@@ -216,7 +220,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
 
   @Override
   public void after(long delayMs, Runnable task) {
-    timers.add(new Timer(System.nanoTime() + delayMs * 1_000_000, task));
+    timers.add(new Timer(System.nanoTime() + delayMs * 1_000_000, turns++, task));
   }
 
   private Node node(int number) {

@@ -81,6 +81,13 @@ public final class Generator {
     }
   }
 
+  /** How many seconds' worth of the load was due at the last advance, and is not yet emitted. */
+  public double secondsBehind() {
+    double due = load.messagesBy(Math.min(elapsed, load.seconds()));
+    double lastSecond = due - load.messagesBy(Math.min(elapsed, load.seconds()) - 1);
+    return isClosed() ? 0 : Math.max(0, due - spent * lanes) / Math.max(lastSecond, (double) load.rate());
+  }
+
   /** Whether everything has been emitted, and the slowest flow has had its time. */
   public boolean isDone() {
     return isExhausted() && elapsed > load.seconds() + TAIL_SECONDS;
@@ -115,7 +122,7 @@ public final class Generator {
       spent += ARRIVAL_COST - 2;
       telemetry(sink);
     }
-    spent += ORDER_COST;
+    spent += ORDER_COST + world.extraMessages(shipment);
     telemetry(sink);
   }
 

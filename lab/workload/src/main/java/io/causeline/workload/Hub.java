@@ -8,11 +8,13 @@ import io.causeline.workload.Message.Cancelled;
 import io.causeline.workload.Message.CaptureAck;
 import io.causeline.workload.Message.Debit;
 import io.causeline.workload.Message.Debited;
+import io.causeline.workload.Message.Detour;
 import io.causeline.workload.Message.FindSlot;
 import io.causeline.workload.Message.GetQuote;
 import io.causeline.workload.Message.HoldSlot;
 import io.causeline.workload.Message.Inspect;
 import io.causeline.workload.Message.Notice;
+import io.causeline.workload.Message.Nudge;
 import io.causeline.workload.Message.Oversell;
 import io.causeline.workload.Message.Permit;
 import io.causeline.workload.Message.Position;
@@ -65,6 +67,10 @@ final class Hub extends Actor {
           new Transferred(transfer.shipment(), transfer.attempt()));
     } else if (message instanceof CaptureAck ack) {
       hearAck(ack.shipment(), context);
+    } else if (message instanceof Nudge nudge) {
+      context.send(Kind.SHIPMENT, nudge.token(), new Nudge(nudge.token()));
+    } else if (message instanceof Detour detour) {
+      passOn(detour.token(), detour.left() - 1, context);
     } else if (message instanceof Inspect inspect) {
       vote(inspect.shipment(), inspect.round(), context);
     } else if (message instanceof Cancel cancel) {
@@ -84,6 +90,20 @@ final class Hub extends Actor {
       unannounced.add(shipment);
     } else if (Script.of(shipment) == Script.BONDED_ACK_BY_LEDGER) {
       context.send(Kind.SHIPMENT, shipment, new StillPaid(shipment));
+    } else if (world.ackRoute(shipment) == World.AckRoute.BY_LEDGER) {
+      tell(context, Kind.TRACKER, shipment, new Nudge(shipment));
+    }
+  }
+
+  private void passOn(long token, int left, Context context) {
+    if (left == 0) {
+      context.send(Kind.SHIPMENT, token, new Detour(token, 0));
+    } else {
+      tell(
+          context,
+          TRAFFIC_READERS.get(left % TRAFFIC_READERS.size()),
+          token + left,
+          new Detour(token, left));
     }
   }
 

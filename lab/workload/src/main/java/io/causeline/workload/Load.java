@@ -12,7 +12,13 @@ import java.util.List;
  * @param rampSeconds how long the rate climbs before second 0
  */
 public record Load(
-    long rate, double seconds, double bugRate, List<Script> bugs, Burst burst, double rampSeconds) {
+    long rate,
+    double seconds,
+    double bugRate,
+    List<Script> bugs,
+    Burst burst,
+    double rampSeconds,
+    Hardships hardships) {
   /** The reference load's share of flows with a bug. */
   public static final double REFERENCE_BUG_RATE = 0.001;
 
@@ -24,7 +30,18 @@ public record Load(
   /** The share of the rate at which a ramp begins. */
   private static final double RAMP_START = 0.05;
 
-  /** A load with no ramp. */
+  /** A load with no hardships. */
+  public Load(
+      long rate,
+      double seconds,
+      double bugRate,
+      List<Script> bugs,
+      Burst burst,
+      double rampSeconds) {
+    this(rate, seconds, bugRate, bugs, burst, rampSeconds, Hardships.NONE);
+  }
+
+  /** A load with no ramp either. */
   public Load(long rate, double seconds, double bugRate, List<Script> bugs, Burst burst) {
     this(rate, seconds, bugRate, bugs, burst, 0);
   }
@@ -43,6 +60,15 @@ public record Load(
       throw new IllegalArgumentException(
           "a burst needs a factor of at least 1, and times of at least 0");
     }
+  }
+
+  public Load with(Hardships others) {
+    return new Load(rate, seconds, bugRate, bugs, burst, rampSeconds, others);
+  }
+
+  /** Messages a second in the burst. */
+  public double peakRate() {
+    return rate * burst.factor();
   }
 
   /** How many messages are due by that second, which is negative during the ramp. */

@@ -128,6 +128,12 @@ public sealed interface Message {
 
   record Delivered(long shipment) implements Message {}
 
+  // The awkward load. A token is a shipment's number under a name that no rule knows
+
+  record Nudge(long token) implements Message {}
+
+  record Detour(long token, int left) implements Message {}
+
   // Background traffic, which no rule names and which orders unrelated events by accident
 
   record Telemetry(long truck, long reading) implements Message {}

@@ -7,6 +7,7 @@ import io.causeline.workload.Message.CaptureAck;
 import io.causeline.workload.Message.Debit;
 import io.causeline.workload.Message.Debited;
 import io.causeline.workload.Message.Invoice;
+import io.causeline.workload.Message.Nudge;
 import io.causeline.workload.Message.Post;
 import io.causeline.workload.Message.Ready;
 import io.causeline.workload.Message.Recheck;
@@ -85,7 +86,19 @@ final class Payment extends Actor {
       case ACK_TO_BUSY_ACTOR, ACK_THROUGH_UNRELATED, BONDED_ACK_BY_LEDGER ->
           tell(context, Kind.LEDGER, id, ack);
       case ACK_UNHEARD, ACK_AWAITED_OUTSIDE -> context.send(Kind.ARCHIVE, id, ack);
-      default -> context.send(Kind.SHIPMENT, id, ack);
+      default -> sendAck(ack, context);
+    }
+  }
+
+  private void sendAck(CaptureAck ack, Context context) {
+    World.AckRoute route = world.ackRoute(id);
+    if (route == World.AckRoute.DIRECT) {
+      context.send(Kind.SHIPMENT, id, ack);
+    } else {
+      tell(context, Kind.LEDGER, id, ack);
+    }
+    if (route == World.AckRoute.BESIDE_LEDGER) {
+      tell(context, Kind.TRACKER, id, new Nudge(id));
     }
   }
 

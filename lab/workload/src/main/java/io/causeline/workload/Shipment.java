@@ -11,6 +11,7 @@ import io.causeline.workload.Message.CaptureAck;
 import io.causeline.workload.Message.ClaimClosed;
 import io.causeline.workload.Message.Confirm;
 import io.causeline.workload.Message.Delivered;
+import io.causeline.workload.Message.Detour;
 import io.causeline.workload.Message.FileClaim;
 import io.causeline.workload.Message.FindSlot;
 import io.causeline.workload.Message.GetQuote;
@@ -18,6 +19,7 @@ import io.causeline.workload.Message.Grant;
 import io.causeline.workload.Message.Inspect;
 import io.causeline.workload.Message.Invoice;
 import io.causeline.workload.Message.LabelCopy;
+import io.causeline.workload.Message.Nudge;
 import io.causeline.workload.Message.Permit;
 import io.causeline.workload.Message.Price;
 import io.causeline.workload.Message.PrintLabel;
@@ -73,7 +75,9 @@ final class Shipment extends Actor {
     } else if (message instanceof Quote quote) {
       context.send(
           Kind.PAYMENT, id, new Capture(id, new Price(quote.amount(), quote.amount() / 50)));
-    } else if (message instanceof CaptureAck || message instanceof StillPaid) {
+    } else if (message instanceof CaptureAck
+        || message instanceof StillPaid
+        || message instanceof Nudge) {
       boolean first = !has(PAID);
       mark(PAID);
       if (first && (has(RECOVERING) || !world.waitsForTruck(id))) {
@@ -86,6 +90,8 @@ final class Shipment extends Actor {
         mark(RECOVERING);
         context.send(Kind.PAYMENT, id, new Recheck(id));
       }
+    } else if (message instanceof Detour) {
+      clearHere(script, context);
     } else if (message instanceof AskReady) {
       context.reply(Kind.GATEWAY, 0, new Ready(id));
     } else if (message instanceof Cancelled) {
@@ -120,6 +126,15 @@ final class Shipment extends Actor {
   }
 
   private void clear(Script script, Context context) {
+    int hops = world.detourHops(id);
+    if (hops == 0) {
+      clearHere(script, context);
+    } else {
+      tell(context, Kind.PLANNER, id, new Detour(id, hops));
+    }
+  }
+
+  private void clearHere(Script script, Context context) {
     meter(context);
     if (script == Script.LABEL_COPIED_FIRST) {
       context.send(Kind.ARCHIVE, id, new LabelCopy(id));

@@ -19,6 +19,19 @@ public final class World {
   private static final int TRUCKS_PER_DOCK = 100;
   private static final double ZIPF_EXPONENT = 0.9;
 
+  private static final int DETOUR_HOPS_MIN = 200;
+  private static final double STANDARD_SHARE = 0.75;
+  private static final double EXPRESS_SHARE = 0.05;
+
+  /** How a shipment hears of its payment. */
+  enum AckRoute {
+    DIRECT,
+    /** The ledger gets the ack, and passes word on with no key. */
+    BY_LEDGER,
+    /** The ledger gets the ack, and the payment then sends word with no key by another way. */
+    BESIDE_LEDGER
+  }
+
   private enum Choice {
     SERVICE,
     TRUCK,
@@ -33,7 +46,9 @@ public final class World {
     CANCEL,
     CLAIM,
     PLANT,
-    HUB
+    HUB,
+    HARDSHIP,
+    OLD_ACK
   }
 
   private final long seed;
@@ -41,12 +56,14 @@ public final class World {
   private final long docks;
   private final int hubsPerKind;
   private final double zipfSpan;
+  private final Hardships hardships;
 
   /**
-   * @param rate messages a second in the whole system
    * @param actors live actors to aim for; trucks and docks make up what open flows leave
    */
-  public World(long seed, long rate, long actors) {
+  public World(long seed, Load load, long actors) {
+    long rate = load.rate();
+    hardships = load.hardships();
     this.seed = mix(seed);
     long inFlows = (long) (2 * rate / MESSAGES_PER_FLOW * MEAN_FLOW_SECONDS);
     trucks = Math.max(4 * TRUCKS_PER_DOCK, actors - inFlows);
@@ -114,7 +131,10 @@ public final class World {
       case BONDED_ACK_BY_LEDGER, BONDED_TRUCK_EARLY -> Service.BONDED;
       case EXPRESS_WAITS_FOR_TRUCK, CONFIRMED_TWICE, CONFIRMED_AGAIN_LATER, ACK_JUST_IN_TIME ->
           Service.EXPRESS;
-      default -> draw < 0.05 ? Service.EXPRESS : draw < 0.25 ? Service.BONDED : Service.STANDARD;
+      default ->
+          draw < EXPRESS_SHARE
+              ? Service.EXPRESS
+              : draw < 1 - STANDARD_SHARE ? Service.BONDED : Service.STANDARD;
     };
   }
 
@@ -129,6 +149,9 @@ public final class World {
   /** The time from a booking to its truck's arrival. */
   public double waitSeconds(long shipment) {
     double draw = draw(shipment, Choice.WAIT);
+    if (hasOldAck(shipment)) {
+      return hardships.oldAckSeconds() * (1 + draw / 10) + 1;
+    }
     return switch (Script.of(shipment)) {
       case PLAIN ->
           draw(shipment, Choice.LONG_WAIT) < 0.11
@@ -137,6 +160,48 @@ public final class World {
       case BONDED_TRUCK_EARLY -> 0;
       default -> 2 * draw;
     };
+  }
+
+  /** The same flows take the longest waits whatever their script, so bugs are among them. */
+  private boolean hasOldAck(long shipment) {
+    return hardships.oldAckSeconds() > 0
+        && Script.of(shipment) != Script.BONDED_TRUCK_EARLY
+        && draw(shipment, Choice.OLD_ACK) * (1 - EXPRESS_SHARE) < 1.0 / 3;
+  }
+
+  /**
+   * How long a message waits. It is the same for each from one node to one actor, so none
+   * overtakes.
+   */
+  public long hopMs(int fromNode, Kind kind, long id) {
+    return hardships.awkward()
+        ? 10 + Math.floorMod(mix(mix(id * 16 + kind.ordinal()) + fromNode), 41)
+        : 0;
+  }
+
+  /** How many busy actors a shipment's clearance passes through first. */
+  int detourHops(long shipment) {
+    double draw = draw(shipment, Choice.HARDSHIP);
+    return hardships.awkward() && draw < 0.01 ? DETOUR_HOPS_MIN + (int) (draw * 4_000) : 0;
+  }
+
+  /** The dearer services' rules forbid any route but the direct one. */
+  AckRoute ackRoute(long shipment) {
+    if (!hardships.awkward()
+        || Script.of(shipment) != Script.PLAIN
+        || service(shipment) != Service.STANDARD) {
+      return AckRoute.DIRECT;
+    }
+    double draw = draw(~shipment, Choice.HARDSHIP) * STANDARD_SHARE;
+    return draw < 1.0 / 6
+        ? AckRoute.BY_LEDGER
+        : draw < 1.0 / 3 ? AckRoute.BESIDE_LEDGER : AckRoute.DIRECT;
+  }
+
+  /** The messages that a flow's hardships add to it. */
+  int extraMessages(long shipment) {
+    int detour = detourHops(shipment);
+    return (detour == 0 ? 0 : detour + 1) + (ackRoute(shipment) == AckRoute.DIRECT ? 0 : 2);
   }
 
   long transitMs(long shipment) {

@@ -35,7 +35,7 @@ final class ShuffledRun {
   long messagesByClose;
 
   ShuffledRun(long seed, Load load) {
-    world = new World(seed, load.rate(), World.referenceActors(load.rate()));
+    world = new World(seed, load, World.referenceActors(load.rate()));
     random = new Random(seed);
     generator = new Generator(world, load, 0, 1);
     agenda.add(new Due(0, turns++, this::tick));

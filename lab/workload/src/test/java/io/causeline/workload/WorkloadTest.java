@@ -66,6 +66,16 @@ class WorkloadTest {
   }
 
   @Test
+  void hardshipsBreakNoRuleAndKeepTheRate() throws IOException, RuleException {
+    Load load = new Load(3_000, 60, 0, List.of(), Load.Burst.NONE).with(new Hardships(true, 20));
+    ShuffledRun run = new ShuffledRun(1, load);
+
+    assertThat(check(run)).allMatch(rule -> rule.violations() == 0);
+    assertThat(run.alive(Kind.SHIPMENT) + run.alive(Kind.PAYMENT)).isZero();
+    assertThat((double) run.messagesByClose).isCloseTo(3_000 * 60, withinPercentage(3));
+  }
+
+  @Test
   void messagesComeAtTheRateAskedFor() {
     Load load = new Load(2_000, 100, 0.001, List.of(), new Load.Burst(10, 20, 5));
 
