@@ -2,11 +2,15 @@ package io.causeline.cli;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
+import io.causeline.monitor.MonitorAddress;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.rules.RuleException;
 import io.causeline.simulator.Figures;
+import io.causeline.simulator.Fleet;
+import io.causeline.simulator.FleetMember;
 import io.causeline.simulator.Settings;
 import io.causeline.simulator.Simulation;
+import io.causeline.truth.TruthClock;
 import io.causeline.workload.Hardships;
 import io.causeline.workload.Load;
 import io.causeline.workload.RuleFile;
@@ -153,6 +157,19 @@ final class SimCommand implements Callable<Integer> {
   int process;
 
   @Option(
+      names = "--collector",
+      paramLabel = "HOST:PORT",
+      description =
+          "In place of --peers: the 'verify --simulators' that leads a run on many machines.")
+  @Nullable MonitorAddress collector;
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      description = "With --collector: where the other simulators reach this one.")
+  @Nullable MonitorAddress address;
+
+  @Option(
       names = "--threads",
       paramLabel = "N",
       description = "Threads in each process. Default: one for every 250,000 messages a second.")
@@ -164,6 +181,28 @@ final class SimCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, RuleException {
     String ruleText = rules == null ? RuleFile.REFERENCE.text() : CheckedRules.read(rules).text();
+    if (collector == null && address == null) {
+      return simulate(ruleText, TruthClock.of(truth), Fleet.NONE);
+    } else if (collector == null || address == null || peers != null) {
+      throw Refusal.badInput("give --collector with --address, and without --peers");
+    }
+    try (var member =
+        new FleetMember(
+            collector.toString(),
+            address.toString(),
+            cluster.agentAddresses(),
+            load().peakRate(),
+            truth)) {
+      peers = member.machines();
+      process = peers.indexOf(address.toString());
+      int exit = simulate(ruleText, TruthClock.following(collector.toString()), member);
+      member.finish();
+      return exit;
+    }
+  }
+
+  private int simulate(String ruleText, TruthClock clock, Fleet fleet)
+      throws IOException, InterruptedException, RuleException {
     int processes = peers == null ? 1 : peers.size();
     int needed = (int) Math.ceil(rate * burst / processes / RATE_PER_THREAD);
     int workers = threads != null ? threads : Math.max(1, Math.min(nodes / processes, needed));
@@ -180,12 +219,14 @@ final class SimCommand implements Callable<Integer> {
             workers,
             truth,
             name ->
-                sized(RecorderConfig.of(name, monitors).withCredentials(credentials), processes));
+                sized(RecorderConfig.of(name, monitors).withCredentials(credentials), processes),
+            clock,
+            fleet);
 
     ApiClient client = cluster.client();
     install(client, ruleText);
     Figures figures;
-    try (Watcher unused = process == 0 ? Watcher.start(client, truth) : null) {
+    try (Watcher unused = process == 0 && collector == null ? Watcher.start(client, truth) : null) {
       figures = Simulation.run(settings, host);
     }
     if (figures.shortfall() != null) {
@@ -235,29 +276,35 @@ final class SimCommand implements Callable<Integer> {
     if (pauses != null) {
       pauses.forEach((node, at) -> faults.add(new Settings.Fault(node, at, pauseSeconds)));
     }
+    try {
+      return new Settings(
+          seed,
+          nodes,
+          actors == null ? World.referenceActors(rate) : actors,
+          load(),
+          addresses(workers),
+          faults,
+          removalSeconds);
+    } catch (IllegalArgumentException e) {
+      throw Refusal.badInput(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Load load() {
     var surge =
         new Load.Burst(
             burst,
             burstStart == null ? seconds / 4 : burstStart,
             burstSeconds == null ? Math.min(30, seconds / 2) : burstSeconds);
     try {
-      Load load =
-          new Load(
-              rate,
-              seconds,
-              bugRate,
-              bugs == null ? List.of() : bugs,
-              surge,
-              rampSeconds,
-              new Hardships(awkward, oldAckSeconds));
-      return new Settings(
-          seed,
-          nodes,
-          actors == null ? World.referenceActors(rate) : actors,
-          load,
-          addresses(workers),
-          faults,
-          removalSeconds);
+      return new Load(
+          rate,
+          seconds,
+          bugRate,
+          bugs == null ? List.of() : bugs,
+          surge,
+          rampSeconds,
+          new Hardships(awkward, oldAckSeconds));
     } catch (IllegalArgumentException e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }

@@ -16,6 +16,7 @@ import io.causeline.verifier.Compactor;
 import io.causeline.verifier.KeyedHash;
 import io.causeline.verifier.Outcome;
 import io.causeline.verifier.Sighting;
+import io.causeline.verifier.Verdict;
 import io.causeline.verifier.Verifier;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +29,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,6 +65,9 @@ final class VerifyCommand implements Callable<Integer> {
       description = "The agents' key, if the rules hash anything.")
   @Nullable Path hashKey;
 
+  @Mixin VerifyFleet fleet;
+  @Mixin VerifyLostNode lostNode;
+
   @Option(names = "--json", description = "Print the result as one JSON object.")
   boolean json;
 
@@ -71,25 +77,33 @@ final class VerifyCommand implements Callable<Integer> {
       throw Refusal.badInput("--tolerance cannot be negative");
     }
     ApiClient client = cluster.client();
+    if (fleet.simulators > 0) {
+      fleet.collect(client, truth);
+    }
     Truth logs = Truth.open(truth);
     RuleSet rules = RuleCompiler.compile("the cluster's rules", client.rules().text());
     if (rules.rules().isEmpty()) {
       throw Refusal.badInput("the cluster has no rules, so there is nothing to verify");
     }
     Outcome outcome;
+    Claims claims;
+    Queue<Verdict> verdicts = new ConcurrentLinkedQueue<>();
     try {
       var verifier = new Verifier(logs, Duration.ofMillis(toleranceMillis), System.err::println);
       KeyedHash key = hashKey == null ? null : new KeyedHash(Files.readAllBytes(hashKey));
-      outcome = verifier.check(rules, claims(client, verifier.endMicros()), key);
+      claims = claims(client, verifier.endMicros());
+      outcome = verifier.check(rules, claims, key, lostNode.name == null ? null : verdicts::add);
     } catch (CannotVerify e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }
+    boolean keptLimits =
+        lostNode.name == null || lostNode.check(logs, claims, outcome, List.copyOf(verdicts));
     if (json) {
       Out.json(outcome);
     } else {
-      Out.paragraph(Text.safeLines(describe(outcome)));
+      Out.paragraph(Text.safeLines(describe(outcome, keptLimits)));
     }
-    return outcome.passed() ? Exit.OK : Exit.FAILED;
+    return outcome.passed() && keptLimits ? Exit.OK : Exit.FAILED;
   }
 
   private Claims claims(ApiClient client, long logEnd) throws IOException, InterruptedException {
@@ -121,9 +135,17 @@ final class VerifyCommand implements Callable<Integer> {
     return byNode;
   }
 
-  private static String describe(Outcome outcome) {
+  private static String describe(Outcome outcome, boolean keptLimits) {
     var text = new StringBuilder();
     outcome.details().forEach(detail -> text.append(detail).append('\n'));
+    if (outcome.unjudged() + outcome.nearCutLogs() > 0) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "Left out: %,d triggers under a gap that were too costly to judge, and %,d violations or reports that the lost end of a log could change%n",
+              outcome.unjudged(),
+              outcome.nearCutLogs()));
+    }
     return text
         + String.format(
             Locale.ROOT,
@@ -152,7 +174,7 @@ final class VerifyCommand implements Callable<Integer> {
             outcome.watched() ? "a client saw it" : "acknowledged (no watcher ran)",
             outcome.delayP99Ms(),
             outcome.delayMaxMs(),
-            outcome.passed()
+            outcome.passed() && keptLimits
                 ? "PASSED"
                 : outcome.nothingChecked() ? "FAILED: nothing was checked" : "FAILED");
   }

@@ -77,7 +77,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
       return Result.broken("crash: " + crash + " at " + top);
     }
     Duration tolerance = Duration.of(2L * agents.clockError, ChronoUnit.MICROS);
-    Outcome outcome = new Verifier(truth, tolerance).check(ruleSet, claims, Disguise.key());
+    Outcome outcome = new Verifier(truth, tolerance).check(ruleSet, claims, Disguise.key(), null);
     List<String> faults = new ArrayList<>(outcome.details());
     faults.addAll(monitors.ledger.faults);
     claims.gaps().stream()

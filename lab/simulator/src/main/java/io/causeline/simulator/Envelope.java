@@ -24,6 +24,9 @@ record Envelope(
     long visited) {
   static final int BYTES_MAX = 2 * Integer.BYTES + 1 + 5 * Long.BYTES + Layout.BYTES_MAX;
 
+  /** With its frame, and a message of two fields. */
+  static final int BYTES_TYPICAL = 70;
+
   private static final Kind[] KINDS = Kind.values();
 
   void encode(ByteBuffer out) {

@@ -89,6 +89,14 @@ final class Mesh implements AutoCloseable {
     }
   }
 
+  /** Takes a worker for dead, though its link is still open. */
+  void abandon(int worker) throws IOException {
+    Link link = peers.get(worker).link;
+    if (link != null) {
+      drop(link);
+    }
+  }
+
   /** Tells everyone that this worker has nothing left to start, and what it counted. */
   void announceDone(Figures figures) {
     for (Peer peer : peers) {

@@ -3,6 +3,7 @@ package io.causeline.simulator;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.truth.TruthClock;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -29,7 +30,12 @@ public final class Simulation {
    * @param recorder the recorder's settings for a node of the given name
    */
   public record Host(
-      int firstWorker, int workers, Path truth, Function<String, RecorderConfig> recorder) {}
+      int firstWorker,
+      int workers,
+      Path truth,
+      Function<String, RecorderConfig> recorder,
+      TruthClock clock,
+      Fleet fleet) {}
 
   /** How long a process waits for the others to start. */
   public static final Duration START_LIMIT = Duration.ofMinutes(5);
@@ -54,20 +60,23 @@ public final class Simulation {
 
   /** Returns when every process has finished or died, with the figures of those that finished. */
   public static Figures run(Settings settings, Host host) throws IOException, InterruptedException {
-    TruthClock clock = TruthClock.of(host.truth());
+
     ExecutorService threads = Executors.newFixedThreadPool(host.workers(), Simulation::daemon);
     try {
       CompletionService<Figures> results = new ExecutorCompletionService<>(threads);
       for (int i = 0; i < host.workers(); i++) {
         int worker = host.firstWorker() + i;
-        var unused = results.submit(() -> new Worker(settings, worker, host, clock).call());
+        var unused = results.submit(() -> new Worker(settings, worker, host).call());
       }
       for (int i = 1; i < host.workers(); i++) {
         results.take().get();
       }
       return results.take().get();
     } catch (ExecutionException e) {
-      if (e.getCause() instanceof IOException || e.getCause() instanceof IllegalArgumentException) {
+      if (e.getCause() instanceof UncheckedIOException unchecked) {
+        throw unchecked.getCause();
+      } else if (e.getCause() instanceof IOException
+          || e.getCause() instanceof IllegalArgumentException) {
         throw new IOException(e.getCause().getMessage(), e);
       }
       throw new IllegalStateException(e);

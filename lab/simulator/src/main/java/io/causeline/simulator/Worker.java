@@ -2,7 +2,6 @@ package io.causeline.simulator;
 
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.Sender;
-import io.causeline.truth.TruthClock;
 import io.causeline.truth.TruthLog;
 import io.causeline.workload.FreightTruth;
 import io.causeline.workload.Generator;
@@ -32,7 +31,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   /** Longer than any timer of a healthy flow. */
   private static final long QUIET_NANOS = Duration.ofMillis(1_500).toNanos();
 
-  /** A machine that loses power closes no socket, and never says that it is done. */
+  /** With no collector, nothing says that a machine has lost power, since it closes no socket. */
   private static final long GIVE_UP_NANOS = Duration.ofSeconds(60).toNanos();
 
   /** Bounds a round, so that a worker that is behind still serves its sockets. */
@@ -46,6 +45,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
 
   private final Settings settings;
   private final int self;
+  private final Simulation.Host host;
   private final World world;
   private final Placement placement;
   private final Generator generator;
@@ -57,8 +57,10 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   private final Sender sender = Sender.start();
   private final Mesh mesh;
   private long turns;
+  private int processesLost;
 
-  Worker(Settings settings, int self, Simulation.Host host, TruthClock clock) throws IOException {
+  Worker(Settings settings, int self, Simulation.Host host) throws IOException {
+    this.host = host;
     this.settings = settings;
     this.self = self;
     figures = new Figures(settings.load());
@@ -69,7 +71,9 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     for (int number = self; number < settings.nodes(); number += workers) {
       String name = "sim-" + number;
       // The log comes first, so that a used folder leaves no silent node in the cluster.
-      TruthLog truth = TruthLog.create(host.truth(), number, name, FreightTruth.SCHEMA, clock);
+      TruthLog truth =
+          TruthLog.create(host.truth(), number, name, FreightTruth.SCHEMA, host.clock());
+      host.fleet().ship(number, truth);
       long skewMicros = World.mix(settings.seed() + number) % SKEW_MICROS_MAX;
       Recorder recorder = sender.open(host.recorder().apply(name).withClockSkew(skewMicros));
       nodes.add(new Node(number, world, recorder, truth, this, figures));
@@ -130,6 +134,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
       generator.advanceTo(
           (now - start) / 1e9 - settings.load().rampSeconds(), EVENTS_PER_ROUND, this::inject);
       figures.behind(self, Math.max(generator.secondsBehind(), mesh.secondsBehind()));
+      dropLostProcesses();
       int round = inbox.size();
       for (int i = 0; i < round; i++) {
         Envelope envelope = inbox.remove();
@@ -147,6 +152,16 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
         }
       }
       mesh.poll(System.nanoTime() - now > ROUND_NANOS ? 0 : 1);
+    }
+  }
+
+  private void dropLostProcesses() throws IOException {
+    for (List<Integer> lost = host.fleet().lostProcesses();
+        processesLost < lost.size();
+        processesLost++) {
+      for (int i = 0; i < host.workers(); i++) {
+        mesh.abandon(lost.get(processesLost) * host.workers() + i);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import io.causeline.recorder.RecorderConfig;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleSet;
 import io.causeline.truth.Truth;
+import io.causeline.truth.TruthClock;
 import io.causeline.verifier.Claims;
 import io.causeline.verifier.Outcome;
 import io.causeline.verifier.Verifier;
@@ -53,6 +54,12 @@ class SimulationTest {
         new Settings(1, 6, 10_000, load, Simulation.freeLoopbackAddresses(3), List.of(fault), 0.2);
     return Simulation.run(
         settings,
-        new Simulation.Host(0, 3, truth, name -> RecorderConfig.of(name, monitor.addresses())));
+        new Simulation.Host(
+            0,
+            3,
+            truth,
+            name -> RecorderConfig.of(name, monitor.addresses()),
+            TruthClock.of(truth),
+            Fleet.NONE));
   }
 }

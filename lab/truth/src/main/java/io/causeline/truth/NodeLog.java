@@ -5,6 +5,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** One node's log, opened for reading. Any number of cursors may read it at once. */
@@ -19,8 +20,10 @@ public final class NodeLog {
   private final int number;
   private final String name;
   private final Schema schema;
+  private final boolean cut;
 
-  NodeLog(String source, long size, ByteBuffer... chunks) throws IOException {
+  NodeLog(String source, long size, boolean cut, ByteBuffer... chunks) throws IOException {
+    this.cut = cut;
     this.chunks = chunks;
     this.size = size;
     ByteBuffer first = chunks[0];
@@ -48,7 +51,7 @@ public final class NodeLog {
         long length = Math.min(size - start, (1L << CHUNK_BITS) + Format.RECORD_BYTES_MAX);
         chunks[i] = file.map(FileChannel.MapMode.READ_ONLY, start, length);
       }
-      return new NodeLog(path.toString(), size, chunks);
+      return new NodeLog(path.toString(), size, Files.exists(Truth.cutMark(path)), chunks);
     }
   }
 
@@ -59,6 +62,11 @@ public final class NodeLog {
   /** In bytes, counting the empty tail that a killed node leaves. */
   public long size() {
     return size;
+  }
+
+  /** True if its machine was lost before the end of the log had been shipped. */
+  public boolean isCut() {
+    return cut;
   }
 
   public String name() {

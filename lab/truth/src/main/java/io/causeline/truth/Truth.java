@@ -29,9 +29,18 @@ public record Truth(List<NodeLog> nodes) {
     List<NodeLog> nodes = new ArrayList<>();
     for (TruthLog log : logs) {
       ByteBuffer bytes = log.bytesInMemory();
-      nodes.add(new NodeLog("The log in memory", bytes.capacity(), bytes));
+      nodes.add(new NodeLog("The log in memory", bytes.capacity(), false, bytes));
     }
     return checked(nodes);
+  }
+
+  public static Path file(Path folder, int node) {
+    return folder.resolve("node-" + node + Format.SUFFIX);
+  }
+
+  /** While this file exists, the log beside it may lack the last things that its node did. */
+  public static Path cutMark(Path log) {
+    return log.resolveSibling(log.getFileName() + ".cut");
   }
 
   /** The node logs in a folder. */

@@ -25,7 +25,12 @@ public interface TruthClock {
    */
   static TruthClock of(Path folder) throws IOException {
     String server = System.getenv(SERVER_VARIABLE);
-    return server == null ? local(folder) : MeasuredClock.following(server);
+    return server == null ? local(folder) : following(server);
+  }
+
+  /** The clock of the {@link TimeServer} at host:port. */
+  static TruthClock following(String server) throws IOException {
+    return MeasuredClock.following(server);
   }
 
   /** This machine's monotonic clock. The first process to use the folder fixes its zero. */

@@ -72,7 +72,7 @@ public final class TruthLog implements AutoCloseable {
    */
   public static TruthLog create(
       Path folder, int number, String name, Schema schema, TruthClock clock) throws IOException {
-    Path path = Files.createDirectories(folder).resolve("node-" + number + Format.SUFFIX);
+    Path path = Truth.file(Files.createDirectories(folder), number);
     if (Files.exists(path)) {
       throw new IOException(path + " is from an earlier run; give each run a new folder");
     }
@@ -195,6 +195,11 @@ public final class TruthLog implements AutoCloseable {
     if (file != null) {
       file.truncate(windowStart + position).close();
     }
+  }
+
+  /** How many bytes of the file are whole records, and so will never change. */
+  public synchronized long size() {
+    return windowStart + position;
   }
 
   synchronized ByteBuffer bytesInMemory() {

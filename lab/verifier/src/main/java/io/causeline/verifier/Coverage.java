@@ -70,6 +70,14 @@ final class Coverage {
 
   /** When a gap that covers the trigger was first seen, or {@link Window#NEVER} if none does. */
   long seenAt(Clause clause, Trigger trigger, long tolerance) {
+    return seenAt(clause, trigger, tolerance, false);
+  }
+
+  boolean listsKeyOf(Clause clause, Trigger trigger) {
+    return seenAt(clause, trigger, 0, true) != Window.NEVER;
+  }
+
+  private long seenAt(Clause clause, Trigger trigger, long tolerance, boolean byKeyOnly) {
     long from = run.time(trigger.event()) - tolerance;
     long to = from + 2 * tolerance;
     if (!all.overlaps(from, to)) {
@@ -83,8 +91,11 @@ final class Coverage {
     Integer range = Keys.partition(rule.name(), key);
     Predicate<Span> inRange = span -> allows(span.gap.keyRanges(), range);
     Predicate<Span> fits = span -> inRange.test(span) && allows(span.gap.nodes(), node);
-    long seenAt = filed(byRange, range).firstSeen(from, to, span -> true, Window.NEVER);
-    seenAt = filed(byNode, node).firstSeen(from, to, inRange, seenAt);
+    long seenAt = Window.NEVER;
+    if (!byKeyOnly) {
+      seenAt = filed(byRange, range).firstSeen(from, to, span -> true, seenAt);
+      seenAt = filed(byNode, node).firstSeen(from, to, inRange, seenAt);
+    }
     for (var group : byKey.entrySet()) {
       seenAt =
           filed(group.getValue(), values(group.getKey(), trigger))

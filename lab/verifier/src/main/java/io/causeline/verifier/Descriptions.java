@@ -17,7 +17,7 @@ record Descriptions(Desk desk, long clusterAhead) {
   private static final long TIME_SEARCHED_MICROS = 2_000_000;
 
   /** A report shows this for an id that the monitors could not read, or no longer have. */
-  private static final String UNKNOWN_ID = "UNREADABLE";
+  private static final String UNKNOWN_ID = "?";
 
   long time(Event described) {
     return Times.micros(described.time()) - clusterAhead;

@@ -81,6 +81,18 @@ final class Inquiry {
     return broken == Answer.NO ? List.of() : List.of(breach(broken, settledAt, Run.NONE));
   }
 
+  /** When a forward window closed, or its first match came if that was sooner. */
+  long openUntil() {
+    long closedAt = window.closedAt();
+    for (int event :
+        plan.targets().matching(trigger.bindings(), window.earliest, window.latest).toIntArray()) {
+      if (mayCount(event)) {
+        return Math.min(closedAt, run.time(event));
+      }
+    }
+    return closedAt;
+  }
+
   /** The ways in which an event fits the clause's pattern. No event matches against itself. */
   List<Match> matches(int event) {
     return event == trigger.event()

@@ -8,7 +8,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /**
- * Decides happened-before and causes exactly, with no budget. For one thread.
+ * Decides happened-before and causes exactly. For one thread.
  *
  * <p>Happened-before grows the first event's future and the second's past in turn. Each is a set of
  * lanes with one event each, since a lane is in order. They are related if the two meet in a lane,
@@ -41,6 +41,16 @@ final class Order {
   private long earliest;
   private long latest;
   private boolean met;
+  private long stepsLeft = Long.MAX_VALUE;
+
+  /** A search used up the steps that {@link #allow} gave. */
+  static final class OutOfSteps extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    OutOfSteps() {
+      super(null, null, false, false);
+    }
+  }
 
   Order(Run run, Horizons horizons) {
     this(run, horizons, ENTRIES_PER_THREAD);
@@ -50,6 +60,16 @@ final class Order {
     this.entriesOfItsOwn = entriesOfItsOwn;
     this.run = run;
     this.horizons = horizons;
+  }
+
+  /**
+   * Limits the searches from now on to so many steps in all. Returns what was left of the last
+   * limit.
+   */
+  long allow(long steps) {
+    long left = stepsLeft;
+    stepsLeft = steps;
+    return left;
   }
 
   boolean before(int first, int second) {
@@ -81,6 +101,11 @@ final class Order {
   /** Ends the search and frees its memory, unless it first needs more entries than these. */
   private boolean finishWithin(long entries) {
     while (future.grow() && past.grow() && !met) {
+      if (--stepsLeft < 0) {
+        future.reset();
+        past.reset();
+        throw new OutOfSteps();
+      }
       if (future.entries() + past.entries() > entries) {
         return false;
       }

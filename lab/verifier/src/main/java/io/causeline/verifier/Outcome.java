@@ -11,6 +11,10 @@ import java.util.List;
  * @param violations each is reported, under a gap or missed
  * @param underGapBesidesStreams see {@code uncheckedBesidesStreams}
  * @param doubtful reports that the log can neither confirm nor refute
+ * @param unjudged triggers under a timely gap that were too costly to judge; violations among them
+ *     are not counted
+ * @param nearCutLogs violations and reports that the lost end of a log could change; they are not
+ *     counted either
  * @param unchecked triggers, counted once for each clause, that are under a gap or that checking
  *     never reached
  * @param uncheckedBesidesStreams the same, without those of {@code caused by} and {@code cause}
@@ -33,6 +37,8 @@ public record Outcome(
     long late,
     long changed,
     long doubtful,
+    long unjudged,
+    long nearCutLogs,
     long gaps,
     long unchecked,
     long uncheckedBesidesStreams,

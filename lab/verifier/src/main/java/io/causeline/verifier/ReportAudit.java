@@ -81,6 +81,12 @@ final class ReportAudit {
         && refuting.stream().anyMatch(historyIsUntrue);
   }
 
+  /** Whether any trigger that the report could be about passes the test. */
+  boolean anyInquiry(Predicate<Inquiry> test) {
+    return refuting.stream().anyMatch(test)
+        || readings.stream().map(Reading::inquiry).anyMatch(test);
+  }
+
   /** What is wrong with the chain, as a chain of the violation that was claimed. */
   List<Fault> chainFaults() {
     return chainFaults(placement, chosen);

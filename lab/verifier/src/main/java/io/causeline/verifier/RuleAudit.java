@@ -1,23 +1,24 @@
 package io.causeline.verifier;
 
 import io.causeline.report.Report;
+import io.causeline.report.Times;
 import io.causeline.rules.Clause;
 import io.causeline.rules.History;
 import io.causeline.rules.Relation;
 import io.causeline.rules.Rule;
-import io.causeline.truth.Surroundings;
 import io.causeline.verifier.Inquiry.Breach;
 import io.causeline.verifier.Outcome.RuleOutcome;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +27,22 @@ import org.jspecify.annotations.Nullable;
 final class RuleAudit {
   private static final long PROMISED_MICROS = 10_000_000;
 
+  /**
+   * A trigger under a timely gap cannot fail a run, and a backlog makes millions of them costly to
+   * judge. So those of one range of events share a budget of search steps, and each adds a few.
+   */
+  private static final long STEPS_UNDER_GAPS = 500_000;
+
+  private static final long STEPS_FOR_EACH = 100;
+
   private final Rule rule;
   private final Kinds kinds;
   private final Desk desk;
   private final Timeline timeline;
   private final Tally tally;
   private final Progress progress;
+  private final @Nullable Consumer<Verdict> verdicts;
+  private final CutLogs cutLogs;
   private final Triggers triggers;
   private final Coverage standingGaps;
   private final Coverage gapsEverSeen;
@@ -46,7 +57,16 @@ final class RuleAudit {
   /** A concurrent pair may be seen from a trigger in another range too, so it is settled later. */
   private record Sweep(Tally settled, List<Found> pairs) {}
 
-  RuleAudit(Rule rule, Kinds kinds, Desk desk, Timeline timeline, Tally tally, Progress progress) {
+  RuleAudit(
+      Rule rule,
+      Kinds kinds,
+      Desk desk,
+      Timeline timeline,
+      Tally tally,
+      Progress progress,
+      @Nullable Consumer<Verdict> verdicts) {
+    this.verdicts = verdicts;
+    cutLogs = new CutLogs(desk.run(), desk.tolerance());
     this.rule = rule;
     this.kinds = kinds;
     this.desk = desk;
@@ -64,6 +84,10 @@ final class RuleAudit {
     long reportedBefore = tally.reported;
     long uncheckedBefore = tally.unchecked;
     History history = rule.history();
+    // The threads that sweep would otherwise race to build this index.
+    if (history != null && !cutLogs.isEmpty()) {
+      beginnings(history);
+    }
     boolean needsEnds = rule.clauses().stream().anyMatch(ClausePlan::isClosedByHistory);
     HistoryEvents ends =
         history == null || history.until() == null || !needsEnds
@@ -83,9 +107,14 @@ final class RuleAudit {
 
   private void checkTriggers(ClausePlan plan, Map<Violation, Report> reports) {
     Map<Violation, List<Found>> pairs = new LinkedHashMap<>();
+    var reported = new IntOpenHashSet();
+    reports.keySet().forEach(violation -> reported.add(violation.event()));
     for (Sweep sweep :
         spread(
-            "triggers", plan, Ranges.of(desk.run().size), range -> sweep(plan, range, reports))) {
+            "triggers",
+            plan,
+            Ranges.of(desk.run().size),
+            range -> sweep(plan, range, reports, reported))) {
       tally.add(sweep.settled);
       for (Found found : sweep.pairs) {
         pairs.computeIfAbsent(found.violation(), key -> new ArrayList<>(2)).add(found);
@@ -97,7 +126,9 @@ final class RuleAudit {
   /**
    * Settles violations as it finds them, since a backlog can break a deadline millions of times.
    */
-  private Sweep sweep(ClausePlan plan, Ranges.Range range, Map<Violation, Report> reports) {
+  private Sweep sweep(
+      ClausePlan plan, Ranges.Range range, Map<Violation, Report> reports, IntSet reported) {
+    long stepsUnderGaps = STEPS_UNDER_GAPS;
     Desk own = desk.forAnotherThread();
     var settled = new Tally();
     List<Found> pairs = new ArrayList<>();
@@ -108,15 +139,24 @@ final class RuleAudit {
         continue;
       }
       for (Trigger trigger : triggers.at(event, own)) {
-        settled.triggers++;
-        if (timeline.isBeyondChecking(event)
-            || standingGaps.seenAt(plan.clause(), trigger, 0) != Window.NEVER) {
-          settled.unchecked++;
-          settled.uncheckedByStreams += causesReachStream(plan.clause(), event) ? 1 : 0;
+        var inquiry = new Inquiry(plan, trigger, own);
+        List<Breach> breaches = List.of();
+        if (count(inquiry, settled) && !reported.contains(event) && cannotFail(inquiry)) {
+          own.order().allow(stepsUnderGaps + STEPS_FOR_EACH);
+          try {
+            breaches = inquiry.breaches();
+          } catch (Order.OutOfSteps costly) {
+            settled.unjudged++;
+          }
+          stepsUnderGaps = Math.max(0, own.order().allow(Long.MAX_VALUE));
+        } else {
+          breaches = inquiry.breaches();
         }
-        for (Breach breach : new Inquiry(plan, trigger, own).breaches()) {
+        for (Breach breach : breaches) {
           var found = new Found(trigger, breach);
-          if (breach.certain() && breach.partner() != Run.NONE) {
+          if (breach.certain() && reachesCutLog(inquiry, breach.settledAt())) {
+            settled.nearCutLogs++;
+          } else if (breach.certain() && breach.partner() != Run.NONE) {
             pairs.add(found);
           } else if (breach.certain()) {
             settle(plan.clause(), List.of(found), reports.get(found.violation()), settled);
@@ -127,29 +167,68 @@ final class RuleAudit {
     return new Sweep(settled, pairs);
   }
 
-  /** Whether the clause asks about causes, and those of the trigger lead into a stream. */
-  private boolean causesReachStream(Clause clause, int trigger) {
-    boolean backward = clause.relation() == Relation.CAUSED_BY;
-    if (!desk.strands().hasStreams() || !(backward || clause.relation() == Relation.CAUSES)) {
+  /** Counts the trigger, and returns whether it is unchecked. */
+  private boolean count(Inquiry inquiry, Tally into) {
+    Clause clause = inquiry.plan.clause();
+    Trigger trigger = inquiry.trigger;
+    into.triggers++;
+    if (!timeline.isBeyondChecking(trigger.event())
+        && standingGaps.seenAt(clause, trigger, 0) == Window.NEVER) {
       return false;
     }
-    Run run = desk.run();
-    var seen = IntOpenHashSet.of(trigger);
-    var pending = IntArrayList.of(trigger);
-    IntConsumer visit =
-        event -> {
-          if (seen.add(event)) {
-            pending.push(event);
-          }
-        };
-    while (!pending.isEmpty() && run.surroundings(pending.topInt()) != Surroundings.STREAM) {
-      if (backward) {
-        run.forEachCause(pending.popInt(), visit);
-      } else {
-        run.forEachEffect(pending.popInt(), visit);
-      }
+    into.unchecked++;
+    into.uncheckedByStreams += desk.strands().causesReachStream(clause, trigger.event()) ? 1 : 0;
+    if (verdicts != null) {
+      long time = desk.run().time(trigger.event());
+      verdicts.accept(
+          new Verdict.Unchecked(
+              rule.name(),
+              trigger.named(rule),
+              time,
+              inquiry.plan.ends() == null ? time : inquiry.openUntil(),
+              standingGaps.listsKeyOf(clause, trigger)));
     }
-    return !pending.isEmpty();
+    return true;
+  }
+
+  /** A concurrent pair needs both its triggers, and a listener needs every violation. */
+  private boolean cannotFail(Inquiry inquiry) {
+    Clause clause = inquiry.plan.clause();
+    return verdicts == null
+        && clause.relation() != Relation.CONCURRENT_WITH
+        && standingGaps.seenAt(clause, inquiry.trigger, 0) != Window.NEVER
+        && gapsEverSeen.seenAt(clause, inquiry.trigger, 0)
+            <= desk.run().time(inquiry.trigger.event()) + PROMISED_MICROS;
+  }
+
+  /** Whether the lost end of a log lies in the trigger's window, up to this time. */
+  private boolean reachesCutLog(Inquiry inquiry, long until) {
+    if (cutLogs.isEmpty()) {
+      return false;
+    }
+    long from = rule.when().size() > 1 ? Long.MIN_VALUE : inquiry.window.earliest;
+    return cutLogs.overlap(Math.max(from, historyBegan(inquiry.trigger)), until);
+  }
+
+  /**
+   * The time of the last beginning of the trigger's key before it, or the least time if there is
+   * none.
+   */
+  private long historyBegan(Trigger trigger) {
+    History history = rule.history();
+    if (history == null) {
+      return Long.MIN_VALUE;
+    }
+    IntArrayList begun =
+        beginnings(history).between(trigger, Long.MIN_VALUE, desk.run().time(trigger.event()));
+    return begun.isEmpty() ? Long.MIN_VALUE : desk.run().time(begun.topInt());
+  }
+
+  private HistoryEvents beginnings(History history) {
+    if (beginnings == null) {
+      beginnings = new HistoryEvents(kinds, history.from(), history.key(), rule.variables().size());
+    }
+    return beginnings;
   }
 
   private Map<Violation, Report> checkReports(ClausePlan plan) {
@@ -169,7 +248,16 @@ final class RuleAudit {
             .sorted(Comparator.comparingInt(ReportAudit::readingCount))
             .toList();
     Map<Violation, Report> claimed = new HashMap<>();
+    List<ReportAudit> checkable = new ArrayList<>();
     for (ReportAudit audit : audits) {
+      long settledAt = Times.micros(audit.report.settledAt()) - timeline.clusterAhead;
+      if (cutLogs.isReachedBy(audit.report, timeline.clusterAhead)
+          || audit.anyInquiry(inquiry -> reachesCutLog(inquiry, settledAt))) {
+        tally.nearCutLogs++;
+        audit.claim(claimed, new Tally());
+        continue;
+      }
+      checkable.add(audit);
       if (audit.isMisledBy(this::historyIsUntrue)) {
         tally.doubtful++;
       } else {
@@ -177,9 +265,10 @@ final class RuleAudit {
         tally.doubtful += reading != null && !reading.breach().certain() ? 1 : 0;
       }
     }
-    List<List<ReportAudit.Fault>> faults = spread("chains", plan, audits, ReportAudit::chainFaults);
-    for (int i = 0; i < audits.size(); i++) {
-      ReportAudit audit = audits.get(i);
+    List<List<ReportAudit.Fault>> faults =
+        spread("chains", plan, checkable, ReportAudit::chainFaults);
+    for (int i = 0; i < checkable.size(); i++) {
+      ReportAudit audit = checkable.get(i);
       faults.get(i).forEach(fault -> audit.fail(tally, fault.kind(), fault.why()));
     }
     return claimed;
@@ -192,22 +281,13 @@ final class RuleAudit {
 
   /** Whether an event that the clause looks for came before a beginning of its key's history. */
   private boolean historyIsUntrue(Inquiry inquiry) {
-    History history = rule.history();
-    if (history == null) {
-      return false;
-    }
-    if (beginnings == null) {
-      beginnings = new HistoryEvents(kinds, history.from(), history.key(), rule.variables().size());
-    }
-    Trigger trigger = inquiry.trigger;
-    long time = desk.run().time(trigger.event());
-    IntArrayList begun = beginnings.between(trigger, Long.MIN_VALUE, time);
-    if (begun.isEmpty()) {
-      return false;
-    }
-    long latest = desk.run().time(begun.topInt());
-    Candidates targets = inquiry.plan.targets();
-    return !targets.matching(trigger.bindings(), Long.MIN_VALUE, latest).isEmpty();
+    long began = historyBegan(inquiry.trigger);
+    return began != Long.MIN_VALUE
+        && !inquiry
+            .plan
+            .targets()
+            .matching(inquiry.trigger.bindings(), Long.MIN_VALUE, began)
+            .isEmpty();
   }
 
   /** {@code ways} are the one or two triggers from which a certain violation can be seen. */
@@ -216,13 +296,17 @@ final class RuleAudit {
     long settledAt = first.breach.settledAt();
     long toldAt = firstSeen(gapsEverSeen, clause, ways);
     into.violations++;
+    if (verdicts != null) {
+      verdicts.accept(new Verdict.Violated(rule.name(), first.trigger.named(rule), report != null));
+    }
     if (report != null) {
       into.reported++;
       toldAt = Math.min(toldAt, timeline.seenAt(report));
       into.delays.add(Math.max(0, toldAt - settledAt));
     } else if (firstSeen(standingGaps, clause, ways) != Window.NEVER) {
       into.underGap++;
-      into.underGapByStreams += causesReachStream(clause, first.trigger.event()) ? 1 : 0;
+      into.underGapByStreams +=
+          desk.strands().causesReachStream(clause, first.trigger.event()) ? 1 : 0;
     } else {
       into.fail(Failure.MISSED, () -> describe(clause, first));
       return;

@@ -6,6 +6,7 @@ import io.causeline.truth.NodeLog;
 import io.causeline.truth.Schema;
 import io.causeline.truth.Surroundings;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntConsumer;
 
 /**
@@ -34,6 +35,14 @@ final class Run {
   final int[] nodeFirst;
 
   final int[] nodeFirstLone;
+
+  /**
+   * By node, the time of its log's last record, and of the last receive of a send that it lacks.
+   */
+  final long[] nodeEnd;
+
+  final AtomicLongArray lastUnlogged;
+
   final long startMicros;
   final long endMicros;
   final long clockErrorMicros;
@@ -72,6 +81,8 @@ final class Run {
     schema = nodes.get(0).schema();
     size = nodeFirst[nodes.size()];
     nodeFirstLone = new int[nodes.size()];
+    nodeEnd = new long[nodes.size()];
+    lastUnlogged = new AtomicLongArray(nodes.size());
     startMicros = start;
     endMicros = end;
     clockErrorMicros = clockError;

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -98,6 +99,7 @@ final class RunLoader {
     long start = surveys.stream().mapToLong(survey -> survey.start).reduce(end, Math::min);
     long error = surveys.stream().mapToLong(survey -> survey.clockError).max().orElseThrow();
     run = new Run(nodes, nodeFirst, nodeFirstLane[nodes.size()], start, end, error);
+    Arrays.setAll(run.nodeEnd, node -> surveys.get(node).end);
   }
 
   static Loaded load(Truth truth, Progress progress) {
@@ -189,6 +191,8 @@ final class RunLoader {
       int sender = nodeByNumber.getOrDefault(EventIds.node(at.cause()), Run.NONE);
       if (sender != Run.NONE && EventIds.index(at.cause()) <= surveys.get(sender).events) {
         run.link[event] = numbers[place(sender, at.cause())];
+      } else if (sender != Run.NONE) {
+        run.lastUnlogged.accumulateAndGet(sender, at.micros(), Math::max);
       }
     }
     int firstLane = nodeFirstLane[node];

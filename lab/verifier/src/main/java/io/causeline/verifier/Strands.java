@@ -1,8 +1,11 @@
 package io.causeline.verifier;
 
+import io.causeline.rules.Clause;
+import io.causeline.rules.Relation;
 import io.causeline.truth.EventKind;
 import io.causeline.truth.Surroundings;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
@@ -29,8 +32,32 @@ final class Strands {
     return surroundings.contains(Surroundings.FRAMEWORK) || hasStreams();
   }
 
-  boolean hasStreams() {
+  private boolean hasStreams() {
     return surroundings.contains(Surroundings.STREAM);
+  }
+
+  /** Whether the clause asks about causes, and those of the trigger lead into a stream. */
+  boolean causesReachStream(Clause clause, int trigger) {
+    boolean backward = clause.relation() == Relation.CAUSED_BY;
+    if (!hasStreams() || !(backward || clause.relation() == Relation.CAUSES)) {
+      return false;
+    }
+    var seen = IntOpenHashSet.of(trigger);
+    var pending = IntArrayList.of(trigger);
+    IntConsumer visit =
+        event -> {
+          if (seen.add(event)) {
+            pending.push(event);
+          }
+        };
+    while (!pending.isEmpty() && run.surroundings(pending.topInt()) != Surroundings.STREAM) {
+      if (backward) {
+        run.forEachCause(pending.popInt(), visit);
+      } else {
+        run.forEachEffect(pending.popInt(), visit);
+      }
+    }
+    return !pending.isEmpty();
   }
 
   void forEachBetween(int node, long from, long to, IntConsumer consumer) {

@@ -24,6 +24,8 @@ final class Tally {
   long underGap;
   long underGapByStreams;
   long doubtful;
+  long unjudged;
+  long nearCutLogs;
   final LongArrayList delays = new LongArrayList();
   final List<RuleOutcome> rules = new ArrayList<>();
 
@@ -56,6 +58,8 @@ final class Tally {
     underGap += later.underGap;
     underGapByStreams += later.underGapByStreams;
     doubtful += later.doubtful;
+    unjudged += later.unjudged;
+    nearCutLogs += later.nearCutLogs;
     delays.addAll(later.delays);
     rules.addAll(later.rules);
     lateTimes.addAll(later.lateTimes);
@@ -83,6 +87,8 @@ final class Tally {
         count(Failure.LATE),
         count(Failure.CHANGED),
         doubtful,
+        unjudged,
+        nearCutLogs,
         gaps,
         unchecked,
         unchecked - uncheckedByStreams,

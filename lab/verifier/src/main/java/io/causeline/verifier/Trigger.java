@@ -1,7 +1,10 @@
 package io.causeline.verifier;
 
+import io.causeline.rules.Rule;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,5 +15,17 @@ import org.jspecify.annotations.Nullable;
 record Trigger(int event, @Nullable Object[] bindings, Answer real) {
   List<@Nullable Object> values() {
     return Arrays.asList(bindings);
+  }
+
+  /** The values of the {@code when} variables that have one, by name. */
+  Map<String, Object> named(Rule rule) {
+    Map<String, Object> named = new HashMap<>();
+    for (int variable = 0; variable < rule.whenVariableCount(); variable++) {
+      Object value = bindings[variable];
+      if (value != null) {
+        named.put(rule.variables().get(variable), value);
+      }
+    }
+    return named;
   }
 }

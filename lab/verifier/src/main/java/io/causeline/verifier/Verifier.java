@@ -49,10 +49,12 @@ public final class Verifier {
 
   /** For rules that hash nothing. */
   public Outcome check(RuleSet rules, Claims claims) {
-    return check(rules, claims, null);
+    return check(rules, claims, null, null);
   }
 
-  public Outcome check(RuleSet rules, Claims claims, @Nullable KeyedHash key) {
+  /** {@code verdicts} is called from several threads. */
+  public Outcome check(
+      RuleSet rules, Claims claims, @Nullable KeyedHash key, @Nullable Consumer<Verdict> verdicts) {
     var kinds = new Kinds(desk.run(), desk.fields(), rules.kinds());
     Desk reading = desk.with(Hashes.of(kinds, rules.hashing(), key));
     var tally = new Tally();
@@ -63,7 +65,8 @@ public final class Verifier {
       tally.rules.add(
           progress.phase(
               "Rule " + rule.name(),
-              () -> new RuleAudit(rule, kinds, reading, timeline, tally, progress).run()));
+              () ->
+                  new RuleAudit(rule, kinds, reading, timeline, tally, progress, verdicts).run()));
     }
     return tally.outcome(desk.run().messages, timeline.gaps.size(), timeline.watched);
   }

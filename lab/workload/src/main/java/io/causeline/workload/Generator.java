@@ -85,7 +85,9 @@ public final class Generator {
   public double secondsBehind() {
     double due = load.messagesBy(Math.min(elapsed, load.seconds()));
     double lastSecond = due - load.messagesBy(Math.min(elapsed, load.seconds()) - 1);
-    return isClosed() ? 0 : Math.max(0, due - spent * lanes) / Math.max(lastSecond, (double) load.rate());
+    return isClosed()
+        ? 0
+        : Math.max(0, due - spent * lanes) / Math.max(lastSecond, (double) load.rate());
   }
 
   /** Whether everything has been emitted, and the slowest flow has had its time. */

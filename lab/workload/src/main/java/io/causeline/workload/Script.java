@@ -111,6 +111,10 @@ public enum Script {
     return shipment - shipment % RADIX + RADIX - 1;
   }
 
+  public static boolean isPhantom(long shipment) {
+    return shipment == phantomOf(shipment);
+  }
+
   /** Whether the shipment asks for its release with no word of the payment. */
   boolean skipsAck() {
     return this == ACK_TO_BUSY_ACTOR

@@ -1,0 +1,199 @@
+package io.causeline.cli;
+
+import io.causeline.report.Times;
+import io.causeline.truth.EventKind;
+import io.causeline.truth.MessageType;
+import io.causeline.truth.Truth;
+import io.causeline.truth.TruthEvent;
+import io.causeline.verifier.Claims;
+import io.causeline.verifier.Outcome;
+import io.causeline.verifier.Sighting;
+import io.causeline.verifier.Verdict;
+import io.causeline.workload.Script;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.DoublePredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * Holds a run of the reference rules, in which one node was killed, to limits on what that cost.
+ */
+final class VerifyLostNode {
+  /**
+   * No monitor can decide their open matches, since any node may have sent the event that closes
+   * them.
+   */
+  private static final Set<String> CLOSED_BY_UNTIL = Set.of("picked-up", "billed-as-debited");
+
+  private static final double UNCHECKED_SHARE_MAX = 0.001;
+  private static final double IN_FLIGHT_SHARE_MIN = 0.9;
+
+  /** Release 0.1.0 reported this share of the violations. */
+  private static final double REPORTED_SHARE_TO_BEAT = 268.0 / 422;
+
+  @Option(
+      names = "--killed",
+      paramLabel = "NODE",
+      description = "Also limit what the death of this node, such as sim-7, left undecided.")
+  @Nullable String name;
+
+  @Option(
+      names = "--removal-seconds",
+      paramLabel = "N",
+      description = "With --killed: as given to sim. Default: 1.")
+  double removalSeconds = 1;
+
+  private final Map<Long, Flow> flows = new HashMap<>();
+  private long killedAt;
+
+  /** What the log shows of one shipment. */
+  private static final class Flow {
+    long first = Long.MAX_VALUE;
+    long last;
+    int undelivered;
+    boolean onDeadNode;
+  }
+
+  /** Prints each figure beside its limit, and returns whether all are kept. */
+  boolean check(Truth logs, Claims claims, Outcome outcome, List<Verdict> verdicts) {
+    logs.forEachInCausalOrder(this::note);
+    Instant lastHeard = Objects.requireNonNull(claims.checkedThrough()).get(name);
+    if (killedAt == 0 || lastHeard == null) {
+      throw Refusal.badInput("the log or the cluster has no node " + name);
+    }
+    long watermark = Times.micros(lastHeard) - Sighting.medianClusterAhead(claims.sightings());
+    long removedAt = killedAt + Math.round(removalSeconds * 1e6);
+    long exempt =
+        verdicts.stream().filter(verdict -> isExempt(verdict, watermark, removedAt)).count();
+    List<Verdict.Violated> planted = planted(verdicts);
+    List<Boolean> kept =
+        List.of(
+            limit(
+                "other triggers are unchecked, beside " + exempt + " exempt ones",
+                outcome.unchecked() - exempt,
+                outcome.triggers() - exempt,
+                "at most 0.1%",
+                share -> share <= UNCHECKED_SHARE_MAX),
+            reported(
+                "planted violations in flows in flight, away from the node, are reports",
+                planted,
+                flow ->
+                    flow.first <= killedAt
+                        && (flow.last > killedAt || flow.undelivered > 0)
+                        && !flow.onDeadNode,
+                IN_FLIGHT_SHARE_MIN),
+            reported(
+                "planted violations in flows begun after the removal are reports",
+                planted,
+                flow -> flow.first > removedAt,
+                1),
+            limit(
+                "violations are reports",
+                outcome.reported(),
+                outcome.violations(),
+                "more than 268 of 422",
+                share -> share > REPORTED_SHARE_TO_BEAT));
+    return !kept.contains(false);
+  }
+
+  private void note(TruthEvent event) {
+    boolean onDeadNode = event.node().name().equals(name);
+    killedAt = onDeadNode ? event.micros() : killedAt;
+    MessageType type = event.message();
+    for (int field = 0; type != null && field < type.fields().size(); field++) {
+      if (type.fields().get(field).name().equals("shipment")) {
+        Flow flow =
+            flows.computeIfAbsent(
+                Script.flowOf((Long) event.values().get(field)), first -> new Flow());
+        flow.first = Math.min(flow.first, event.micros());
+        flow.last = Math.max(flow.last, event.micros());
+        flow.undelivered +=
+            event.kind() == EventKind.SEND || event.kind() == EventKind.ROOT ? 1 : -1;
+        flow.onDeadNode |= onDeadNode;
+      }
+    }
+  }
+
+  private static boolean isExempt(Verdict verdict, long watermark, long removedAt) {
+    return verdict instanceof Verdict.Unchecked match
+        && CLOSED_BY_UNTIL.contains(match.rule())
+        && match.listedByKey()
+        && match.micros() <= removedAt
+        && match.openUntil() >= watermark;
+  }
+
+  /**
+   * A lost message can break a rule in a flow that also has a bug. Such a violation counts as
+   * planted only if that bug breaks that rule in a flow that lost nothing.
+   */
+  private List<Verdict.Violated> planted(List<Verdict> verdicts) {
+    List<Verdict.Violated> inBugs =
+        verdicts.stream()
+            .filter(Verdict.Violated.class::isInstance)
+            .map(Verdict.Violated.class::cast)
+            .filter(violation -> script(violation).outcome() == Script.Outcome.BUG)
+            .toList();
+    Function<Verdict, List<Object>> kind =
+        violation -> List.of(script(violation), violation.rule());
+    Set<List<Object>> kinds =
+        inBugs.stream()
+            .filter(violation -> flow(violation).undelivered == 0)
+            .map(kind)
+            .collect(Collectors.toSet());
+    return inBugs.stream().filter(violation -> kinds.contains(kind.apply(violation))).toList();
+  }
+
+  /**
+   * A bay that is sold twice is also granted to a made-up shipment, and has the real one's number.
+   */
+  private static long shipment(Verdict verdict) {
+    long shipment = (Long) Objects.requireNonNull(verdict.bindings().get("s"));
+    return Script.isPhantom(shipment)
+        ? (Long) Objects.requireNonNull(verdict.bindings().get("b"))
+        : shipment;
+  }
+
+  private static Script script(Verdict verdict) {
+    return Script.of(shipment(verdict));
+  }
+
+  private Flow flow(Verdict verdict) {
+    return Objects.requireNonNull(flows.get(Script.flowOf(shipment(verdict))));
+  }
+
+  private boolean reported(
+      String what, List<Verdict.Violated> planted, Predicate<Flow> chosen, double least) {
+    List<Verdict.Violated> these =
+        planted.stream().filter(violation -> chosen.test(flow(violation))).toList();
+    return limit(
+        what,
+        these.stream().filter(Verdict.Violated::reported).count(),
+        these.size(),
+        "at least " + Math.round(100 * least) + "%",
+        share -> share >= least);
+  }
+
+  /** A share of nothing keeps no limit, because the run then shows nothing. */
+  private static boolean limit(
+      String what, long part, long whole, String wanted, DoublePredicate test) {
+    boolean kept = whole > 0 && test.test((double) part / whole);
+    System.err.printf(
+        Locale.ROOT,
+        "%s: %,d of %,d %s; wanted %s%n",
+        kept ? "Kept" : "BROKEN",
+        part,
+        whole,
+        what,
+        wanted);
+    return kept;
+  }
+}

@@ -1,0 +1,24 @@
+package io.causeline.verifier;
+
+import java.util.Map;
+
+/** What became of a trigger that did not simply hold. Times are on the log's clock. */
+public sealed interface Verdict {
+  String rule();
+
+  /** The values of the {@code when} variables, by name. */
+  Map<String, Object> bindings();
+
+  /** A violation that the log is certain of. */
+  record Violated(String rule, Map<String, Object> bindings, boolean reported) implements Verdict {}
+
+  /**
+   * A trigger under a gap.
+   *
+   * @param openUntil when its window closed, or a match decided it
+   * @param listedByKey whether a gap that covers it lists its key
+   */
+  record Unchecked(
+      String rule, Map<String, Object> bindings, long micros, long openUntil, boolean listedByKey)
+      implements Verdict {}
+}
