@@ -114,9 +114,11 @@ def node_killed(trial: Trial) -> None:
     """One application node in 40 dies for good, halfway through a minute."""
     trial.load(60, "--kill", "7=30")
     trial.fault(30, 30)
-    trial.judge()
-    share = trial.outcome.figures["uncheckedShare"]
-    trial.expect("under-1%-unchecked", share < 0.01, f"{share:.2%} unchecked")
+    trial.judge("--killed", "sim-7")
+    lines = (trial.cluster.folder / "verify.log").read_text().splitlines()
+    limits = [line for line in lines if line.startswith(("Kept: ", "BROKEN: "))]
+    kept = bool(limits) and all(line.startswith("Kept: ") for line in limits)
+    trial.expect("loss-is-confined", kept, "; ".join(limits))
 
 
 def node_paused(trial: Trial) -> None:

@@ -59,11 +59,11 @@ class Trial:
         """Marks the seconds of the load that may cost a gap."""
         self.faults.append((self.began + start, self.began + end))
 
-    def judge(self) -> None:
+    def judge(self, *options: str) -> None:
         cluster = self.cluster
         if self.simulator.wait(timeout=600) != 0:
             raise AssertionError("the simulator failed: see sim.log")
-        command = [str(cluster.causeline), "verify", "--truth", self.truth, "--json"]
+        command = [str(cluster.causeline), "verify", "--truth", self.truth, "--json", *options]
         cluster.spawn("verify.log", command, "-Xmx8g").wait()
         self.recorder.finish()
         self.history = History.read(self.record)

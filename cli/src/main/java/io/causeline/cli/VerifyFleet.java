@@ -1,5 +1,7 @@
 package io.causeline.cli;
 
+import io.causeline.api.ApiClient;
+import io.causeline.api.Refusal;
 import io.causeline.api.Status;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.simulator.FleetCollector;

@@ -1,5 +1,6 @@
 package io.causeline.cli;
 
+import io.causeline.api.Refusal;
 import io.causeline.report.Times;
 import io.causeline.truth.EventKind;
 import io.causeline.truth.MessageType;

@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One random rule file, run and set of faults. All of it follows from the seed. */
 record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<String> rules) {
+
+  private static final Set<Twist> HASHED = Set.of(Twist.HASHED_IDS, Twist.HASHED_KEYS);
 
   /** {@code outcome} is null if the engine threw or hung. No faults means that the case passed. */
   record Result(@Nullable Outcome outcome, List<String> faults, Claims claims) {
@@ -76,6 +79,11 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
       List<StackTraceElement> top = Stream.of(crash.getStackTrace()).limit(4).toList();
       return Result.broken("crash: " + crash + " at " + top);
     }
+    if (meetsHashedId()) {
+      claims =
+          new Claims(
+              claims.reports(), claims.gaps(), claims.sightings(), true, claims.installedAt());
+    }
     Duration tolerance = Duration.of(2L * agents.clockError, ChronoUnit.MICROS);
     Outcome outcome = new Verifier(truth, tolerance).check(ruleSet, claims, Disguise.key(), null);
     List<String> faults = new ArrayList<>(outcome.details());
@@ -99,11 +107,13 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
           && ruleSet.rules().stream()
               .anyMatch(rule -> gap.rules().contains(rule.name()) && isKeyedThroughout(rule));
     }
-    // A pattern that expects a plain id cannot tell whether a hashed one equals it.
-    boolean meetsHashedId =
-        rules.stream().anyMatch(rule -> rule.contains("any(") || rule.contains("Named"));
-    return harmful.isEmpty()
-        || (Set.of(Twist.HASHED_IDS, Twist.HASHED_KEYS).containsAll(harmful) && !meetsHashedId);
+    return harmful.isEmpty() || (HASHED.containsAll(harmful) && !meetsHashedId());
+  }
+
+  /** A pattern that expects a plain id cannot tell whether an actor with a hashed one matches. */
+  private boolean meetsHashedId() {
+    return !Collections.disjoint(twists, HASHED)
+        && rules.stream().anyMatch(rule -> rule.contains("any(") || rule.contains("Named"));
   }
 
   private static boolean isKeyedThroughout(Rule rule) {

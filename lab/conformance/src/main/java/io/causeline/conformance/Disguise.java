@@ -27,6 +27,7 @@ final class Disguise {
   private final long[] hashesFrom;
 
   private final Map<Role, Role> hashingRoles = new HashMap<>();
+  private final Map<Role, Role> keylessRoles = new HashMap<>();
 
   Disguise(Set<Twist> twists, Dice dice, int nodes, long end, long tickMicros) {
     this.twists = twists;
@@ -59,9 +60,12 @@ final class Disguise {
 
   /** A new plan gives every actor a new role. */
   Role role(int node, Entry entry, Role role) {
-    return entry.clock < hashesFrom[node] || role.nature() == Role.Nature.THREAD
-        ? role
-        : hashingRoles.computeIfAbsent(role, Disguise::underHashing);
+    if (entry.clock < hashesFrom[node] || role.nature() == Role.Nature.THREAD) {
+      return role;
+    }
+    return node == keylessNode
+        ? keylessRoles.computeIfAbsent(role, plain -> withIdScheme(plain, 2))
+        : hashingRoles.computeIfAbsent(role, plain -> withIdScheme(plain, 1));
   }
 
   Object id(int node, Entry entry) {
@@ -89,7 +93,14 @@ final class Disguise {
         : key.of(value);
   }
 
-  private static Role underHashing(Role role) {
-    return new Role(role.kind(), role.kinds(), role.className(), role.nature(), role.planVersion());
+  private static Role withIdScheme(Role role, long scheme) {
+    return new Role(
+        role.kind(),
+        role.kinds(),
+        role.className(),
+        role.nature(),
+        role.planVersion(),
+        scheme,
+        true);
   }
 }

@@ -24,7 +24,7 @@ final class FitnessProbe implements AutoCloseable {
   private static final int BYTES_MIN = 1 << 16;
 
   private static final int LINKS_AT_ONCE = 32;
-private static final int TRIES = 2;
+  private static final int TRIES = 2;
   private static final int LINK_MILLIS_MAX = 5_000;
   private static final long SPIN_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -83,7 +83,9 @@ private static final int TRIES = 2;
             .map(
                 address ->
                     CompletableFuture.supplyAsync(
-                        () -> IntStream.range(0, TRIES).anyMatch(attempt -> carries(address, bytes)), threads))
+                        () ->
+                            IntStream.range(0, TRIES).anyMatch(attempt -> carries(address, bytes)),
+                        threads))
             .toList();
     threads.shutdown();
     return IntStream.range(0, tests.size())

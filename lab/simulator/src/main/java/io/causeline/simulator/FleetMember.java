@@ -134,7 +134,7 @@ public final class FleetMember implements Fleet, AutoCloseable {
 
   /** It sends a piece of no bytes last, which says that the log now ends with a whole record. */
   private void send(int node, long from, long to, byte[] buffer) throws IOException {
-ByteBuffer piece = ByteBuffer.wrap(buffer);
+    ByteBuffer piece = ByteBuffer.wrap(buffer);
     try (FileChannel file = FileChannel.open(Truth.file(folder, node))) {
       long at = from;
       do {

@@ -25,8 +25,8 @@ final class ActorFilter {
     return pattern.id() instanceof Term.Literal literal ? literal.value() : null;
   }
 
-  boolean namesKind() {
-    return pattern.kind() != null;
+  boolean isBareAny() {
+    return pattern.equals(ActorPattern.ANY);
   }
 
   /** Only a bare {@code any} fits an event that has no actor. */

@@ -4,6 +4,7 @@ import io.causeline.report.Report;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import io.causeline.truth.EventKind;
+import io.causeline.truth.Surroundings;
 import io.causeline.verifier.Inquiry.Breach;
 import io.causeline.verifier.Matcher.Match;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -53,13 +54,13 @@ final class ChainDuties {
 
   List<String> lacking(Breach breach) {
     Clause clause = inquiry.plan.clause();
-    requireCauses(trigger, run.time(trigger));
+    IntSet causes = requireCauses(trigger, run.time(trigger));
     if (clause.relation() == Relation.CONCURRENT_WITH) {
       requireCauses(breach.partner(), breach.settledAt());
     } else if (breach.certain() && clause.negated()) {
       requireForbiddenPaths(clause, breach.settledAt());
     } else if (breach.certain() && clause.relation().backward()) {
-      requireUnordered();
+      requireUnordered(causes);
     } else if (breach.certain()) {
       requireWayToActor(breach.settledAt());
       requireLate(breach.settledAt());
@@ -67,8 +68,16 @@ final class ChainDuties {
     return lacking;
   }
 
-  /** An aside, a thread's beginning and a start that nothing spawned need not be shown. */
-  private void requireCauses(int anchor, long asOf) {
+  /**
+   * An aside, a thread's beginning and a start that nothing spawned need not be shown. Returns the
+   * causes.
+   */
+  private IntSet requireCauses(int anchor, long asOf) {
+    // A report stays complete when it grows by a match whose causes are cut short.
+    boolean claimsAll =
+        report.complete()
+            && report.events().stream()
+                .noneMatch(event -> event.causesCutShort() && chain.event(event.id()) == anchor);
     IntSet linked = chain.leadingTo(anchor);
     var seen = new IntOpenHashSet();
     var pending = IntArrayList.of(anchor);
@@ -79,7 +88,7 @@ final class ChainDuties {
                   || run.kind(cause) == EventKind.THREAD
                   || (run.kind(cause) == EventKind.START && run.link[cause] == Run.NONE);
           if (!optional && !linked.contains(cause)) {
-            lackUnlessCut(cause, asOf, "a cause of " + desk.fields().describe(anchor));
+            lackUnlessCut(cause, asOf, "a cause of " + desk.fields().describe(anchor), claimsAll);
           } else if (seen.add(cause)) {
             pending.push(cause);
           }
@@ -87,9 +96,10 @@ final class ChainDuties {
     while (!pending.isEmpty()) {
       run.forEachCause(pending.popInt(), visit);
     }
+    return seen;
   }
 
-  private void requireUnordered() {
+  private void requireUnordered(IntSet causesOfTrigger) {
     long from = inquiry.window.earliest + 2 * desk.tolerance();
     long to = run.time(trigger) + GROWTH_MICROS - desk.tolerance();
     int[] unordered =
@@ -102,8 +112,47 @@ final class ChainDuties {
     Arrays.stream(unordered)
         .filter(chain::holds)
         .forEach(event -> requireCauses(event, Math.max(run.time(event), run.time(trigger))));
+    requireAssumption(unordered, causesOfTrigger);
     requireNearest(
         unordered, run.time(trigger), "a matching event that is not ordered before the trigger");
+  }
+
+  /** Something outside the process may have ordered a match before a root that came after it. */
+  private void requireAssumption(int[] unordered, IntSet causesOfTrigger) {
+    if (inquiry.plan.clause().relation() != Relation.PRECEDED_BY
+        || report.assumptions().contains("no outside order")) {
+      return;
+    }
+    long latestRoot =
+        causesOfTrigger
+            .intStream()
+            .filter(
+                cause ->
+                    chain.holds(cause)
+                        && run.isSend(cause)
+                        && run.life(cause) == Run.NONE
+                        && isTimedRoot(cause))
+            .mapToLong(run::time)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    for (int event : unordered) {
+      if (chain.holds(event)
+          && run.time(event) + desk.tolerance() < latestRoot
+          && !mayBeLost.test(run.time(event))
+          && !desk.order().before(event, trigger)) {
+        lack(event, "the assumption that nothing outside ordered a root after");
+        return;
+      }
+    }
+  }
+
+  /** A built-in send has no record, so the monitors do not know its time. */
+  private boolean isTimedRoot(int send) {
+    var causes = new IntArrayList();
+    run.forEachCause(send, causes::add);
+    return !desk.fields().typeOf(send).builtIn()
+        && run.surroundings(send) != Surroundings.STREAM
+        && causes.intStream().allMatch(cause -> run.kind(cause) == EventKind.THREAD);
   }
 
   private void requireLate(long settledAt) {
@@ -141,7 +190,10 @@ final class ChainDuties {
     return Math.abs(run.time(event) - run.time(trigger));
   }
 
-  /** A pattern that gives no id still names where the event should have come from. */
+  /**
+   * A pattern that gives no id still says where to look. Under a bare {@code any}, a send must be
+   * followed to a receiver.
+   */
   private void requireWayToAnyNamed(IntSet reached, long settledAt) {
     IntPredicate named =
         life ->
@@ -153,7 +205,7 @@ final class ChainDuties {
             && inquiry.plan.senders().stream()
                 .anyMatch(
                     actor ->
-                        actor.namesKind()
+                        !(actor.isBareAny() && run.isSend(trigger))
                             && actor.admits(run.life(trigger), inquiry.trigger.bindings()));
     if (ownActor || reached.intStream().anyMatch(event -> named.test(run.life(event)))) {
       return;
@@ -256,16 +308,16 @@ final class ChainDuties {
   }
 
   private void lackUnlessCut(int event, long asOf, String what) {
+    lackUnlessCut(event, asOf, what, report.complete());
+  }
+
+  private void lackUnlessCut(int event, long asOf, String what, boolean claimsAll) {
     // Agents record most sends only as part of their step, so those expire with it.
     int recorded = event;
     while (run.kind(recorded) == EventKind.SEND) {
       recorded--;
     }
     boolean expired = run.time(recorded) < asOf - KEPT_MICROS + desk.tolerance();
-    // A report stays complete when it grows by a match whose causes are cut short.
-    boolean claimsAll =
-        report.complete()
-            && report.events().stream().noneMatch(io.causeline.report.Event::causesCutShort);
     if (claimsAll || !(expired || isFull() || mayBeLost.test(run.time(event)))) {
       lack(event, what);
     }

@@ -27,12 +27,15 @@ final class Fields {
         && text.charAt(0) <= '9'
         && WHOLE.matcher(text).matches()) {
       return normal(new BigDecimal(text));
-    } else if (value instanceof BigInteger whole) {
-      return normal(new BigDecimal(whole));
+    } else if (value instanceof BigInteger wide) {
+      return normal(new BigDecimal(wide));
     } else if (value instanceof BigDecimal decimal) {
       BigDecimal number = decimal.stripTrailingZeros();
-      boolean isLong = number.scale() <= 0 && number.toBigInteger().bitLength() < Long.SIZE;
-      return isLong ? (Object) number.longValue() : number;
+      if (number.scale() > 0) {
+        return number;
+      }
+      BigInteger whole = number.toBigInteger();
+      return whole.bitLength() < Long.SIZE ? (Object) whole.longValue() : new BigDecimal(whole);
     }
     return value;
   }
