@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.AdvanceCursor.class),
   @JsonSubTypes.Type(Command.Admit.class),
   @JsonSubTypes.Type(Command.Dismiss.class),
+  @JsonSubTypes.Type(Command.Assign.class),
   @JsonSubTypes.Type(Command.SetRoom.class),
   @JsonSubTypes.Type(Command.Lost.class)
 })
@@ -62,6 +63,8 @@ sealed interface Command {
   record Admit(Member monitor, @Nullable String replaces) implements Command {}
 
   record Dismiss(String name) implements Command {}
+
+  record Assign(List<String> workers) implements Command {}
 
   /** A monitor says whether its disk is low; see {@link DiskRoom}. */
   record SetRoom(String monitor, boolean low) implements Command {}

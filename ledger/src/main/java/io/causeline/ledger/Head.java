@@ -36,6 +36,7 @@ final class Head implements Cloneable {
   Map<String, RuleCounts> counts = Map.of();
   Map<String, Long> cursors = Map.of();
   Membership membership = Membership.NONE;
+  List<String> workers = List.of();
 
   /** By monitor, since when its disk has been low. */
   Map<String, Long> lowSince = Map.of();

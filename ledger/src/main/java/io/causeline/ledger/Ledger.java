@@ -76,6 +76,9 @@ public interface Ledger extends AutoCloseable {
   /** Stores how far a consumer, such as a webhook, has read. A cursor only moves forward. */
   CompletableFuture<Void> advanceCursor(String consumer, long sequence);
 
+  /** Stores which monitors share the checking. The ledger does not look at the names. */
+  CompletableFuture<Void> assign(List<String> workers);
+
   /** Admits a monitor. It votes once it has been started and has caught up. */
   CompletableFuture<Void> addMonitor(Member monitor);
 

@@ -173,6 +173,11 @@ public final class RaftLedger implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> assign(List<String> workers) {
+    return write(new Command.Assign(workers));
+  }
+
+  @Override
   public CompletableFuture<Void> addMonitor(Member monitor) {
     return admit(monitor, null);
   }

@@ -156,6 +156,7 @@ final class Store implements AutoCloseable {
             head.openLosses,
             head.cursors,
             head.membership.members(),
+            head.workers,
             head.storage(),
             Views.STARTING);
     return new Summary(head.applied, head.membership, Map.copyOf(head.sessions), view);
@@ -290,6 +291,8 @@ final class Store implements AutoCloseable {
           .current()
           .rules()
           .forEach(rule -> gaps.add(SubstituteGaps.forUnknownFindings(rule, head.time)));
+    } else if (command instanceof Command.Assign assign) {
+      head.workers = List.copyOf(assign.workers());
     } else if (command instanceof Command.SetRoom room) {
       Map<String, Long> lowSince = new HashMap<>(head.lowSince);
       lowSince.putIfAbsent(room.monitor(), head.time);

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param openLosses the ids of the open gaps of losses that nodes declare
  * @param cursors by consumer
  * @param members the admitted monitors, by name
+ * @param workers the names of the monitors that share the checking, as last assigned; empty at
+ *     first
  */
 public record View(
     long clusterId,
@@ -45,6 +47,7 @@ public record View(
     Set<String> openLosses,
     Map<String, Long> cursors,
     List<Member> members,
+    List<String> workers,
     Storage storage,
     Health health) {
 

@@ -42,6 +42,7 @@ final class Views {
             Set.of(),
             Map.of(),
             founders,
+            List.of(),
             View.Storage.ROOMY,
             STARTING);
   }
@@ -106,6 +107,7 @@ final class Views {
         state.openLosses(),
         state.cursors(),
         members,
+        state.workers(),
         state.storage(),
         health);
   }

@@ -265,6 +265,8 @@ class LedgerTest {
     assertThatThrownBy(() -> ledger.removeMonitor("m0").get()).hasMessageContaining("only monitor");
     assertThatThrownBy(() -> ledger.archive().search(Search.ALL, "2", 10))
         .isInstanceOf(RefusedException.class);
+    ledger.assign(List.of("m0")).get();
+    assertThat(ledger.view().workers()).containsExactly("m0");
     ledger.advanceCursor("hook", 5).get();
     ledger.advanceCursor("hook", 3).get();
     assertThat(ledger.view().cursors()).containsEntry("hook", 5L);

@@ -19,16 +19,16 @@ import io.causeline.monitor.intake.LogUpkeep;
 import io.causeline.monitor.log.BatchLog;
 import io.causeline.monitor.log.DiskSegments;
 import io.causeline.monitor.net.AgentConnection;
-import io.causeline.monitor.net.PeerInbound;
-import io.causeline.monitor.net.PeerOutbound;
+import io.causeline.monitor.net.Delivery;
+import io.causeline.monitor.net.PeerNetwork;
 import io.causeline.monitor.net.Transport;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.PeerCodec;
+import io.causeline.monitor.peer.PeerLinks;
+import io.causeline.monitor.peer.PeerMessage;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.report.Times;
-import io.causeline.wire.protocol.Credentials.Access;
-import io.causeline.wire.protocol.Frames;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -92,13 +92,24 @@ public final class Monitor implements AutoCloseable {
     Transport transport =
         keep(
             new Transport(
-                tls == null ? null : tls.context(), workers.pool("handshakes", 1), counters));
+                tls, Transport.defaultThreads(), workers.pool("handshakes", 1), counters));
     Peers peers =
         new Peers(
             config.self().toString(),
             config.members().stream().map(MonitorAddress::toString).toList(),
             Monitor::monotonic);
-    PeerOutbound links = new PeerOutbound(transport, peers, workers.pool("names", 2), counters);
+    PeerNetwork network =
+        new PeerNetwork(
+            transport, peers.self(), PeerCodec.VERSION, workers.pool("names", 2), counters);
+    PeerLinks links =
+        (peer, message) -> {
+          PeerCodec.Encoded frame = PeerCodec.encode(message);
+          network.send(
+              peer,
+              frame.type(),
+              frame.body(),
+              message instanceof PeerMessage.Batch ? Delivery.GATHERED : Delivery.AT_ONCE);
+        };
     Rulebook rulebook = new Rulebook(workers.pool("rules", 1), counters);
     DiskSegments disk = new DiskSegments(config.dir().resolve("log"));
     Surroundings around =
@@ -122,22 +133,16 @@ public final class Monitor implements AutoCloseable {
             new Exchange.Host(transport, reader, Monitor::wallClock, figures::counters));
 
     String host = config.bindHost();
-    transport.listen(
-        host,
-        config.self().agentPort(),
-        Access.AGENT,
-        Frames.MAX_BODY_BYTES,
-        () -> new AgentConnection(transport, exchange.intake()));
-    transport.listen(
+    AgentConnection.listen(transport, host, config.self().agentPort(), exchange.intake());
+    network.listen(
         host,
         config.self().peerPort(),
-        Access.MONITOR,
-        PeerCodec.FRAME_BYTES_MAX,
-        () -> new PeerInbound(transport, exchange, peers));
+        (peer, type, body) ->
+            exchange.received(peer, PeerCodec.decode(new PeerCodec.Encoded(type, body))));
     transport.repeat(
         Exchange.TICK_MICROS,
         () -> {
-          links.tick();
+          network.follow(peers.members(), peer -> peers.live(peer) != null);
           exchange.tick();
         });
     workers.loop("checker", Checker.TICK_MICROS, checker::tick);
@@ -151,7 +156,8 @@ public final class Monitor implements AutoCloseable {
         });
 
     var http = new InetSocketAddress(host, config.self().httpPort());
-    var backend = new MonitorBackend(around, new StatusPage(around, checker, exchange, figures));
+    var backend =
+        new MonitorBackend(around, new StatusPage(around, checker, exchange, figures, network));
     keep(ApiServer.start(new ApiConfig(http, credentials, config.webhooks()), backend));
   }
 

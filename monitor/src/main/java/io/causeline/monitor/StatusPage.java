@@ -11,6 +11,7 @@ import io.causeline.monitor.check.Surroundings;
 import io.causeline.monitor.intake.Exchange;
 import io.causeline.monitor.intake.Watchdog;
 import io.causeline.monitor.log.NodeLog;
+import io.causeline.monitor.net.PeerNetwork;
 import io.causeline.monitor.peer.PeerCodec;
 import io.causeline.monitor.peer.PeerMessage.Heartbeat;
 import io.causeline.monitor.peer.Peers;
@@ -43,8 +44,15 @@ final class StatusPage {
   private final Checker checker;
   private final Exchange exchange;
   private final Figures figures;
+  private final PeerNetwork network;
 
-  StatusPage(Surroundings around, Checker checker, Exchange exchange, Figures figures) {
+  StatusPage(
+      Surroundings around,
+      Checker checker,
+      Exchange exchange,
+      Figures figures,
+      PeerNetwork network) {
+    this.network = network;
     this.around = around;
     this.peers = around.peers();
     this.checker = checker;
@@ -118,7 +126,7 @@ final class StatusPage {
   }
 
   private Status.Monitor monitor(String name, View view, long now) {
-    String release = name.equals(peers.self()) ? Release.NAME : peers.release(name);
+    String release = network.release(name);
     boolean leader = name.equals(view.health().leader());
     boolean voter = view.health().voters().contains(name);
     if (name.equals(peers.self())) {

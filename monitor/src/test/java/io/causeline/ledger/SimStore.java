@@ -90,6 +90,10 @@ public final class SimStore implements AutoCloseable {
     apply(new Command.SetNodeStatus(node, status, since), time);
   }
 
+  public void assign(List<String> workers, long time) {
+    apply(new Command.Assign(workers), time);
+  }
+
   public void advanceCursor(String consumer, long sequence, long time) {
     apply(new Command.AdvanceCursor(consumer, sequence), time);
   }

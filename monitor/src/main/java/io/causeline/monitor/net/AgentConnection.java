@@ -2,33 +2,42 @@ package io.causeline.monitor.net;
 
 import io.causeline.monitor.intake.AgentLink;
 import io.causeline.monitor.intake.Intake;
+import io.causeline.wire.protocol.Credentials.Access;
 import io.causeline.wire.protocol.Frame;
 import io.causeline.wire.protocol.Frames;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.net.ProtocolException;
-import org.jspecify.annotations.Nullable;
 
-/** Joins one agent's socket to the intake. */
-public final class AgentConnection extends SimpleChannelInboundHandler<ByteBuf>
-    implements AgentLink {
+/** Joins one agent's socket to the intake. It is used only on the exchange thread. */
+public final class AgentConnection implements AgentLink, FrameListener {
   private final Transport transport;
   private final Intake intake;
-  private @Nullable Channel channel;
+  private final Channel channel;
+  private boolean ended;
 
-  public AgentConnection(Transport transport, Intake intake) {
+  private AgentConnection(Transport transport, Intake intake, Channel channel) {
     this.transport = transport;
     this.intake = intake;
+    this.channel = channel;
+    channel.config().setWriteBufferHighWaterMark(Frames.MAX_BODY_BYTES);
+  }
+
+  /** Opens the port for agents. */
+  public static void listen(Transport transport, String host, int port, Intake intake)
+      throws IOException {
+    transport.listen(
+        host,
+        port,
+        Access.AGENT,
+        Frames.MAX_BODY_BYTES,
+        channel -> new AgentConnection(transport, intake, channel));
   }
 
   @Override
   public void send(Frame frame) {
-    if (channel == null) {
+    if (ended || !channel.isActive()) {
       return;
     }
     // An agent that does not read is dropped, so that what waits for it stays small.
@@ -36,50 +45,38 @@ public final class AgentConnection extends SimpleChannelInboundHandler<ByteBuf>
       transport.write(channel, Unpooled.wrappedBuffer(Frames.encode(frame)));
     } else {
       transport.fail(channel, new IOException("the agent does not read"));
-      channel = null;
+      ended = true;
     }
   }
 
   @Override
   public void close() {
-    if (channel != null) {
+    if (!ended) {
       transport.closeAfterWrites(channel);
-      channel = null;
+      ended = true;
     }
   }
 
   @Override
-  public void channelActive(ChannelHandlerContext context) {
-    channel = context.channel();
-    channel.config().setWriteBufferHighWaterMark(Frames.MAX_BODY_BYTES);
-  }
-
-  @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf body) {
-    if (channel == null) {
+  public void received(int type, byte[] body) {
+    if (ended) {
       return;
     }
     try {
-      intake.received(this, Frames.decode(ByteBufUtil.getBytes(body)));
+      intake.received(this, Frames.decode(type, body));
     } catch (ProtocolException e) {
       intake.reject(this, String.valueOf(e.getMessage()));
     }
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    channel = null;
+  public void closed() {
+    ended = true;
     intake.closed(this);
   }
 
   @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    channel = null;
-    transport.fail(context.channel(), cause);
-  }
-
-  @Override
   public String toString() {
-    return channel == null ? "a closed connection" : String.valueOf(channel.remoteAddress());
+    return String.valueOf(channel.remoteAddress());
   }
 }

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds what connections can take before they have shown a certificate. Netty sets no limit on
@@ -21,26 +22,38 @@ final class Strangers {
 
   private final Set<Channel> waiting = new LinkedHashSet<>();
 
-  /** Limits a connection until its handshake ends. Call it on the network thread. */
+  /** Limits a connection until its handshake ends. Call it on its network thread. */
   void admit(Channel channel, SslHandler tls) {
-    if (waiting.size() == CONNECTIONS_MAX) {
-      // The oldest goes, so that idle sockets cannot lock the agents out.
-      Channel oldest = waiting.iterator().next();
-      waiting.remove(oldest);
+    Channel oldest = add(channel);
+    if (oldest != null) {
       Transport.cut(oldest);
     }
-    waiting.add(channel);
     Allowance allowance = new Allowance();
     channel.pipeline().addFirst(allowance);
     tls.handshakeFuture()
         .addListener(
             handshake -> {
-              waiting.remove(channel);
+              remove(channel);
               if (handshake.isSuccess()) {
                 channel.pipeline().remove(allowance);
                 channel.config().setAutoRead(true);
               }
             });
+  }
+
+  /** Returns the oldest if it must go, so that idle sockets cannot lock the agents out. */
+  private synchronized @Nullable Channel add(Channel channel) {
+    waiting.add(channel);
+    if (waiting.size() <= CONNECTIONS_MAX) {
+      return null;
+    }
+    Channel oldest = waiting.iterator().next();
+    waiting.remove(oldest);
+    return oldest;
+  }
+
+  private synchronized void remove(Channel channel) {
+    waiting.remove(channel);
   }
 
   /** Stops reading, and does not close: a monitor sends batches right behind its certificate. */

@@ -1,10 +1,10 @@
 package io.causeline.monitor.net;
 
 import io.causeline.ledger.Loopback;
+import io.causeline.ledger.RenewedCredentials;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Counters.Count;
 import io.causeline.wire.protocol.Credentials.Access;
-import io.causeline.wire.protocol.Frames;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -16,13 +16,13 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.AttributeKey;
@@ -33,12 +33,11 @@ import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The monitor's one network thread, and the framing and mutual TLS that all its sockets share. */
+/** The network threads, the exchange thread, and the framing and TLS that all sockets share. */
 public final class Transport implements Executor, AutoCloseable {
   private static final int CONNECT_MILLIS = 1_000;
   private static final int SILENCE_SECONDS = 20;
@@ -54,41 +53,66 @@ public final class Transport implements Executor, AutoCloseable {
   /** Set on a connection whose end is decided, so that what follows from it is not counted. */
   private static final AttributeKey<Boolean> ENDING = AttributeKey.valueOf("causeline.ending");
 
-  private final EventLoopGroup group =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("causeline-network"), NioIoHandler.newFactory());
-  private final EventLoop thread = group.next();
+  private final EventLoopGroup group;
+  private final EventLoop exchange =
+      new DefaultEventLoop(new DefaultThreadFactory("causeline-exchange"));
+  private final AtomicLong handedOverBytes = new AtomicLong();
   private final Strangers strangers = new Strangers();
-  private final @Nullable SSLContext credentials;
+  private final @Nullable Tls credentials;
   private final Executor handshakes;
   private final Counters counters;
 
   /**
    * {@code handshakes} does TLS's key work, so that a crowd of new connections holds up no batch.
    */
-  public Transport(@Nullable SSLContext credentials, Executor handshakes, Counters counters) {
+  public Transport(
+      @Nullable RenewedCredentials credentials,
+      int networkThreads,
+      Executor handshakes,
+      Counters counters)
+      throws IOException {
     this.handshakes = handshakes;
-    this.credentials = credentials;
+    this.credentials = credentials == null ? null : new Tls(credentials);
     this.counters = counters;
-    thread.terminationFuture().addListener(this::haltIfFatal);
+    group =
+        new MultiThreadIoEventLoopGroup(
+            networkThreads,
+            new DefaultThreadFactory("causeline-network"),
+            NioIoHandler.newFactory());
+    group.forEach(thread -> thread.terminationFuture().addListener(this::haltIfFatal));
+    exchange.terminationFuture().addListener(this::haltIfFatal);
   }
 
-  /** Runs a task on the network thread, unless the monitor is stopping. */
+  /** A network thread for every two processors, and at most four. */
+  public static int defaultThreads() {
+    return Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+  }
+
+  /** Runs a task on the exchange thread, unless the monitor is stopping. */
   @Override
   public void execute(Runnable task) {
-    if (!thread.isShuttingDown()) {
+    execute(exchange, 0, task);
+  }
+
+  /** Runs a task on the exchange thread, now and after each pause. */
+  public void repeat(long pauseMicros, Runnable task) {
+    var unused =
+        exchange.scheduleWithFixedDelay(guarded(task), 0, pauseMicros, TimeUnit.MICROSECONDS);
+  }
+
+  void execute(EventLoop thread, long delayMillis, Runnable task) {
+    if (thread.isShuttingDown()) {
+      return;
+    }
+    if (delayMillis == 0) {
       thread.execute(guarded(task));
+    } else {
+      var unused = thread.schedule(guarded(task), delayMillis, TimeUnit.MILLISECONDS);
     }
   }
 
-  /** Runs a task on the network thread, now and after each pause. */
-  public void repeat(long pauseMicros, Runnable task) {
-    var unused =
-        thread.scheduleWithFixedDelay(guarded(task), 0, pauseMicros, TimeUnit.MICROSECONDS);
-  }
-
-  void schedule(long delayMillis, Runnable task) {
-    var unused = thread.schedule(guarded(task), delayMillis, TimeUnit.MILLISECONDS);
+  EventLoop nextNetworkThread() {
+    return group.next();
   }
 
   /** Without TLS, nothing may leave loopback. */
@@ -96,13 +120,13 @@ public final class Transport implements Executor, AutoCloseable {
     return credentials != null || Loopback.holds(address);
   }
 
-  boolean isOnThread() {
-    return thread.inEventLoop();
-  }
-
-  /** Accepts connections from holders of a role. Each handler gets the bodies of whole frames. */
-  public void listen(
-      String host, int port, Access role, int frameBytesMax, Supplier<ChannelHandler> handlers)
+  /** Accepts connections from holders of a role. */
+  void listen(
+      String host,
+      int port,
+      Access role,
+      int frameBytesMax,
+      Function<Channel, FrameListener> listeners)
       throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
@@ -117,7 +141,11 @@ public final class Transport implements Executor, AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    accept(channel, role, frameBytesMax, handlers.get());
+                    accept(
+                        channel,
+                        role,
+                        frameBytesMax,
+                        new Handover(Transport.this, handedOverBytes, listeners.apply(channel)));
                   }
                 })
             .bind(host, port)
@@ -131,22 +159,19 @@ public final class Transport implements Executor, AutoCloseable {
   void accept(Channel channel, Access role, int frameBytesMax, ChannelHandler handler) {
     channel.pipeline().addLast(new ReadTimeoutHandler(SILENCE_SECONDS));
     secure(channel, false, role);
-    int length = Frames.LENGTH_BYTES;
+
     channel
         .pipeline()
-        .addLast(
-            new LengthFieldBasedFrameDecoder(frameBytesMax + length, 0, length, 0, length),
-            new ReadTimeoutHandler(FRAME_SECONDS),
-            handler);
+        .addLast(new FrameReader(frameBytesMax), new ReadTimeoutHandler(FRAME_SECONDS), handler);
   }
 
   /** Opens a connection to a monitor. The handler sees it active once the monitor is proven. */
-  ChannelFuture connect(InetSocketAddress address, ChannelHandler handler) {
+  ChannelFuture connect(EventLoop thread, InetSocketAddress address, ChannelHandler handler) {
     if (!mayConnectTo(address)) {
       throw new IllegalArgumentException(Loopback.refusal(address.getHostString()));
     }
     return new Bootstrap()
-        .group(group)
+        .group(thread)
         .channel(NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
         .handler(
@@ -204,6 +229,8 @@ public final class Transport implements Executor, AutoCloseable {
 
   @Override
   public void close() {
+    // The exchange thread writes to the sockets, so it stops first.
+    exchange.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
@@ -229,12 +256,8 @@ public final class Transport implements Executor, AutoCloseable {
       channel.pipeline().addLast(new OwnerCheck(asClient, handshakes));
       return;
     }
-    SSLEngine engine = credentials.createSSLEngine();
-    engine.setUseClientMode(asClient);
-    engine.setNeedClientAuth(!asClient);
-    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
-    SslHandler tls = new SslHandler(engine, handshakes);
-    channel.pipeline().addLast(tls, new RoleCheck(engine, role));
+    SslHandler tls = credentials.handler(asClient, channel.alloc(), handshakes);
+    channel.pipeline().addLast(tls, new RoleCheck(tls.engine(), role));
     if (!asClient) {
       strangers.admit(channel, tls);
     }

@@ -7,27 +7,21 @@ import io.causeline.monitor.peer.PeerMessage.Served;
 import io.causeline.monitor.peer.PeerMessage.SnapshotPart;
 import io.causeline.monitor.peer.PeerMessage.SnapshotWanted;
 import io.causeline.monitor.peer.PeerMessage.Timing;
-import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Keys;
-import io.causeline.wire.Release;
 import io.causeline.wire.WireException;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
  * Encodes {@link PeerMessage}s as a type and a body, which travel behind a four-byte length. A
- * connection opens with a greeting. A batch's body is the batch itself, so relaying copies nothing.
+ * batch's body is the batch itself, so relaying copies nothing.
  */
 public final class PeerCodec {
-  public static final int FRAME_BYTES_MAX = BatchHeader.BATCH_BYTES_MAX + 1024;
 
   public static final int VERSION = 2;
 
-  private static final long MAGIC = 0x43534c4e50454552L;
-
-  private static final int GREETING = 0;
   private static final int HEARTBEAT = 1;
   private static final int BATCH = 2;
   private static final int FETCH = 3;
@@ -38,31 +32,7 @@ public final class PeerCodec {
   /** A message without its length. */
   public record Encoded(int type, byte[] body) {}
 
-  /** Who opened a connection. Every protocol from 2 on has the release right behind its version. */
-  public record Greeting(String release, String sender) {}
-
   private PeerCodec() {}
-
-  public static Encoded greeting(String sender) {
-    return new Encoded(
-        GREETING,
-        new ByteWriter().int64(MAGIC).varint(VERSION).text(Release.NAME).text(sender).toArray());
-  }
-
-  public static Greeting readGreeting(Encoded first) {
-    ByteReader in = new ByteReader(first.body());
-    if (first.type() != GREETING || in.int64() != MAGIC) {
-      throw new WireException("the peer is not a Causeline monitor");
-    }
-    int version = in.count();
-    String release = version == 1 ? "0.1.0" : in.text();
-    if (version != VERSION) {
-      throw new WireException(
-          "the peer runs release %s with protocol %d, and this monitor release %s with protocol %d"
-              .formatted(release, version, Release.NAME, VERSION));
-    }
-    return new Greeting(release, in.text());
-  }
 
   public static Encoded encode(PeerMessage message) {
     if (message instanceof Batch batch) {

@@ -23,7 +23,7 @@ public final class Peers {
   private final String self;
   private final LongSupplier monotonic;
   private final Map<String, Peer> heard = new ConcurrentHashMap<>();
-  private final Map<String, String> releases = new ConcurrentHashMap<>();
+
   private volatile List<String> members;
   private volatile int voters;
   private volatile long inTouchSince = NEVER;
@@ -69,15 +69,6 @@ public final class Peers {
   public void setMembers(List<String> names, int voterCount) {
     members = names;
     voters = voterCount;
-  }
-
-  public void greeted(PeerCodec.Greeting greeting) {
-    releases.put(greeting.sender(), greeting.release());
-  }
-
-  /** The release that a monitor last said it runs; null if it has never connected. */
-  public @Nullable String release(String name) {
-    return releases.get(name);
   }
 
   /** Call it often. */

@@ -70,6 +70,7 @@ final class Samples {
         Set.of(),
         Map.of(),
         List.of(),
+        List.of(),
         View.Storage.ROOMY,
         new View.Health(null, List.of(), null, null));
   }

@@ -2,6 +2,7 @@ package io.causeline.monitor.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.ledger.RenewedCredentials;
 import io.causeline.monitor.TestCredentials;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.wire.protocol.Credentials;
@@ -34,7 +35,7 @@ class AcceptedConnectionTest {
   private final Counters counters = new Counters();
   private final Queue<Runnable> keyWork = new ArrayDeque<>();
   private final Transport transport =
-      new Transport(load(Access.MONITOR).context(), keyWork::add, counters);
+      new Transport(new RenewedCredentials(folder.resolve("monitor")), 1, keyWork::add, counters);
   private final List<EmbeddedChannel> channels = new ArrayList<>();
   private final List<Integer> frameSizes = new ArrayList<>();
   private final Socket socket = new Socket();
@@ -170,10 +171,10 @@ class AcceptedConnectionTest {
         channel,
         Access.AGENT,
         Frames.MAX_BODY_BYTES,
-        new SimpleChannelInboundHandler<ByteBuf>() {
+        new SimpleChannelInboundHandler<FrameReader.Frame>() {
           @Override
-          protected void channelRead0(ChannelHandlerContext context, ByteBuf body) {
-            frameSizes.add(body.readableBytes());
+          protected void channelRead0(ChannelHandlerContext context, FrameReader.Frame frame) {
+            frameSizes.add(1 + frame.body().length);
           }
 
           @Override

@@ -1,13 +1,8 @@
 package io.causeline.monitor.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.causeline.monitor.peer.Counters;
-import io.causeline.monitor.peer.PeerCodec;
-import io.causeline.monitor.peer.Peers;
-import io.causeline.wire.Release;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -15,10 +10,8 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
-import java.net.ServerSocket;
-import java.net.SocketTimeoutException;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -30,7 +23,9 @@ class TransportTest {
 
   private final CompletableFuture<Boolean> halted = new CompletableFuture<>();
   private final Counters counters = new Counters(() -> halted.complete(true));
-  private final Transport transport = new Transport(null, Runnable::run, counters);
+  private final Transport transport = new Transport(null, 1, Runnable::run, counters);
+
+  TransportTest() throws IOException {}
 
   @AfterEach
   void stop() {
@@ -45,7 +40,7 @@ class TransportTest {
 
   @Test
   void aScheduledTaskThatRunsOutOfMemoryHaltsTheMonitor() {
-    transport.schedule(0, TransportTest::runOutOfMemory);
+    transport.execute(transport.nextNetworkThread(), 1, TransportTest::runOutOfMemory);
     assertThat(halted).succeedsWithin(EVENTUALLY);
   }
 
@@ -95,30 +90,6 @@ class TransportTest {
     transport.write(channel, Unpooled.EMPTY_BUFFER);
     assertThat(halted).isDone();
     assertThat(channel.isOpen()).isFalse();
-  }
-
-  @Test
-  void withoutTlsNothingIsSentOffLoopback() throws Exception {
-    try (ServerSocket listener = new ServerSocket(0)) {
-      // This leads to the listener, but is not a loopback address.
-      String outside = "0.0.0.0:" + (listener.getLocalPort() - 1);
-      Peers peers = new Peers("self", List.of("self", outside), () -> 0);
-      transport.execute(new PeerOutbound(transport, peers, Runnable::run, counters)::tick);
-      await()
-          .atMost(EVENTUALLY)
-          .until(() -> counters.snapshot().getOrDefault("badConnectionsTotal", 0L) == 1);
-      listener.setSoTimeout(1);
-      assertThatThrownBy(listener::accept).isInstanceOf(SocketTimeoutException.class);
-    }
-  }
-
-  @Test
-  void aGreetingOfAnotherProtocolIsRefusedByName() {
-    byte[] own = PeerCodec.greeting("m").body();
-    own[Long.BYTES] = 1;
-    assertThatThrownBy(() -> PeerCodec.readGreeting(new PeerCodec.Encoded(0, own)))
-        .hasMessageContaining(
-            "runs release 0.1.0 with protocol 1, and this monitor release " + Release.NAME);
   }
 
   private void failInHandler(Throwable failure) {

@@ -198,6 +198,11 @@ final class SimLedger implements AutoCloseable {
       return write(time -> store.advanceCursor(consumer, sequence, time));
     }
 
+    @Override
+    public CompletableFuture<Void> assign(List<String> workers) {
+      return write(time -> store.assign(workers, time));
+    }
+
     private CompletableFuture<Void> write(LongConsumer changeAt) {
       writes.add(new Write(changeAt, new CompletableFuture<>()));
       return writes.getLast().done();

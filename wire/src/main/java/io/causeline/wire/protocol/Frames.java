@@ -69,6 +69,13 @@ public final class Frames {
     return length;
   }
 
+  /** Decodes a body whose type was read apart. A batch keeps the array, and is not copied. */
+  public static Frame decode(int type, byte[] fields) throws ProtocolException {
+    return type == BATCH
+        ? new Frame.Batch(fields)
+        : decode(ByteBuffer.allocate(1 + fields.length).put((byte) type).put(fields).array());
+  }
+
   /** Decodes a frame's body: what follows its length. */
   public static Frame decode(byte[] body) throws ProtocolException {
     var in = new DataInputStream(new ByteArrayInputStream(body));

@@ -1,0 +1,89 @@
+package io.causeline.monitor.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Hands one connection's frames to the exchange thread, all those of one read at a time. */
+final class Handover extends SimpleChannelInboundHandler<FrameReader.Frame> {
+  /** With this much handed over by all connections and not yet taken, each pauses its reading. */
+  static final long WAITING_BYTES_MAX = 32 << 20;
+
+  /** Roughly what a frame's objects take beside its body. */
+  private static final int FRAME_OVERHEAD_BYTES = 64;
+
+  private final Transport transport;
+
+  private final AtomicLong waitingBytes;
+  private final FrameListener listener;
+  private List<FrameReader.Frame> frames = new ArrayList<>();
+  private long bytes;
+
+  /** Used only on the exchange thread. */
+  private boolean failed;
+
+  Handover(Transport transport, AtomicLong waitingBytes, FrameListener listener) {
+    this.transport = transport;
+
+    this.waitingBytes = waitingBytes;
+    this.listener = listener;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FrameReader.Frame frame) {
+    frames.add(frame);
+    bytes += frame.body().length + FRAME_OVERHEAD_BYTES;
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    handOver(context.channel());
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    handOver(context.channel());
+    transport.execute(listener::closed);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    transport.fail(context.channel(), cause);
+  }
+
+  private void handOver(Channel channel) {
+    if (frames.isEmpty()) {
+      return;
+    }
+    List<FrameReader.Frame> read = frames;
+    long size = bytes;
+    frames = new ArrayList<>();
+    bytes = 0;
+    boolean pause = waitingBytes.addAndGet(size) > WAITING_BYTES_MAX;
+    if (pause) {
+      channel.config().setAutoRead(false);
+    }
+    transport.execute(
+        () -> {
+          waitingBytes.addAndGet(-size);
+          if (pause) {
+            channel.config().setAutoRead(true);
+          }
+          read.forEach(frame -> deliver(channel, frame));
+        });
+  }
+
+  private void deliver(Channel channel, FrameReader.Frame frame) {
+    try {
+      if (!failed) {
+        listener.received(frame.type(), frame.body());
+      }
+    } catch (RuntimeException | Error e) {
+      failed = true;
+      transport.fail(channel, e);
+    }
+  }
+}

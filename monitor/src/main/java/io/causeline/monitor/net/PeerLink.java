@@ -1,0 +1,208 @@
+package io.causeline.monitor.net;
+
+import io.causeline.monitor.net.FrameReader.Frame;
+import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.peer.Counters.Count;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import java.net.InetSocketAddress;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection for sending to one peer. Senders only queue a frame, and wake the link's network
+ * thread if no wake-up is pending. That thread copies frames out only as fast as the socket takes
+ * them, so a backlog holds the senders' own arrays and no direct memory.
+ */
+final class PeerLink extends ChannelInboundHandlerAdapter {
+  static final long BACKLOG_BYTES_MAX = 128 << 20;
+
+  private static final long ALL_BACKLOGS_BYTES_MAX = Runtime.getRuntime().maxMemory() / 4;
+  private static final long GATHER_MILLIS = 10;
+  private static final int WRITE_BYTES = 128 << 10;
+
+  /** After this many writes, the thread's other connections get their turn. */
+  private static final int WRITES_PER_TURN = 8;
+
+  private static final WriteBufferWaterMark UNSENT = new WriteBufferWaterMark(256 << 10, 512 << 10);
+
+  /** Used only on the exchange thread. */
+  long answeredAtNanos = System.nanoTime();
+
+  private final Transport transport;
+  private final EventLoop thread;
+  private final Counters counters;
+  private final AtomicLong allBacklogBytes;
+  private final AtomicLong backlogBytes = new AtomicLong();
+  private final Queue<Frame> ahead = new ConcurrentLinkedQueue<>();
+  private final Queue<Frame> ordinary = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean writeDueNow = new AtomicBoolean();
+  private final AtomicBoolean writeDueSoon = new AtomicBoolean();
+  private volatile boolean proven;
+  private volatile boolean closed;
+
+  private @Nullable Channel socket;
+  private @Nullable Frame beingWritten;
+  private int written;
+
+  PeerLink(Transport transport, Frame greeting, AtomicLong allBacklogBytes, Counters counters) {
+    this.transport = transport;
+    this.allBacklogBytes = allBacklogBytes;
+    this.counters = counters;
+    thread = transport.nextNetworkThread();
+    count(size(greeting));
+    ahead.add(greeting);
+  }
+
+  void connect(InetSocketAddress address) {
+    transport.execute(
+        thread,
+        0,
+        () -> {
+          Channel opened = closed ? null : transport.connect(thread, address, this).channel();
+          // Out of file descriptors, Netty returns a stand-in that throws when it is closed.
+          if (opened != null && opened.isRegistered()) {
+            socket = opened;
+            socket.closeFuture().addListener(done -> closeOnThread());
+          }
+        });
+  }
+
+  boolean send(Frame frame, Delivery delivery) {
+    if (!proven || closed) {
+      return false;
+    }
+    long size = size(frame);
+    if (delivery != Delivery.AHEAD && !hasRoomFor(size)) {
+      counters.add(Count.RELAYS_DROPPED);
+      return false;
+    }
+    long backlog = count(size);
+    (delivery == Delivery.AHEAD ? ahead : ordinary).add(frame);
+    if (delivery == Delivery.GATHERED && backlog < 2 * WRITE_BYTES) {
+      wake(writeDueSoon, GATHER_MILLIS);
+    } else {
+      wake(writeDueNow, 0);
+    }
+    return true;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    transport.execute(thread, 0, this::closeOnThread);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    context.channel().config().setWriteBufferWaterMark(UNSENT);
+    proven = true;
+    wake(writeDueNow, 0);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (context.channel().isWritable()) {
+      wake(writeDueNow, 0);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    transport.fail(context.channel(), cause);
+  }
+
+  /** A link with little waiting takes any frame, so one slow peer cannot starve the others. */
+  private boolean hasRoomFor(long size) {
+    long backlog = backlogBytes.get();
+    return backlog < UNSENT.high()
+        || (backlog + size <= BACKLOG_BYTES_MAX
+            && allBacklogBytes.get() + size <= ALL_BACKLOGS_BYTES_MAX);
+  }
+
+  private void wake(AtomicBoolean due, long delayMillis) {
+    if (!due.get() && due.compareAndSet(false, true)) {
+      transport.execute(
+          thread,
+          delayMillis,
+          () -> {
+            due.set(false);
+            write();
+          });
+    }
+  }
+
+  private void write() {
+    Channel channel = socket;
+    if (closed) {
+      discardBacklog();
+    } else if (channel != null && proven) {
+      for (int writes = 0; channel.isWritable() && hasFrames(); writes++) {
+        if (writes == WRITES_PER_TURN) {
+          wake(writeDueNow, 0);
+          return;
+        }
+        int wanted = (int) Math.min(WRITE_BYTES, backlogBytes.get());
+        transport.write(channel, fill(channel.alloc().directBuffer(wanted)));
+      }
+    }
+  }
+
+  private boolean hasFrames() {
+    return beingWritten != null || !ahead.isEmpty() || !ordinary.isEmpty();
+  }
+
+  private ByteBuf fill(ByteBuf bytes) {
+    while (bytes.writerIndex() + FrameReader.HEADER_BYTES < WRITE_BYTES && hasFrames()) {
+      Frame frame = beingWritten;
+      if (frame == null) {
+        frame = ahead.isEmpty() ? ordinary.remove() : ahead.remove();
+        bytes.writeInt(frame.body().length + 1).writeByte(frame.type());
+        written = 0;
+      }
+      int count = Math.min(frame.body().length - written, WRITE_BYTES - bytes.writerIndex());
+      bytes.writeBytes(frame.body(), written, count);
+      written += count;
+      beingWritten = written == frame.body().length ? null : frame;
+      if (beingWritten == null) {
+        count(-size(frame));
+      }
+    }
+    return bytes;
+  }
+
+  private void closeOnThread() {
+    closed = true;
+    discardBacklog();
+    if (socket != null) {
+      var unused = socket.close();
+    }
+  }
+
+  private void discardBacklog() {
+    while (hasFrames()) {
+      Frame frame = beingWritten;
+      beingWritten = null;
+      count(-size(frame != null ? frame : ahead.isEmpty() ? ordinary.remove() : ahead.remove()));
+    }
+  }
+
+  /** Returns this link's backlog after the change. */
+  private long count(long bytes) {
+    allBacklogBytes.addAndGet(bytes);
+    return backlogBytes.addAndGet(bytes);
+  }
+
+  private static long size(Frame frame) {
+    return (long) FrameReader.HEADER_BYTES + frame.body().length;
+  }
+}

@@ -1,0 +1,171 @@
+package io.causeline.monitor.net;
+
+import io.causeline.ledger.Loopback;
+import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.peer.Counters.Count;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Release;
+import io.causeline.wire.WireException;
+import io.causeline.wire.protocol.Credentials.Access;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This monitor's connections with the others: one that it opens to each for sending, and one that
+ * each opens to it. A connection begins with a greeting, which has a magic number, the protocol's
+ * version, the release and the sender's name.
+ */
+public final class PeerNetwork {
+  public static final int BODY_BYTES_MAX = 64 << 20;
+
+  private static final long MAGIC = 0x43534c4e50454552L;
+  private static final int GREETING = 0;
+
+  /** After a partition, a new connection is quicker than waiting for TCP to try again. */
+  private static final long UNANSWERED_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Takes the other monitors' frames, on the exchange thread. */
+  public interface Receiver {
+    /** Throws {@link WireException} if the frame is malformed, which closes its connection. */
+    void received(String peer, int type, byte[] body);
+  }
+
+  private final Transport transport;
+  private final String self;
+  private final int version;
+  private final Executor resolver;
+  private final Counters counters;
+  private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
+  private final Map<String, String> releases = new ConcurrentHashMap<>();
+  private final AtomicLong allBacklogBytes = new AtomicLong();
+  private List<String> members = List.of();
+
+  /** {@code resolver} runs host name look-ups, which may block. */
+  public PeerNetwork(
+      Transport transport, String self, int version, Executor resolver, Counters counters) {
+    this.transport = transport;
+    this.self = self;
+    this.version = version;
+    this.resolver = resolver;
+    this.counters = counters;
+  }
+
+  public void listen(String host, int port, Receiver receiver) throws IOException {
+    transport.listen(
+        host, port, Access.MONITOR, BODY_BYTES_MAX + 1, channel -> new Inbound(receiver));
+  }
+
+  /**
+   * Queues a frame from any thread, and never waits. The body is not copied until it is written, so
+   * it must not change.
+   *
+   * @param type from 1 to 255
+   * @return false if the frame is dropped, since the peer is down or too far behind. One that is
+   *     queued may still be lost with its connection
+   */
+  public boolean send(String peer, int type, byte[] body, Delivery delivery) {
+    if (body.length > BODY_BYTES_MAX) {
+      throw new IllegalArgumentException("a frame of " + body.length + " bytes is too large");
+    }
+    PeerLink link = links.get(peer);
+    return link != null && link.send(new FrameReader.Frame(type, body), delivery);
+  }
+
+  /** The release that a monitor last said it runs; null if it has never connected. */
+  public @Nullable String release(String name) {
+    return name.equals(self) ? Release.NAME : releases.get(name);
+  }
+
+  /** Opens and closes connections as members come and go. Call it often, on the exchange thread. */
+  public void follow(List<String> names, Predicate<String> isLive) {
+    members = names;
+    long now = System.nanoTime();
+    links.forEach(
+        (peer, link) -> {
+          if (isLive.test(peer)) {
+            link.answeredAtNanos = now;
+          }
+          if (link.isClosed()
+              || now - link.answeredAtNanos > UNANSWERED_NANOS
+              || !names.contains(peer)) {
+            links.remove(peer);
+            link.close();
+          }
+        });
+    for (String peer : names) {
+      if (!peer.equals(self) && !links.containsKey(peer)) {
+        PeerLink link = new PeerLink(transport, greeting(), allBacklogBytes, counters);
+        links.put(peer, link);
+        resolver.execute(() -> open(link, peer));
+      }
+    }
+  }
+
+  private void open(PeerLink link, String peer) {
+    MonitorAddress name = MonitorAddress.parse(peer);
+    var address = new InetSocketAddress(name.host(), name.peerPort());
+    if (address.isUnresolved()) {
+      return;
+    }
+    if (transport.mayConnectTo(address)) {
+      link.connect(address);
+    } else {
+      counters.warn(Count.BAD_CONNECTIONS, Loopback.refusal(peer));
+    }
+  }
+
+  private FrameReader.Frame greeting() {
+    ByteWriter body = new ByteWriter().int64(MAGIC).varint(version).text(Release.NAME).text(self);
+    return new FrameReader.Frame(GREETING, body.toArray());
+  }
+
+  /** Returns the sender's name. */
+  String readGreeting(int type, byte[] body) {
+    ByteReader in = new ByteReader(body);
+    if (type != GREETING || in.int64() != MAGIC) {
+      throw new WireException("the peer is not a Causeline monitor");
+    }
+    int theirs = in.count();
+    String release = theirs == 1 ? "0.1.0" : in.text();
+    if (theirs != version) {
+      throw new WireException(
+          "the peer runs release %s with protocol %d, and this monitor release %s with protocol %d"
+              .formatted(release, theirs, Release.NAME, version));
+    }
+    String sender = in.text();
+    releases.put(sender, release);
+    return sender;
+  }
+
+  private final class Inbound implements FrameListener {
+    private final Receiver receiver;
+    private @Nullable String peer;
+
+    Inbound(Receiver receiver) {
+      this.receiver = receiver;
+    }
+
+    @Override
+    public void received(int type, byte[] body) {
+      if (peer == null) {
+        peer = readGreeting(type, body);
+      } else if (members.contains(peer)) {
+        // A monitor that was removed, or one of another cluster, is not heard.
+        receiver.received(peer, type, body);
+      }
+    }
+
+    @Override
+    public void closed() {}
+  }
+}

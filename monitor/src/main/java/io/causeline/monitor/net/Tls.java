@@ -1,0 +1,36 @@
+package io.causeline.monitor.net;
+
+import io.causeline.ledger.RenewedCredentials;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.util.concurrent.Executor;
+import javax.net.ssl.SSLException;
+
+/** Mutual TLS 1.3 on BoringSSL, which unlike the JDK's is fast before anything is compiled. */
+final class Tls {
+  private final SslContext server;
+  private final SslContext client;
+
+  Tls(RenewedCredentials own) throws SSLException {
+    server = finish(SslContextBuilder.forServer(own.keys()).clientAuth(ClientAuth.REQUIRE), own);
+    // Monitors are known by their role, and not by a host name.
+    client =
+        finish(
+            SslContextBuilder.forClient()
+                .keyManager(own.keys())
+                .endpointIdentificationAlgorithm(null),
+            own);
+  }
+
+  SslHandler handler(boolean asClient, ByteBufAllocator allocator, Executor handshakes) {
+    return (asClient ? client : server).newHandler(allocator, handshakes);
+  }
+
+  private static SslContext finish(SslContextBuilder builder, RenewedCredentials own)
+      throws SSLException {
+    return builder.trustManager(own.trust()).protocols("TLSv1.3").build();
+  }
+}
