@@ -64,6 +64,9 @@ class AcceptedConnectionTest {
     agent.writeOutbound(frame(100));
     ByteBuf record = agent.readOutbound();
     monitor.writeInbound(record.setByte(20, ~record.getByte(20)));
+    // BoringSSL answers with an alert, and fails at the next record.
+    agent.writeOutbound(frame(100));
+    carry(agent, monitor);
 
     assertThat(monitor.isOpen()).isFalse();
     assertThat(frameSizes).isEmpty();
