@@ -112,3 +112,15 @@ The first two are too noisy to say how much the compiler accounts for. Fields ma
   woken. A ring for each thread would spare it the shared lines and the compare-and-set, but the order of record ids and the watermark
   both rest on there being one ring.
 - The controls stray from zero by up to 3% in paired runs. Proving the limit needs a machine with no other tenants, and older JVMs.
+
+## The application's start
+
+The agent added 1.04 s to the start of an empty typed system (0.83 s without it; medians of 7, on 3 cores of a busy machine).
+Timing each part gave 0.47 s before `main`, most of it Byte Buddy's first use on the JDK's futures; 0.35 s for weaving 39
+framework classes as they loaded; and about 0.3 s in the probe, part of which loads classes that the application needs anyway.
+
+Weaving the framework's core on a spare thread, and reusing the parsed defaults in the probe, brought it to 0.90 s. The aim of
+0.5 s is not met. An uncompressed jar was three times the size and gained 12 ms before `main`. Two ways remain, and both were
+left because they could hang the application: weaving the JDK's classes in the background, where a thread that loads one would
+wait for a weaver that may need the same class; and running the probe beside the application's own start, where two threads
+would initialize Scala's mutually dependent objects at once.

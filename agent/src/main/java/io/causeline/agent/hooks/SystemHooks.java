@@ -6,6 +6,7 @@ import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.weave.Hook;
+import io.causeline.agent.weave.WeaveAhead;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;
@@ -59,6 +60,7 @@ public final class SystemHooks {
         } else {
           Node.blind(version + " is not a version that the agent knows");
         }
+        WeaveAhead.end();
       }
       if (!ProbeRunner.isProbing()
           && FIRST.getAndSet(false)

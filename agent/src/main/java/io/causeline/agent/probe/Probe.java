@@ -50,8 +50,9 @@ public final class Probe {
   public static void run(boolean typed)
       throws InterruptedException, ExecutionException, TimeoutException {
     ClassLoader loader = Probe.class.getClassLoader();
-    Config config =
-        ConfigFactory.parseString(SETTINGS).withFallback(ConfigFactory.defaultReference(loader));
+    // The defaults that the application has just parsed are cached under the framework's loader.
+    Config defaults = ConfigFactory.defaultReference(loader.getParent());
+    Config config = ConfigFactory.parseString(SETTINGS).withFallback(defaults);
     ActorSystem system = ActorSystem.create("causeline-probe", config, loader);
     try {
       ActorRef pool = system.actorOf(new RoundRobinPool(1).props(Props.create(Stasher.class)));

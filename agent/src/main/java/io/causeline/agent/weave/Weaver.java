@@ -12,12 +12,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import net.bytebuddy.ByteBuddy;
 import net.bytebuddy.ClassFileVersion;
@@ -40,6 +42,12 @@ public final class Weaver implements ClassFileTransformer {
           .with(MethodGraph.Compiler.ForDeclaredMethods.INSTANCE)
           .with(VisibilityBridgeStrategy.Default.NEVER)
           .with(Implementation.Context.Disabled.Factory.INSTANCE);
+
+  private static final String SYSTEM = "actor/ActorSystemImpl";
+
+  /** The packages that every actor system loads, roughly in the order in which it does. */
+  private static final List<String> CORE =
+      List.of("event/", "scala/", "actor/", "dispatch/", "pattern/", "routing/", "util/");
 
   /** What is done to a class: by its name in the class file. */
   private final Map<String, Target> targets = new HashMap<>();
@@ -97,7 +105,35 @@ public final class Weaver implements ClassFileTransformer {
       @Nullable ProtectionDomain domain,
       byte[] bytes) {
     Target target = targets.get(name);
-    return target == null || name == null ? null : weave(loader, name, bytes, target);
+    if (target == null || name == null) {
+      return null;
+    } else if (loader != null && name.endsWith(SYSTEM)) {
+      weaveCoreAhead(loader, name.substring(0, name.length() - SYSTEM.length()));
+    }
+    byte[] ready = WeaveAhead.take(loader, name, bytes);
+    return ready != null ? ready : weave(loader, name, bytes, target, Node::unhooked);
+  }
+
+  /** A fault is declared only if the class is ever loaded, by weaving it again then. */
+  private void weaveCoreAhead(ClassLoader loader, String root) {
+    List<String> core = new ArrayList<>();
+    for (String part : CORE) {
+      for (String name : targets.keySet()) {
+        if (name.startsWith(part.startsWith("scala/") ? part : root + part)
+            && !name.endsWith(SYSTEM)) {
+          core.add(name);
+        }
+      }
+    }
+    WeaveAhead.start(
+        loader,
+        core,
+        (name, bytes) -> {
+          List<String> faults = new ArrayList<>();
+          Target target = Objects.requireNonNull(targets.get(name));
+          byte[] woven = weave(loader, name, bytes, target, faults::add);
+          return faults.isEmpty() ? woven : null;
+        });
   }
 
   private ClassFileTransformer forLoaded(Set<Class<?>> types) {
@@ -110,7 +146,9 @@ public final class Weaver implements ClassFileTransformer {
           @Nullable ProtectionDomain domain,
           byte[] bytes) {
         Target target = types.contains(redefined) ? targets.get(name) : null;
-        return target == null ? null : weave(loader, name, bytes, new Target(null, target.sites()));
+        return target == null
+            ? null
+            : weave(loader, name, bytes, new Target(null, target.sites()), Node::unhooked);
       }
     };
   }
@@ -127,7 +165,11 @@ public final class Weaver implements ClassFileTransformer {
   }
 
   private static byte @Nullable [] weave(
-      @Nullable ClassLoader loader, String internalName, byte[] bytes, Target target) {
+      @Nullable ClassLoader loader,
+      String internalName,
+      byte[] bytes,
+      Target target,
+      Consumer<String> faults) {
     String name = internalName.replace('/', '.');
     try {
       // Where the loader hides the agent, the rewritten class would fail to link.
@@ -150,12 +192,12 @@ public final class Weaver implements ClassFileTransformer {
             builder = builder.visit(site.witness().on(site));
           }
         } else if (!site.hook().optional()) {
-          Node.unhooked(name + " has no method " + String.join(" or ", site.hook().method()));
+          faults.accept(name + " has no method " + String.join(" or ", site.hook().method()));
         }
       }
       return builder.make(pool).getBytes();
     } catch (Throwable failure) {
-      Node.unhooked(name + " could not be hooked: " + failure);
+      faults.accept(name + " could not be hooked: " + failure);
       return null;
     }
   }
