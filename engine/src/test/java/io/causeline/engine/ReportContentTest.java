@@ -93,6 +93,32 @@ class ReportContentTest {
   }
 
   @Test
+  void aReportShowsTheThreeNearestMatchesAndGrowsByThree() throws RuleException {
+    Scene scene = new Scene(PAID);
+    Entity payment = scene.west.start("Payment", 7);
+    payment.wakes().sends(new Ack(7));
+    scene.pass(ofSeconds(1));
+    Sent arrival = scene.fromOutside("arrive");
+    for (int ack = 0; ack < 9; ack++) {
+      payment.wakes().sends(new Ack(7));
+    }
+    scene.east.start("Dock", 1).receives(arrival).sends(new Release(7));
+    onlyReport(scene);
+    for (int ack = 0; ack < 10; ack++) {
+      payment.wakes().sends(new Ack(7));
+      scene.pass(ofMillis(200));
+    }
+    Report report = onlyReport(scene);
+
+    assertThat(report.events())
+        .filteredOn(event -> report.matches().contains(event.id()))
+        .extracting(Event::step)
+        .containsExactly(8L, 9L, 10L, 11L, 12L, 13L);
+    // Only the first ack, which is not shown, came before the root.
+    assertThat(report.assumptions()).containsExactly("no outside order");
+  }
+
+  @Test
   void anAddedMatchIsMarkedItselfAndTheReportStaysComplete() throws RuleException {
     Scene scene = new Scene(PAID);
     scene.east.start("Dock", 1).wakes().sends(new Release(7));

@@ -36,6 +36,7 @@ final class TracePlayer {
   private final ScriptedRun run;
   private final long endOfTime;
   private final Map<Name, Lane> running = new HashMap<>();
+  private final Map<String, Lane> threads = new HashMap<>();
   private final Set<Name> stopped = new HashSet<>();
   private final List<InFlight> inFlight = new ArrayList<>();
   private int fillerSteps;
@@ -81,6 +82,10 @@ final class TracePlayer {
         InFlight next = take(line.message());
         run.receive(lane(line.actor(0)), next.send(), next.message());
       }
+      case "waits" -> {
+        InFlight next = take(line.message());
+        run.join(doer(line), next.send(), next.message());
+      }
       case "dead" -> {
         InFlight next = take(line.message());
         run.deadLetter(NODE, next.send(), next.message());
@@ -105,9 +110,9 @@ final class TracePlayer {
             new Message.Type(classNames, List.copyOf(values.keySet())),
             new ArrayList<>(values.values()));
     Cause send =
-        line.actor().isEmpty()
+        line.actor().isEmpty() && line.thread == null
             ? run.rootSend(NODE, message)
-            : run.send(lane(line.actor(0)), message);
+            : run.send(doer(line), message);
     if (line.recipients() == null) {
       inFlight.add(new InFlight(send, message, values));
       return;
@@ -149,6 +154,12 @@ final class TracePlayer {
     for (int i = 0; i < steps; i++) {
       run.receive(lane, run.rootSend(NODE, FILLER), FILLER);
     }
+  }
+
+  private Lane doer(StatementContext line) throws RuleException {
+    return line.thread == null
+        ? lane(line.actor(0))
+        : threads.computeIfAbsent(line.thread.getText(), name -> run.thread(NODE));
   }
 
   /** An actor starts when it is first named. Only an entity comes back by itself. */

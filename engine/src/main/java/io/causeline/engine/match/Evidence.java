@@ -17,7 +17,9 @@ import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes a violation's report from the records that show it. */
 final class Evidence {
   private static final int CALLBACK_LOOK_AHEAD = 32;
+  private static final int MATCHES_SHOWN = 3;
 
   private final Orders orders;
   private final Graph graph;
@@ -77,7 +80,30 @@ final class Evidence {
 
   /** The events that a report on this ruling names as its matches. */
   LongArrayList matches(Trial trial, Ruling ruling) {
-    return trial.check.clause.negated() ? ruling.counted : matching(trial, ruling.settledAt);
+    return trial.check.clause.negated() ? ruling.counted : nearest(trial, ruling);
+  }
+
+  /** Those that count, the nearest that do not, and the first that turned up after the verdict. */
+  private LongArrayList nearest(Trial trial, Ruling ruling) {
+    LongArrayList all = matching(trial, ruling.settledAt);
+    List<Long> byDistance =
+        all.stream()
+            .filter(match -> !ruling.counted.contains((long) match))
+            .sorted(Comparator.comparingLong(match -> Math.abs(clockOf(match) - trial.clock)))
+            .toList();
+    LongOpenHashSet shown = new LongOpenHashSet(ruling.counted);
+    // Where there were too few to reach the clause's count, none was tried, and all may count.
+    int earlier = MATCHES_SHOWN + (shown.isEmpty() ? trial.check.clause.count() - 1 : 0);
+    byDistance.stream()
+        .filter(match -> clockOf(match) <= ruling.settledAt)
+        .limit(earlier)
+        .forEach(shown::add);
+    byDistance.stream()
+        .filter(match -> clockOf(match) > ruling.settledAt)
+        .limit(MATCHES_SHOWN)
+        .forEach(shown::add);
+    all.retainAll(shown);
+    return all;
   }
 
   /** Null if the trigger is gone, or a forbidden event or the path to it. */
@@ -159,36 +185,42 @@ final class Evidence {
       assumptions.add(Report.HISTORY);
     }
     boolean restsOnNoOrder = !clause.negated() || relation == Relation.CONCURRENT_WITH;
-    if (restsOnNoOrder
-        && matches
-            .longStream()
-            .filter(match -> clause.negated() || !ruling.counted.contains(match))
-            .anyMatch(
-                match ->
-                    (!relation.forward() && mayBeOrderedOutside(match, trial.record))
-                        || (!relation.backward() && mayBeOrderedOutside(trial.record, match)))) {
+    if (restsOnNoOrder && mayBeOrderedOutside(trial, ruling, matches)) {
       assumptions.add(Report.NO_OUTSIDE_ORDER);
     }
     return assumptions;
   }
 
   /**
-   * Whether no order is seen, but the second event has a root that the first could have prompted.
+   * Whether a match and the trigger are unordered, but one has a root that the other could prompt.
    */
-  private boolean mayBeOrderedOutside(long first, long second) {
+  private boolean mayBeOrderedOutside(Trial trial, Ruling ruling, LongArrayList shown) {
+    Relation relation = trial.check.clause.relation();
+    long triggersRoot = relation.forward() || shown.isEmpty() ? 0 : latestRoot(trial.record);
+    for (long match : relation.backward() ? matching(trial, ruling.settledAt) : shown) {
+      if ((clockOf(match) < triggersRoot
+              && orders.search().before(match, trial.record, null) != Answer.YES)
+          || (!relation.backward()
+              && trial.clock < latestRoot(match)
+              && orders.search().before(trial.record, match, null) != Answer.YES)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The clock of the latest root among an event's causes, or 0. */
+  private long latestRoot(long event) {
     LongArrayList causes = new LongArrayList();
-    orders.causes().collect(second, Chain.EVENTS_MAX, causes);
-    long after = clockOf(first);
-    return causes
-            .longStream()
-            .mapToObj(graph::vertex)
-            .anyMatch(
-                cause ->
-                    cause != null
-                        && cause.kind == RecordKind.ROOT
-                        && cause.cause == Stamp.NONE
-                        && cause.clock > after)
-        && orders.search().before(first, second, null) != Answer.YES;
+    orders.causes().collect(event, Chain.EVENTS_MAX, causes);
+    long latest = 0;
+    for (long id : causes) {
+      Vertex cause = graph.vertex(id);
+      if (cause != null && cause.kind == RecordKind.ROOT && cause.cause == Stamp.NONE) {
+        latest = Math.max(latest, cause.clock);
+      }
+    }
+    return latest;
   }
 
   private void addOrder(Chain chain, long earlier, long later) {

@@ -109,8 +109,9 @@ final class ChainDuties {
                     inquiry.matches(event).stream()
                         .noneMatch(match -> inquiry.related(event, match)))
             .toArray();
+    // A match that is not among those shown may still be in the chain, as part of some path.
     Arrays.stream(unordered)
-        .filter(chain::holds)
+        .filter(event -> report.matches().stream().anyMatch(id -> chain.event(id) == event))
         .forEach(event -> requireCauses(event, Math.max(run.time(event), run.time(trigger))));
     requireAssumption(unordered, causesOfTrigger);
     requireNearest(

@@ -9,7 +9,9 @@ test        : 'test' STRING '{' statement* expectation+ '}' ;
 statement   : verb='wait' NUMBER unit=IDENTIFIER
             | verb='dead' 'letter' message
             | 'outside' verb='sends' message recipients?
+            | 'thread' thread=STRING (verb='sends' message recipients? | verb='waits' 'for' message)
             | actor ( verb='sends' message recipients?
+                    | verb='waits' 'for' message
                     | verb='receives' message
                     | verb='takes' NUMBER ('step' | 'steps')
                     | verb='spawns' actor
@@ -17,7 +19,7 @@ statement   : verb='wait' NUMBER unit=IDENTIFIER
                     ) ;
 recipients  : 'to' actor (',' actor)* ;
 actor       : kind ('(' literal ')')? ;
-kind        : IDENTIFIER | STRING ;
+kind        : IDENTIFIER | STRING | 'thread' | 'waits' | 'for' ;
 message     : type fields? ;
 type        : word ('.' word)* ;
 fields      : '(' (field (',' field)* ','?)? ')' ;
@@ -35,7 +37,8 @@ ruleName    : word | HYPHENATED ;
 word        : IDENTIFIER | 'entity' | 'message' | 'extends' | 'test' | 'wait' | 'dead' | 'letter'
             | 'outside' | 'sends' | 'receives' | 'takes' | 'step' | 'steps' | 'spawns' | 'starts'
             | 'stops' | 'fails' | 'to' | 'true' | 'false' | 'null' | 'expect' | 'held' | 'unchecked'
-            | 'open' | 'untriggered' | 'violated' | 'clause' | 'time' | 'times' | 'with' ;
+            | 'open' | 'untriggered' | 'violated' | 'clause' | 'time' | 'times' | 'with'
+            | 'thread' | 'waits' | 'for' ;
 
 NUMBER      : [0-9]+ ('_' [0-9]+)* ('.' [0-9]+)? ;
 IDENTIFIER  : [\p{L}_$] [\p{L}\p{M}\p{Nd}_$]* ;
