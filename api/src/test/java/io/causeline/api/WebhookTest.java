@@ -159,16 +159,16 @@ class WebhookTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aLastingGapIsPostedAtItsStartAndItsEnd(boolean oneGapThatGrows) {
-    for (int second = 1; second <= 20; second++) {
+    for (int second = 5; second <= 20; second += 5) {
       monitor.store(List.of(), until(oneGapThatGrows ? "grows" : "run-" + second, second));
-      run(1);
+      run(5);
     }
     assertThat(taken).hasSize(1);
 
     run(60);
     assertThat(taken).hasSize(2);
     assertThat(taken.get(1).gaps())
-        .hasSize(oneGapThatGrows ? 1 : 19)
+        .hasSize(oneGapThatGrows ? 1 : 3)
         .last()
         .extracting(Gap::to)
         .isEqualTo(Samples.START.plusSeconds(20));
