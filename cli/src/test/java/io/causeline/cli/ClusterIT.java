@@ -22,6 +22,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -194,7 +195,11 @@ class ClusterIT {
             "--web.listen-address=" + address,
             "--storage.tsdb.path=" + scratch.resolve("tsdb"));
     Process prometheus = Processes.logged(command, scratch.resolve("prometheus.log")).start();
-    try {
+    int agentPort = cluster.monitors().get(0).agentPort();
+    var agent =
+        (SSLSocket) tls(role("agent")).getSocketFactory().createSocket("127.0.0.1", agentPort);
+    try (agent) {
+      agent.startHandshake();
       String api = "http://" + address + "/api/v1/";
       Packaged.await(
           () ->
@@ -202,6 +207,14 @@ class ClusterIT {
                   && get(api + "query?query=sum(causeline_ready)").contains("\"5\"]"));
       assertThat(get(api + "query?query=causeline_verdicts_total"))
           .contains("\"verdict\":\"violated\"");
+      assertThat(get(api + "label/__name__/values"))
+          .as("the metrics that the alerts use")
+          .contains(
+              Pattern.compile("causeline_\\w+")
+                  .matcher(Files.readString(examples.resolve("alerts.yml")))
+                  .results()
+                  .map(name -> '"' + name.group() + '"')
+                  .toList());
       assertThat(get(api + "rules"))
           .contains("CauselineViolation")
           .doesNotContain("\"health\":\"err\"");

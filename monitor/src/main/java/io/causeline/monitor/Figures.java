@@ -3,6 +3,7 @@ package io.causeline.monitor;
 import com.sun.management.OperatingSystemMXBean;
 import io.causeline.ledger.RenewedCredentials;
 import io.causeline.monitor.check.Surroundings;
+import io.causeline.monitor.net.Transport;
 import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -19,10 +20,16 @@ final class Figures {
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
+  private final Transport transport;
   private final File dir;
   private final @Nullable RenewedCredentials credentials;
 
-  Figures(Surroundings around, Path dir, @Nullable RenewedCredentials credentials) {
+  Figures(
+      Surroundings around,
+      Path dir,
+      @Nullable RenewedCredentials credentials,
+      Transport transport) {
+    this.transport = transport;
     this.around = around;
     this.dir = dir.toFile();
     this.credentials = credentials;
@@ -35,10 +42,15 @@ final class Figures {
     figures.put("clockErrorMicros", around.clock().error());
     figures.put("diskFreeBytes", dir.getUsableSpace());
     if (credentials != null) {
-      figures.put(
-          "certificateSecondsLeft",
-          Duration.between(Instant.now(), credentials.expiry()).toSeconds());
+      figures.put("certificateSecondsLeft", secondsUntil(credentials.expiry()));
     }
+    transport
+        .agentCertificateExpiry()
+        .ifPresent(expiry -> figures.put("agentCertificateSecondsLeft", secondsUntil(expiry)));
     return figures;
+  }
+
+  private static long secondsUntil(Instant time) {
+    return Duration.between(Instant.now(), time).toSeconds();
   }
 }

@@ -124,7 +124,7 @@ public final class Monitor implements AutoCloseable {
             links,
             counters);
     Checker checker = checker(around);
-    Figures figures = new Figures(around, config.dir(), tls);
+    Figures figures = new Figures(around, config.dir(), tls, transport);
     Executor reader = workers.droppingWhenBehind("log-reader", 256);
     Exchange exchange =
         new Exchange(

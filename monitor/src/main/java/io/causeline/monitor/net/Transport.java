@@ -31,6 +31,8 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -58,6 +60,7 @@ public final class Transport implements Executor, AutoCloseable {
       new DefaultEventLoop(new DefaultThreadFactory("causeline-exchange"));
   private final AtomicLong handedOverBytes = new AtomicLong();
   private final Strangers strangers = new Strangers();
+  private final Expiries agents = new Expiries();
   private final @Nullable Tls credentials;
   private final Executor handshakes;
   private final Counters counters;
@@ -118,6 +121,11 @@ public final class Transport implements Executor, AutoCloseable {
   /** Without TLS, nothing may leave loopback. */
   boolean mayConnectTo(InetSocketAddress address) {
     return credentials != null || Loopback.holds(address);
+  }
+
+  /** When the first of the connected agents' certificates expires. */
+  public Optional<Instant> agentCertificateExpiry() {
+    return agents.earliest();
   }
 
   /** Accepts connections from holders of a role. */
@@ -260,6 +268,9 @@ public final class Transport implements Executor, AutoCloseable {
     channel.pipeline().addLast(tls, new RoleCheck(tls.engine(), role));
     if (!asClient) {
       strangers.admit(channel, tls);
+    }
+    if (role == Access.AGENT) {
+      agents.watch(channel, tls);
     }
   }
 }
