@@ -14,6 +14,7 @@ unchecked, never exact. The constructor version was not rebuilt to compare; the 
 
 The opposite default is needed for the framework's own messages, or every receptionist listing would be a gap. They carry
 a stamp for "no past" that costs no record. It becomes a root only on reaching an application actor.
+That proved wrong for answers, which now have a past: see [framework-answers.md](framework-answers.md).
 
 ## Relays pass a stamp on by identity
 

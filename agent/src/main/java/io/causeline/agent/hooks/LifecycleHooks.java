@@ -1,6 +1,7 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Activation;
+import io.causeline.agent.trace.Arrivals;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Cell;
 import io.causeline.agent.trace.Deaths;
@@ -57,7 +58,7 @@ public final class LifecycleHooks {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
     public static Frame enter(@This Holder actorCell, @Argument(0) Object message) {
       Cell cell = (Cell) Objects.requireNonNull(actorCell.causelineHeld());
-      return Activation.signal(actorCell, cell, message);
+      return Arrivals.signal(actorCell, cell, message);
     }
   }
 
@@ -70,7 +71,7 @@ public final class LifecycleHooks {
       Cell cell = frame.cell();
       if (cell != null && !Framework.nameOf(actor.getClass()).equals(TypedActor.ADAPTER)) {
         cell.identify(actor.getClass());
-        Activation.identified(frame, cell);
+        Arrivals.identified(frame, cell);
       }
     }
   }
@@ -85,7 +86,7 @@ public final class LifecycleHooks {
       Cell cell = frame.cell();
       if (cell != null) {
         cell.identifyTyped(behavior);
-        Activation.identified(frame, cell);
+        Arrivals.identified(frame, cell);
       }
     }
   }

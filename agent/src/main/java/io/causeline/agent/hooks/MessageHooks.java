@@ -1,6 +1,7 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Activation;
+import io.causeline.agent.trace.Arrivals;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Cell;
 import io.causeline.agent.trace.DeadLetters;
@@ -54,7 +55,7 @@ public final class MessageHooks {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
     public static Frame enter(@This Holder actorCell, @Argument(0) Parcel envelope) {
       Cell cell = (Cell) Objects.requireNonNull(actorCell.causelineHeld());
-      return Activation.receive(actorCell, cell, envelope);
+      return Arrivals.receive(actorCell, cell, envelope);
     }
   }
 

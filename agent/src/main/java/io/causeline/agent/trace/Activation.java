@@ -1,6 +1,5 @@
 package io.causeline.agent.trace;
 
-import io.causeline.agent.trace.Cell.Role;
 import io.causeline.agent.trace.Frame.Mode;
 import io.causeline.agent.trace.Frame.Relays;
 import io.causeline.agent.trace.Messages.Kind;
@@ -45,83 +44,6 @@ public final class Activation {
 
   Activation(Frame frame) {
     this.frame = frame;
-  }
-
-  /** Enters an actor to handle an envelope. {@code actorCell} is the framework's own object. */
-  public static Frame receive(Object actorCell, Cell cell, Parcel envelope) {
-    // Read before the first store of a reference, whose fence would delay the cache miss.
-    boolean recorded = cell.recorded;
-    Frames stack = Frames.current();
-    Frame outer = stack.top();
-    Frame frame = stack.next();
-    Object message = envelope.causelineMessage();
-    frame.cell = cell;
-    Stamps.copy(envelope, frame);
-    if (frame.payload == null && outer.cell == cell) {
-      // A selection's last hop calls the actor again, with a new envelope.
-      Stamps.copy(outer, frame);
-    }
-    if (!recorded) {
-      return relay(frame, cell, envelope);
-    }
-    frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
-    frame.activation.begin(actorCell, message);
-    return frame;
-  }
-
-  /** Enters an actor to handle a system message. */
-  public static Frame signal(Object actorCell, Cell cell, Object message) {
-    Frame frame = Frames.current().next();
-    frame.cell = cell;
-    frame.causelineCarry(Stamp.NONE, Stamps.NO_PAST, null);
-    if (message instanceof Carrier stamped && stamped.causelinePayload() != cell) {
-      Stamps.copy(stamped, frame);
-    }
-    if (cell.role == Role.UNIDENTIFIED) {
-      return frame.push(Mode.LOST, Relays.NOTHING);
-    } else if (!cell.recorded) {
-      Answers.receive(frame.push(Mode.FRAMEWORK, Relays.SAME), cell, message);
-      return frame;
-    }
-    frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
-    if (frame.payload == BuiltIn.DEATH_NOTICE) {
-      // The notice is received later, as the message that this frame makes of it.
-      frame.activation.enterBetweenSteps();
-      if (!(Boolean) Reflect.call(actorCell, "childrenRefs", "isNormal")) {
-        // A parent that is stopping or restarting goes on only when its children have ended.
-        frame.activation.follow(frame);
-      }
-    } else if (Messages.isSupervision(message)) {
-      frame.activation.enterBetweenSteps();
-      frame.activation.follow(frame);
-    } else {
-      frame.activation.enterForMessage();
-    }
-    return frame;
-  }
-
-  /** Goes on with an actor's creation, now that its class is known. */
-  public static void identified(Frame frame, Cell cell) {
-    if (!cell.recorded) {
-      // A router's or a supervisor's children were spawned by whoever spawned it.
-      Stamps.copy(cell, frame);
-      Answers.setUp(frame.push(Mode.FRAMEWORK, Relays.SAME), cell);
-    } else if (!cell.started) {
-      frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
-      frame.activation.owed = Owed.START;
-    }
-  }
-
-  private static Frame relay(Frame frame, Cell cell, Parcel envelope) {
-    if (frame.payload == null) {
-      frame.payload = Messages.unwrap(envelope.causelineMessage());
-    }
-    // A shard hands on what the application's own extractor takes out of the message.
-    boolean extracts =
-        cell.role == Role.SHARD && Messages.kindOf(frame.payload) == Kind.APPLICATION;
-    frame.push(Mode.FRAMEWORK, extracts ? Relays.ANY : Relays.SAME);
-    Answers.receive(frame, cell, envelope);
-    return frame;
   }
 
   /** Notes the message that the handler is about to get. */
@@ -314,7 +236,7 @@ public final class Activation {
     stashed = null;
   }
 
-  private void begin(Object actorCell, Object message) {
+  void begin(Object actorCell, Object message) {
     Kind kind = Messages.kindOf(message);
     Object payload = frame.payload;
     if (kind == Kind.APPLICATION) {
@@ -425,11 +347,11 @@ public final class Activation {
   }
 
   /** Enters the actor for a message that is no step, and that orders only if an actor sent it. */
-  private void enterForMessage() {
+  void enterForMessage() {
     enter(Stamps.hasNoPast(frame.record, frame.tick) ? cell() : frame);
   }
 
-  private void enterBetweenSteps() {
+  void enterBetweenSteps() {
     enter(cell());
   }
 
@@ -443,6 +365,10 @@ public final class Activation {
     } else {
       owed = Owed.START;
     }
+  }
+
+  void oweStart() {
+    owed = Owed.START;
   }
 
   private void oweNothing() {

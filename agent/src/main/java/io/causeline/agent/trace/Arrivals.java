@@ -1,0 +1,90 @@
+package io.causeline.agent.trace;
+
+import io.causeline.agent.trace.Cell.Role;
+import io.causeline.agent.trace.Frame.Mode;
+import io.causeline.agent.trace.Frame.Relays;
+import io.causeline.agent.trace.Messages.Kind;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.wire.Stamp;
+
+/** Opens the frame in which an actor, the application's or the framework's, takes a message. */
+public final class Arrivals {
+  private Arrivals() {}
+
+  /** Enters an actor to handle an envelope. {@code actorCell} is the framework's own object. */
+  public static Frame receive(Object actorCell, Cell cell, Parcel envelope) {
+    // Read before the first store of a reference, whose fence would delay the cache miss.
+    boolean recorded = cell.recorded;
+    Frames stack = Frames.current();
+    Frame outer = stack.top();
+    Frame frame = stack.next();
+    Object message = envelope.causelineMessage();
+    frame.cell = cell;
+    Stamps.copy(envelope, frame);
+    if (frame.payload == null && outer.cell == cell) {
+      // A selection's last hop calls the actor again, with a new envelope.
+      Stamps.copy(outer, frame);
+    }
+    if (!recorded) {
+      return relay(frame, cell, envelope);
+    }
+    frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
+    frame.activation.begin(actorCell, message);
+    return frame;
+  }
+
+  /** Enters an actor to handle a system message. */
+  public static Frame signal(Object actorCell, Cell cell, Object message) {
+    Frame frame = Frames.current().next();
+    frame.cell = cell;
+    frame.causelineCarry(Stamp.NONE, Stamps.NO_PAST, null);
+    if (message instanceof Carrier stamped && stamped.causelinePayload() != cell) {
+      Stamps.copy(stamped, frame);
+    }
+    if (cell.role == Role.UNIDENTIFIED) {
+      return frame.push(Mode.LOST, Relays.NOTHING);
+    } else if (!cell.recorded) {
+      Answers.receive(frame.push(Mode.FRAMEWORK, Relays.SAME), cell, message);
+      return frame;
+    }
+    frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
+    if (frame.payload == BuiltIn.DEATH_NOTICE) {
+      // The notice is received later, as the message that this frame makes of it.
+      frame.activation.enterBetweenSteps();
+      if (!(Boolean) Reflect.call(actorCell, "childrenRefs", "isNormal")) {
+        // A parent that is stopping or restarting goes on only when its children have ended.
+        frame.activation.follow(frame);
+      }
+    } else if (Messages.isSupervision(message)) {
+      frame.activation.enterBetweenSteps();
+      frame.activation.follow(frame);
+    } else {
+      frame.activation.enterForMessage();
+    }
+    return frame;
+  }
+
+  /** Goes on with an actor's creation, now that its class is known. */
+  public static void identified(Frame frame, Cell cell) {
+    if (!cell.recorded) {
+      // A router's or a supervisor's children were spawned by whoever spawned it.
+      Stamps.copy(cell, frame);
+      Answers.setUp(frame.push(Mode.FRAMEWORK, Relays.SAME), cell);
+    } else if (!cell.started) {
+      frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
+      frame.activation.oweStart();
+    }
+  }
+
+  private static Frame relay(Frame frame, Cell cell, Parcel envelope) {
+    if (frame.payload == null) {
+      frame.payload = Messages.unwrap(envelope.causelineMessage());
+    }
+    // A shard hands on what the application's own extractor takes out of the message.
+    boolean extracts =
+        cell.role == Role.SHARD && Messages.kindOf(frame.payload) == Kind.APPLICATION;
+    frame.push(Mode.FRAMEWORK, extracts ? Relays.ANY : Relays.SAME);
+    Answers.receive(frame, cell, envelope);
+    return frame;
+  }
+}
