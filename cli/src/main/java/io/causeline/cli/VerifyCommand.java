@@ -128,8 +128,8 @@ final class VerifyCommand implements Callable<Integer> {
     Instant all = Objects.requireNonNullElse(status.checkedThrough(), Instant.EPOCH);
     Map<String, Instant> byNode = new HashMap<>();
     for (Status.Node node : status.nodes()) {
-      Instant through =
-          node.state().equals("live") || all.isBefore(node.since()) ? all : node.since();
+      Instant heard = Objects.requireNonNullElse(node.watermark(), node.since());
+Instant through = node.state().equals("live") || all.isBefore(heard) ? all : heard;
       byNode.merge(node.name(), through, BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
     return byNode;

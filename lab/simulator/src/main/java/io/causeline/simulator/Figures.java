@@ -31,6 +31,7 @@ public final class Figures {
     OPEN_AT_CLOSE,
     ACTORS_AT_CLOSE,
     SENT_BY_CLOSE,
+    DUE_BY_CLOSE,
     CPU_NANOS
   }
 
@@ -118,6 +119,7 @@ public final class Figures {
 
   void finish(Generator generator, long cpuNanos) {
     add(Count.CPU_NANOS, cpuNanos);
+    add(Count.DUE_BY_CLOSE, generator.dueAfterRamp());
     for (Script script : Script.values()) {
       counts[PLANTED + script.ordinal()] += generator.planted(script);
     }
@@ -142,8 +144,7 @@ public final class Figures {
   /** Says how the simulators fell short of the load, or is null if they held it. */
   public @Nullable String shortfall() {
     long lagMillis = counts[WORST_LAG] >>> WORKER_BITS;
-    double share =
-        get(Count.SENT_BY_CLOSE) / (load.messagesBy(load.seconds()) - load.messagesBy(0));
+    double share = (double) get(Count.SENT_BY_CLOSE) / get(Count.DUE_BY_CLOSE);
     return lagMillis <= LAG_MILLIS_MAX && share >= RATE_SHARE_MIN
         ? null
         : String.format(

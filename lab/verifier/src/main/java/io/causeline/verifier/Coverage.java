@@ -73,8 +73,8 @@ final class Coverage {
     return seenAt(clause, trigger, tolerance, false);
   }
 
-  boolean listsKeyOf(Clause clause, Trigger trigger) {
-    return seenAt(clause, trigger, 0, true) != Window.NEVER;
+  boolean listsKeyOf(Clause clause, Trigger trigger, long tolerance) {
+    return seenAt(clause, trigger, tolerance, true) != Window.NEVER;
   }
 
   private long seenAt(Clause clause, Trigger trigger, long tolerance, boolean byKeyOnly) {

@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
@@ -78,6 +77,7 @@ final class Placement {
             Comparator.<Integer>comparingLong(
                     event -> Math.max(tolerance, Math.abs(run.time(event) - time)))
                 .thenComparingLong(event -> -neighboursInLane(slot, run.lane(event)))
+                
                 .thenComparingLong(event -> Math.abs(run.time(event) - time)))
         .mapToInt(event -> event)
         .toArray();
@@ -90,6 +90,25 @@ final class Placement {
         .filter(link -> link.kind() == Link.Kind.SAME_ACTOR)
         .filter(link -> slot(link.to()).options.intStream().anyMatch(e -> run.lane(e) == lane))
         .count();
+  }
+
+  
+
+  /** Two ids are two events, so one that is settled is no option for another. */
+  private void excludeSettled(List<Slot> open) {
+    var settled = new IntOpenHashSet();
+    slots.values().stream()
+        .filter(slot -> slot.options.size() == 1)
+        .forEach(slot -> settled.add(slot.options.getInt(0)));
+    for (Slot slot : open) {
+      IntArrayList free = keep(slot, event -> !settled.contains(event));
+      if (!free.isEmpty() && free.size() < slot.options.size()) {
+        slot.options = free;
+        narrow(slot.links);
+        excludeSettled(open);
+        return;
+      }
+    }
   }
 
   private boolean leadsOn(Slot slot) {
@@ -122,10 +141,7 @@ final class Placement {
 
   /** Settles what is still open, and returns the chain in the log's terms. */
   Chain finish() {
-    var taken = new IntOpenHashSet();
-    slots.values().stream()
-        .filter(slot -> slot.options.size() == 1)
-        .forEach(slot -> taken.add(slot.options.getInt(0)));
+    List<Slot> open = slots.values().stream().filter(slot -> slot.options.size() > 1).toList();
     Map<String, Integer> events = new HashMap<>();
     var placed = new IntOpenHashSet();
     // Most sends carry the time of their step, so the other events are the better guide.
@@ -134,15 +150,16 @@ final class Placement {
     // Of two twins, the one that leads on in its lane has no choice, so it goes first.
     Comparator<String> order = sendsLast.thenComparing(id -> !leadsOn(slot(id)));
     for (String id : slots.keySet().stream().sorted(order).toList()) {
+      if (slot(id).options.size() > 1) {
+        excludeSettled(open);
+      }
       int[] options = options(id);
       if (options.length == 0) {
         falsehoods.add("the log has no such event as " + slot(id).described);
         continue;
       }
-      int event =
-          Arrays.stream(options).filter(e -> !taken.contains(e)).findFirst().orElse(options[0]);
+      int event = options[0];
       choose(id, event);
-      taken.add(event);
       events.put(id, event);
       if (!placed.add(event)) {
         falsehoods.add("the chain has two ids for " + descriptions.desk().fields().describe(event));
@@ -168,7 +185,11 @@ final class Placement {
       }
     }
     spread(found);
-    for (Slot slot : slots.values()) {
+    // Most sends carry the time of an earlier record, so the other events are searched for first.
+    for (Slot slot :
+        slots.values().stream()
+            .sorted(Comparator.comparing(each -> each.described.kind() == Event.Kind.SEND))
+            .toList()) {
       if (slot.options.isEmpty() && !descriptions.inActorsOrder(slot.described)) {
         slot.options = descriptions.search(slot.described);
         spread(new ArrayDeque<>(List.of(slot)));

@@ -172,7 +172,10 @@ final class RuleAudit {
     Clause clause = inquiry.plan.clause();
     Trigger trigger = inquiry.trigger;
     into.triggers++;
-    if (!timeline.isBeyondChecking(trigger.event())
+    // A gap for one trigger is only an instant long, so the log's time can miss it.
+    boolean listed = standingGaps.listsKeyOf(clause, trigger, desk.tolerance());
+    if (!listed
+        && !timeline.isBeyondChecking(trigger.event())
         && standingGaps.seenAt(clause, trigger, 0) == Window.NEVER) {
       return false;
     }
@@ -186,7 +189,7 @@ final class RuleAudit {
               trigger.named(rule),
               time,
               inquiry.plan.ends() == null ? time : inquiry.openUntil(),
-              standingGaps.listsKeyOf(clause, trigger)));
+              listed));
     }
     return true;
   }

@@ -36,12 +36,18 @@ final class Strands {
     return surroundings.contains(Surroundings.STREAM);
   }
 
-  /** Whether the clause asks about causes, and those of the trigger lead into a stream. */
+  /**
+   * Whether the clause asks about causes, and the trigger's causes, or what it must cause, pass a
+   * stream.
+   */
   boolean causesReachStream(Clause clause, int trigger) {
-    boolean backward = clause.relation() == Relation.CAUSED_BY;
-    if (!hasStreams() || !(backward || clause.relation() == Relation.CAUSES)) {
-      return false;
-    }
+    boolean forward = clause.relation() == Relation.CAUSES;
+    return hasStreams()
+        && (forward || clause.relation() == Relation.CAUSED_BY)
+        && (reachesStream(trigger, true) || (forward && reachesStream(trigger, false)));
+  }
+
+  private boolean reachesStream(int trigger, boolean backward) {
     var seen = IntOpenHashSet.of(trigger);
     var pending = IntArrayList.of(trigger);
     IntConsumer visit =

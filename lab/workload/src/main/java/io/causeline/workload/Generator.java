@@ -90,6 +90,11 @@ public final class Generator {
         : Math.max(0, due - spent * lanes) / Math.max(lastSecond, (double) load.rate());
   }
 
+  /** This generator's share of the messages from the end of the ramp until flows stop starting. */
+  public long dueAfterRamp() {
+    return Math.round((load.messagesBy(load.seconds()) - load.messagesBy(0)) / lanes);
+  }
+
   /** Whether everything has been emitted, and the slowest flow has had its time. */
   public boolean isDone() {
     return isExhausted() && elapsed > load.seconds() + TAIL_SECONDS;
