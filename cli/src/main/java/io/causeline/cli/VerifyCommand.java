@@ -129,7 +129,7 @@ final class VerifyCommand implements Callable<Integer> {
     Map<String, Instant> byNode = new HashMap<>();
     for (Status.Node node : status.nodes()) {
       Instant heard = Objects.requireNonNullElse(node.watermark(), node.since());
-Instant through = node.state().equals("live") || all.isBefore(heard) ? all : heard;
+      Instant through = node.state().equals("live") || all.isBefore(heard) ? all : heard;
       byNode.merge(node.name(), through, BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
     return byNode;

@@ -35,6 +35,7 @@ final class VerifyLostNode {
    */
   private static final Set<String> CLOSED_BY_UNTIL = Set.of("picked-up", "billed-as-debited");
 
+  private static final long BATCH_MICROS = 100_000;
   private static final double UNCHECKED_SHARE_MAX = 0.001;
   private static final double IN_FLIGHT_SHARE_MIN = 0.9;
 
@@ -71,7 +72,9 @@ final class VerifyLostNode {
     if (killedAt == 0 || lastHeard == null) {
       throw Refusal.badInput("the log or the cluster has no node " + name);
     }
-    long watermark = Times.micros(lastHeard) - Sighting.medianClusterAhead(claims.sightings());
+    // The monitors soon forget a dead node's watermark. It is at most one batch before its death.
+    long heardAt = Times.micros(lastHeard) - Sighting.medianClusterAhead(claims.sightings());
+    long watermark = heardAt <= killedAt ? heardAt : killedAt - BATCH_MICROS;
     long removedAt = killedAt + Math.round(removalSeconds * 1e6);
     long exempt =
         verdicts.stream().filter(verdict -> isExempt(verdict, watermark, removedAt)).count();

@@ -83,8 +83,7 @@ enum Twist {
       twists.add(ODD_VALUES);
     }
     if (dice.percent(8)) {
-      twists.add(
-          dice.percent(50) || !Boolean.getBoolean("oneKey") ? EXPIRED_IDS : ONE_KEY_UNREADABLE);
+      twists.add(dice.percent(50) ? EXPIRED_IDS : ONE_KEY_UNREADABLE);
     }
     if (dice.percent(15)) {
       twists.add(dice.pick(List.of(HASHED_IDS, HASHED_KEYS, HASH_ADDED)));

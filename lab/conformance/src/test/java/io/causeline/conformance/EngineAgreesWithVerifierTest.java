@@ -31,4 +31,11 @@ class EngineAgreesWithVerifierTest {
   void onRareCasesThatOnceFailed(long seed) {
     assertThat(Case.of(seed, Set.of()).run().faults()).isEmpty();
   }
+
+  /** In these the verifier once took an event for its twin. */
+  @ParameterizedTest
+  @ValueSource(longs = {1000026156, 1000029267, 1000043714, 1000051680, 1000108699})
+  void onRareCasesWithWaits(long seed) {
+    assertThat(Case.of(seed).run().faults()).isEmpty();
+  }
 }

@@ -87,7 +87,7 @@ final class ChainDuties {
               run.kind(cause) == EventKind.ASIDE
                   || run.kind(cause) == EventKind.THREAD
                   || (run.kind(cause) == EventKind.START && run.link[cause] == Run.NONE);
-          if (!optional && !linked.contains(cause) && !hasTwinRead(cause, linked)) {
+          if (!optional && !linked.contains(cause)) {
             lackUnlessCut(cause, asOf, "a cause of " + desk.fields().describe(anchor), claimsAll);
           } else if (seen.add(cause)) {
             pending.push(cause);
@@ -99,12 +99,7 @@ final class ChainDuties {
     return seen;
   }
 
-  /** A report cannot tell two reads of one result apart, if one lane made them at one time. */
-private boolean hasTwinRead(int cause, IntSet linked) {
-return run.kind(cause) == EventKind.JOIN && linked.intStream().anyMatch(other -> run.kind(other) == EventKind.WAIT && run.lane(other) == run.lane(cause) && run.link[other] == run.link[cause] && Math.abs(run.time(other) - run.time(cause)) <= 2 * desk.tolerance());
-}
-
-private void requireUnordered(IntSet causesOfTrigger) {
+  private void requireUnordered(IntSet causesOfTrigger) {
     long from = inquiry.window.earliest + 2 * desk.tolerance();
     long to = run.time(trigger) + GROWTH_MICROS - desk.tolerance();
     int[] unordered =

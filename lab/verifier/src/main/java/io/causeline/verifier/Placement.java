@@ -3,8 +3,10 @@ package io.causeline.verifier;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
+import io.causeline.truth.EventKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Lays a report's chain over the log. Event ids are opaque, so each event starts with every logged
@@ -32,6 +35,12 @@ final class Placement {
   private final Set<Link> standing = new LinkedHashSet<>();
   private final List<String> falsehoods = new ArrayList<>();
   private final UnloggedEvents unlogged;
+  private final Report report;
+
+  /**
+   * Of twins, such as two reads by one lane, a chain more likely means the one that it must hold.
+   */
+  private final IntSet causes = new IntOpenHashSet();
 
   private static final class Slot {
     final Event described;
@@ -45,6 +54,7 @@ final class Placement {
 
   Placement(Report report, Descriptions descriptions) {
     this.descriptions = descriptions;
+    this.report = report;
     run = descriptions.desk().run();
     unlogged = new UnloggedEvents(report, descriptions);
     report.events().stream()
@@ -77,7 +87,10 @@ final class Placement {
             Comparator.<Integer>comparingLong(
                     event -> Math.max(tolerance, Math.abs(run.time(event) - time)))
                 .thenComparingLong(event -> -neighboursInLane(slot, run.lane(event)))
-                
+                .thenComparing(
+                    event ->
+                        run.kind(event) == EventKind.WAIT
+                            || (run.kind(event) == EventKind.JOIN && !causes.contains((int) event)))
                 .thenComparingLong(event -> Math.abs(run.time(event) - time)))
         .mapToInt(event -> event)
         .toArray();
@@ -92,8 +105,6 @@ final class Placement {
         .count();
   }
 
-  
-
   /** Two ids are two events, so one that is settled is no option for another. */
   private void excludeSettled(List<Slot> open) {
     var settled = new IntOpenHashSet();
@@ -107,6 +118,19 @@ final class Placement {
         narrow(slot.links);
         excludeSettled(open);
         return;
+      }
+    }
+  }
+
+  private void findCauses() {
+    var pending = new IntArrayList();
+    Stream.concat(Stream.of(report.trigger()), report.matches().stream())
+        .filter(slots::containsKey)
+        .forEach(id -> pending.addAll(slot(id).options));
+    while (!pending.isEmpty()) {
+      int event = pending.popInt();
+      if (causes.add(event)) {
+        run.forEachCause(event, pending::add);
       }
     }
   }
@@ -142,6 +166,9 @@ final class Placement {
   /** Settles what is still open, and returns the chain in the log's terms. */
   Chain finish() {
     List<Slot> open = slots.values().stream().filter(slot -> slot.options.size() > 1).toList();
+    if (!open.isEmpty()) {
+      findCauses();
+    }
     Map<String, Integer> events = new HashMap<>();
     var placed = new IntOpenHashSet();
     // Most sends carry the time of their step, so the other events are the better guide.
