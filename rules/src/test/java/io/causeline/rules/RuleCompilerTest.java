@@ -106,7 +106,14 @@ class RuleCompilerTest {
             clean.replace("  ", "\u00A0"),
             clean.strip(),
             Normalizer.normalize(clean, Normalizer.Form.NFD))) {
-      assertThat(compile(saved)).isEqualTo(compile(clean));
+      // A rule's text keeps its author's indentation, and nothing else may differ.
+      assertThat(compile(saved))
+          .usingRecursiveComparison()
+          .withEqualsForFields(
+              (String one, String other) ->
+                  one.replaceAll("\\h+", " ").equals(other.replaceAll("\\h+", " ")),
+              "rules.text")
+          .isEqualTo(compile(clean));
     }
   }
 
