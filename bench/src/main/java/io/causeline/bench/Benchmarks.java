@@ -1,7 +1,6 @@
 package io.causeline.bench;
 
 import io.causeline.bench.agent.CostCommand;
-import io.causeline.bench.agent.LatencyCommand;
 import io.causeline.bench.agent.TrafficCommand;
 import io.causeline.bench.engine.MatcherCommand;
 import io.causeline.bench.engine.OpenMatchesCommand;
@@ -20,7 +19,6 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       CostCommand.class,
       TrafficCommand.class,
-      LatencyCommand.class,
       MatcherCommand.class,
       OpenMatchesCommand.class,
       ReferenceCommand.class,

@@ -48,10 +48,6 @@ final class Jvm implements AutoCloseable {
     return "-javaagent:" + jar + "=monitors=" + sink.address();
   }
 
-  static String unweaver() {
-    return "-javaagent:" + BENCH_JAR;
-  }
-
   /** With no exporters, so that carrying the context is all that it does. */
   static List<String> openTelemetry() {
     return List.of(

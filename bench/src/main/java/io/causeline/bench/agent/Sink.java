@@ -22,7 +22,7 @@ import java.util.concurrent.locks.LockSupport;
  * Stands where the monitors would. An agent does the same work for it as for them, and it counts
  * what arrives, so that a run in which the agent shed records is not taken for a cheap one.
  */
-final class Sink implements AutoCloseable {
+public final class Sink implements AutoCloseable {
   private static final String RULES =
       """
       show shipment
@@ -33,21 +33,26 @@ final class Sink implements AutoCloseable {
       """;
 
   /** Everything on the wire above TCP: batches, their framing, and pings. */
-  final AtomicLong bytes = new AtomicLong();
+  public final AtomicLong bytes = new AtomicLong();
 
-  final AtomicLong records = new AtomicLong();
-  final AtomicLong losses = new AtomicLong();
+  public final AtomicLong records = new AtomicLong();
+  public final AtomicLong losses = new AtomicLong();
 
   /** Like a stopped process: connections are accepted, and nothing is read. */
-  volatile boolean stalled;
+  public volatile boolean stalled;
 
-  private final ServerSocket server = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
+  private final ServerSocket server;
   private final Frame.Plan plan;
   private final Map<Long, Integer> nodes = new ConcurrentHashMap<>();
   private final Map<Integer, Long> nextBatches = new ConcurrentHashMap<>();
   private final AtomicInteger lastNode = new AtomicInteger();
 
   Sink() throws IOException, RuleException {
+    this(new ServerSocket(0, 200, InetAddress.getLoopbackAddress()));
+  }
+
+  public Sink(ServerSocket server) throws IOException, RuleException {
+    this.server = server;
     plan = new Frame.Plan(RuleCompiler.compile("bench", RULES).capturePlan(1).encode(), false, 0);
     inBackground(
         () -> {
@@ -58,7 +63,7 @@ final class Sink implements AutoCloseable {
         });
   }
 
-  String address() {
+  public String address() {
     return "127.0.0.1:" + server.getLocalPort();
   }
 

@@ -28,9 +28,8 @@ public final class TrafficCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     for (boolean remote : List.of(false, true)) {
-      Trial trial = new Trial(remote, actors, 3_750, Trial.Treatment.AGENT, false, seconds);
-      List<Lanes.Job<Trial.Outcome>> jobs =
-          Collections.nCopies(runs, cores -> trial.run(cores, List.of()));
+      Trial trial = new Trial(remote, actors, 3_750, seconds);
+      List<Lanes.Job<Trial.Outcome>> jobs = Collections.nCopies(runs, trial::run);
       print(remote ? "remote" : "local", lanes.run(Trial.cores(remote), jobs));
     }
     return 0;

@@ -12,7 +12,7 @@ import org.apache.pekko.actor.UntypedAbstractActor;
 
 /**
  * The application under test: flows that hop between random classic actors. With a peer, every hop
- * crosses to it over Artery. It shows only JDK types, since a JVM may load it twice.
+ * crosses to it over Artery.
  */
 public final class Freight implements LongConsumer {
   private static final String SETTINGS =
