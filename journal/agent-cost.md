@@ -1,6 +1,6 @@
 # What the agent costs, and why two targets are missed
 
-The targets were p99 within 3%, and half of the OpenTelemetry agent's added time. `docs/performance.md` has the final figures.
+The targets were p99 within 3%, and half of the OpenTelemetry agent's added time. `docs/agent-cost.md` has the final figures.
 Both are missed.
 
 ## Measuring
