@@ -2,6 +2,7 @@ package io.causeline.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +29,13 @@ class EngineAgreesWithVerifierTest {
         740621995, 7311, 23740, 9201, 830003962, 840066359
       })
   void onRareCasesThatOnceFailed(long seed) {
+    assertThat(Case.of(seed, Set.of()).run().faults()).isEmpty();
+  }
+
+  /** In these the verifier once took an event for its twin. */
+  @ParameterizedTest
+  @ValueSource(longs = {1000026156, 1000029267, 1000043714, 1000051680, 1000108699})
+  void onRareCasesWithWaits(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
   }
 }

@@ -25,6 +25,7 @@ final class Coverage {
 
   private final Run run;
   private final Rule rule;
+  private final Hashes hashes;
   private final SpanTree all;
 
   /** By the variables that a listed key names, then by their values. */
@@ -41,7 +42,8 @@ final class Coverage {
     }
   }
 
-  Coverage(Run run, Rule rule, List<Span> ofAllRules) {
+  Coverage(Run run, Rule rule, Hashes hashes, List<Span> ofAllRules) {
+    this.hashes = hashes;
     this.run = run;
     this.rule = rule;
     List<Span> spans =
@@ -68,17 +70,32 @@ final class Coverage {
 
   /** When a gap that covers the trigger was first seen, or {@link Window#NEVER} if none does. */
   long seenAt(Clause clause, Trigger trigger, long tolerance) {
+    return seenAt(clause, trigger, tolerance, false);
+  }
+
+  boolean listsKeyOf(Clause clause, Trigger trigger, long tolerance) {
+    return seenAt(clause, trigger, tolerance, true) != Window.NEVER;
+  }
+
+  private long seenAt(Clause clause, Trigger trigger, long tolerance, boolean byKeyOnly) {
     long from = run.time(trigger.event()) - tolerance;
     long to = from + 2 * tolerance;
     if (!all.overlaps(from, to)) {
       return Window.NEVER;
     }
     String node = run.nodeName(trigger.event());
-    Integer range = Keys.partition(rule.name(), values(clause.indexKey(), trigger));
+    List<@Nullable Object> key = new ArrayList<>();
+    clause
+        .indexKey()
+        .forEach(variable -> key.add(hashes.sent(rule, variable, trigger.bindings()[variable])));
+    Integer range = Keys.partition(rule.name(), key);
     Predicate<Span> inRange = span -> allows(span.gap.keyRanges(), range);
     Predicate<Span> fits = span -> inRange.test(span) && allows(span.gap.nodes(), node);
-    long seenAt = filed(byRange, range).firstSeen(from, to, span -> true, Window.NEVER);
-    seenAt = filed(byNode, node).firstSeen(from, to, inRange, seenAt);
+    long seenAt = Window.NEVER;
+    if (!byKeyOnly) {
+      seenAt = filed(byRange, range).firstSeen(from, to, span -> true, seenAt);
+      seenAt = filed(byNode, node).firstSeen(from, to, inRange, seenAt);
+    }
     for (var group : byKey.entrySet()) {
       seenAt =
           filed(group.getValue(), values(group.getKey(), trigger))
@@ -94,7 +111,7 @@ final class Coverage {
     List<Integer> variables = key.keySet().stream().map(rule.variables()::indexOf).toList();
     if (!variables.contains(-1)) {
       List<@Nullable Object> values = new ArrayList<>(key.size());
-      key.values().forEach(value -> values.add(value == null ? null : Fields.normal(value)));
+      key.values().forEach(value -> values.add(value == null ? null : hashes.logged(value)));
       file(index.computeIfAbsent(variables, first -> new HashMap<>()), values, span);
     }
   }

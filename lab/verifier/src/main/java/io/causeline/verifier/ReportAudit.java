@@ -81,6 +81,12 @@ final class ReportAudit {
         && refuting.stream().anyMatch(historyIsUntrue);
   }
 
+  /** Whether any trigger that the report could be about passes the test. */
+  boolean anyInquiry(Predicate<Inquiry> test) {
+    return refuting.stream().anyMatch(test)
+        || readings.stream().map(Reading::inquiry).anyMatch(test);
+  }
+
   /** What is wrong with the chain, as a chain of the violation that was claimed. */
   List<Fault> chainFaults() {
     return chainFaults(placement, chosen);
@@ -155,7 +161,7 @@ final class ReportAudit {
     for (int variable = 0; variable < rule.whenVariableCount(); variable++) {
       Object stated = report.bindings().get(rule.variables().get(variable));
       Object value = trigger.bindings()[variable];
-      if (stated == null ? value != null : !Fields.normal(stated).equals(value)) {
+      if (stated == null ? value != null : !desk.hashes().logged(stated).equals(value)) {
         return false;
       }
     }

@@ -18,10 +18,14 @@ final class Tally {
 
   long triggers;
   long unchecked;
+  long uncheckedByStreams;
   long violations;
   long reported;
   long underGap;
+  long underGapByStreams;
   long doubtful;
+  long unjudged;
+  long nearCutLogs;
   final LongArrayList delays = new LongArrayList();
   final List<RuleOutcome> rules = new ArrayList<>();
 
@@ -48,10 +52,14 @@ final class Tally {
   void add(Tally later) {
     triggers += later.triggers;
     unchecked += later.unchecked;
+    uncheckedByStreams += later.uncheckedByStreams;
     violations += later.violations;
     reported += later.reported;
     underGap += later.underGap;
+    underGapByStreams += later.underGapByStreams;
     doubtful += later.doubtful;
+    unjudged += later.unjudged;
+    nearCutLogs += later.nearCutLogs;
     delays.addAll(later.delays);
     rules.addAll(later.rules);
     lateTimes.addAll(later.lateTimes);
@@ -71,6 +79,7 @@ final class Tally {
         violations,
         reported,
         underGap,
+        underGap - underGapByStreams,
         count(Failure.MISSED),
         count(Failure.FALSE_REPORT),
         count(Failure.FALSE_LINK),
@@ -78,7 +87,11 @@ final class Tally {
         count(Failure.LATE),
         count(Failure.CHANGED),
         doubtful,
+        unjudged,
+        nearCutLogs,
         gaps,
+        unchecked,
+        unchecked - uncheckedByStreams,
         triggers == 0 ? 0 : (double) unchecked / triggers,
         delayMillis(0.99),
         delayMillis(1),

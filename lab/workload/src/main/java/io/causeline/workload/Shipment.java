@@ -2,6 +2,7 @@ package io.causeline.workload;
 
 import io.causeline.workload.Message.Arrive;
 import io.causeline.workload.Message.Arrived;
+import io.causeline.workload.Message.AskReady;
 import io.causeline.workload.Message.Book;
 import io.causeline.workload.Message.Cancel;
 import io.causeline.workload.Message.Cancelled;
@@ -10,6 +11,7 @@ import io.causeline.workload.Message.CaptureAck;
 import io.causeline.workload.Message.ClaimClosed;
 import io.causeline.workload.Message.Confirm;
 import io.causeline.workload.Message.Delivered;
+import io.causeline.workload.Message.Detour;
 import io.causeline.workload.Message.FileClaim;
 import io.causeline.workload.Message.FindSlot;
 import io.causeline.workload.Message.GetQuote;
@@ -17,10 +19,12 @@ import io.causeline.workload.Message.Grant;
 import io.causeline.workload.Message.Inspect;
 import io.causeline.workload.Message.Invoice;
 import io.causeline.workload.Message.LabelCopy;
+import io.causeline.workload.Message.Nudge;
 import io.causeline.workload.Message.Permit;
 import io.causeline.workload.Message.Price;
 import io.causeline.workload.Message.PrintLabel;
 import io.causeline.workload.Message.Quote;
+import io.causeline.workload.Message.Ready;
 import io.causeline.workload.Message.Rebook;
 import io.causeline.workload.Message.Recheck;
 import io.causeline.workload.Message.Reconfirm;
@@ -56,7 +60,9 @@ final class Shipment extends Actor {
 
   @Override
   public boolean defers(Message message) {
-    return message instanceof Arrive && has(BOOKED) && !has(PAID) && !Script.of(id).skipsAck();
+    return message instanceof AskReady
+        ? !has(BOOKED)
+        : message instanceof Arrive && has(BOOKED) && !has(PAID) && !Script.of(id).skipsAck();
   }
 
   @Override
@@ -69,7 +75,9 @@ final class Shipment extends Actor {
     } else if (message instanceof Quote quote) {
       context.send(
           Kind.PAYMENT, id, new Capture(id, new Price(quote.amount(), quote.amount() / 50)));
-    } else if (message instanceof CaptureAck || message instanceof StillPaid) {
+    } else if (message instanceof CaptureAck
+        || message instanceof StillPaid
+        || message instanceof Nudge) {
       boolean first = !has(PAID);
       mark(PAID);
       if (first && (has(RECOVERING) || !world.waitsForTruck(id))) {
@@ -82,6 +90,10 @@ final class Shipment extends Actor {
         mark(RECOVERING);
         context.send(Kind.PAYMENT, id, new Recheck(id));
       }
+    } else if (message instanceof Detour) {
+      clearHere(script, context);
+    } else if (message instanceof AskReady) {
+      context.reply(Kind.GATEWAY, 0, new Ready(id));
     } else if (message instanceof Cancelled) {
       switch (script) {
         case REBOOKED_AFTER_CANCEL -> tell(context, Kind.PLANNER, id, new Rebook(id));
@@ -114,6 +126,15 @@ final class Shipment extends Actor {
   }
 
   private void clear(Script script, Context context) {
+    int hops = world.detourHops(id);
+    if (hops == 0) {
+      clearHere(script, context);
+    } else {
+      tell(context, Kind.PLANNER, id, new Detour(id, hops));
+    }
+  }
+
+  private void clearHere(Script script, Context context) {
     meter(context);
     if (script == Script.LABEL_COPIED_FIRST) {
       context.send(Kind.ARCHIVE, id, new LabelCopy(id));
