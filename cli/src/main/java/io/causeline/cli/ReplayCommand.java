@@ -1,6 +1,6 @@
 package io.causeline.cli;
 
-import io.causeline.engine.EngineConfig;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.replay.Outcome;
 import io.causeline.replay.Replay;
 import io.causeline.report.Report;

@@ -1,3 +1,37 @@
+package io.causeline.engine;
+
+import io.causeline.engine.host.Checkpoint;
+import io.causeline.engine.host.EndedRule;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.Owners;
+import io.causeline.engine.host.Post;
+import io.causeline.engine.host.RuleEdition;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.owner.KeyOwner;
+import io.causeline.engine.pieces.Piece;
+import io.causeline.engine.pieces.PieceIndex;
+import io.causeline.engine.pieces.PieceSource;
+import io.causeline.engine.slice.SliceOwner;
+import io.causeline.report.Findings;
+import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
+import io.causeline.report.OpenSince;
+import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Slices;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
 /**
  * A whole cluster's checking in one process, on one thread, with no clock: time is what the roster
  * says. Rule tests, replays and benchmarks use it. Its monitors are the real ones, and talk through
@@ -7,7 +41,8 @@ public final class Engine {
   private final EngineConfig config;
   private final List<Monitor> monitors = new ArrayList<>();
   private final PieceIndex pieces = new PieceIndex();
-  private final List<Long> checkedThrough = new ArrayList<>(Collections.nCopies(Keys.PARTITIONS, 0L));
+  private final List<Long> checkedThrough =
+      new ArrayList<>(Collections.nCopies(Keys.PARTITIONS, 0L));
   private RuleEdition rules = RuleEdition.NONE;
   private List<NodeState> roster = List.of();
   private OpenSince openSince = OpenSince.UNKNOWN;
@@ -108,7 +143,9 @@ public final class Engine {
   /** Sets the rules that are on. Call it before the roster's time passes their installation. */
   public void install(List<InstalledRule> installed, List<EndedRule> ended) {
     int newest = installed.stream().mapToInt(InstalledRule::since).max().orElse(0);
-    rules = new RuleEdition(Math.max(rules.version() + 1, newest), List.copyOf(installed), List.copyOf(ended));
+    rules =
+        new RuleEdition(
+            Math.max(rules.version() + 1, newest), List.copyOf(installed), List.copyOf(ended));
   }
 
   /** Sets the nodes, and the time. No node that is missing here has a record up to that time. */
@@ -138,7 +175,9 @@ public final class Engine {
       for (Monitor monitor : monitors) {
         monitor.sent = false;
         Situation situation = situation();
-        for (int partition = monitor.number; partition < Keys.PARTITIONS; partition += monitors.size()) {
+        for (int partition = monitor.number;
+            partition < Keys.PARTITIONS;
+            partition += monitors.size()) {
           if (!monitor.keys.holds(partition)) {
             monitor.keys.adopt(partition, List.of(), situation);
           }
@@ -174,7 +213,9 @@ public final class Engine {
     return ownerOf(partition).keys.adopt(partition, checkpoints, situation());
   }
 
-  /** Makes a monitor put aside what it has not yet taken, up to a time, as if it were overloaded. */
+  /**
+   * Makes a monitor put aside what it has not yet taken, up to a time, as if it were overloaded.
+   */
   public void skip(int monitor, long to) {
     monitors.get(monitor).keys.skipTo(Slices.of(to));
   }
@@ -194,7 +235,8 @@ public final class Engine {
   }
 
   private Situation situation() {
-    return new Situation(time, time, roster, rules, checkedThrough, openSince, counts, openLosses, owners);
+    return new Situation(
+        time, time, roster, rules, checkedThrough, openSince, counts, openLosses, owners);
   }
 
   /** The findings of several turns. */
@@ -219,7 +261,16 @@ public final class Engine {
       if (!hasLedger) {
         openSince = openSince.mergedWith(since);
         Set<String> open = new HashSet<>(openLosses);
-        gaps.values().stream().filter(Gap::isOfDeclaredLoss).forEach(gap -> { if (gap.to() == null) { open.add(gap.id()); } else { open.remove(gap.id()); } });
+        gaps.values().stream()
+            .filter(Gap::isOfDeclaredLoss)
+            .forEach(
+                gap -> {
+                  if (gap.to() == null) {
+                    open.add(gap.id());
+                  } else {
+                    open.remove(gap.id());
+                  }
+                });
         openLosses = open;
       }
       return new Findings(reports, List.copyOf(gaps.values()), cleared, through, added, since);

@@ -162,7 +162,7 @@ final class Catalog {
     return new Shape(nameOf(type), List.of(), List.of(), plan.version());
   }
 
-  /** Roles share a class's shape, so that each epoch spells it out once. */
+  /** Roles share a class's shape, so that each batch spells it out once. */
   Reading reading(RoleReader role, Class<?> type, boolean isWatched) {
     ClassTable<Reading> table = isWatched ? watched : plain;
     Reading known = table.get(type);

@@ -1,6 +1,5 @@
 package io.causeline.recorder;
 
-import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Notice;
@@ -22,7 +21,6 @@ final class Encoder {
   private final Assignment.Node node;
   private final Assignment.Follower application;
   private final ClusterClock clock;
-  private final int spoolBytes;
   private final int batchBytesMax;
   private final Consumer<byte[]> sink;
   private final RingReader ring;
@@ -32,7 +30,6 @@ final class Encoder {
   private final long wantedSince;
   private long watermark;
   private long declaredThrough;
-  private int epochBytes;
 
   /** Every record with this clock or an earlier one is published. */
   private long completeThrough;
@@ -80,7 +77,6 @@ final class Encoder {
     this.application = application;
     this.clock = clock;
     this.wantedSince = wantedSince;
-    this.spoolBytes = spoolBytes;
     batchBytesMax = Math.min(BATCH_BYTES_MAX, spoolBytes / 8);
     this.sink = sink;
     ring = new RingReader(segment);
@@ -235,11 +231,6 @@ final class Encoder {
     offInBatch = assignedOff || (offInBatch && awaitsApplication);
     if (watermark >= planSince - 1) {
       oldestPlanInBatch = planVersion;
-    }
-    // A spool drops whole epochs, so an epoch must be well under its size.
-    epochBytes = BatchHeader.read(batch).startsEpoch() ? batch.length : epochBytes + batch.length;
-    if (epochBytes > spoolBytes / 4) {
-      writer.startEpoch();
     }
     sink.accept(batch);
   }

@@ -8,7 +8,7 @@ import java.util.Deque;
 
 /**
  * A node's latest batches, kept off the heap to be sent again. When it is full it drops its oldest
- * epoch. A monitor that then finds batches missing knows from the next header what time they held.
+ * ones. A monitor that then finds batches missing knows from the next header what time they held.
  */
 final class Spool {
   /** Idle nodes make tiny batches, so their number needs a limit too: about 27 minutes of them. */
@@ -25,7 +25,6 @@ final class Spool {
   /** Where each batch begins, counted from the first byte ever added. */
   private final long[] starts = new long[BATCHES_MAX];
 
-  private final Deque<Long> epochs = new ArrayDeque<>();
   private final Deque<Jump> jumps = new ArrayDeque<>();
   private long oldest;
   private long next;
@@ -51,27 +50,23 @@ final class Spool {
   }
 
   void clear() {
-    epochs.clear();
     jumps.clear();
     oldest = 0;
     next = 0;
   }
 
-  /** Takes batches in order. One that follows a hole is kept only if it starts an epoch. */
+  /** Takes batches in order. A hole empties it. */
   void add(byte[] batch) {
     BatchHeader header = BatchHeader.read(batch);
     if (header.number() != next) {
-      epochs.clear();
+      next = header.number();
+      oldest = next;
     }
-    while (!epochs.isEmpty() && !fits(batch.length)) {
-      epochs.removeFirst();
-      oldest = epochs.isEmpty() ? next : epochs.getFirst();
+    while (oldest < next && !fits(batch.length)) {
+      oldest++;
     }
-    next = header.number() + 1;
-    if (header.startsEpoch() && batch.length <= capacity()) {
-      epochs.addLast(header.number());
-    }
-    oldest = epochs.isEmpty() ? next : epochs.getFirst();
+    next++;
+    oldest = batch.length <= capacity() ? oldest : next;
     if (oldest < next) {
       starts[index(header.number())] = end;
       int at = (int) (end % capacity());
@@ -99,11 +94,6 @@ final class Spool {
   void widenClockError(long from, int micros) {
     jumps.removeIf(jump -> jump.until() <= oldest);
     jumps.addLast(new Jump(from, next, micros));
-  }
-
-  /** The first batch of the epoch that this batch is in, or the oldest if it has been dropped. */
-  long epochOf(long number) {
-    return epochs.stream().filter(first -> first <= number).max(Long::compare).orElse(oldest);
   }
 
   private boolean fits(int length) {

@@ -126,11 +126,11 @@ final class SpoolFile {
     }
   }
 
-  /** Brings the file up to date with every batch from this one on, and its epoch's earlier ones. */
+  /** Brings the file up to date with every batch from this one on. */
   void keep(Spool spool, long firstUnacked) throws IOException {
     if (next < spool.oldest() || channel.position() > 2L * spool.capacity()) {
       empty();
-      next = spool.epochOf(firstUnacked);
+      next = Math.max(spool.oldest(), firstUnacked);
     }
     while (next < spool.next()) {
       append(new Frame.Batch(spool.get(next++)));

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes one node's batches, given in order from the start of an epoch, for tests to look at. */
+/** Decodes one node's batches for tests to look at. */
 public final class Transcript {
   private final BatchReader reader = new BatchReader();
   private final Map<Long, Entry> entries = new LinkedHashMap<>();

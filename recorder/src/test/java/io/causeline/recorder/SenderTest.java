@@ -100,7 +100,7 @@ class SenderTest {
   }
 
   @Test
-  void aFullSpoolDropsWholeEpochsAndSaysHowFarTheyWent() throws IOException {
+  void aFullSpoolDropsItsOldestBatchesAndSaysHowFarTheyWent() throws IOException {
     Recorder recorder = started(config().withSizes(1 << 18, 1 << 18));
     Await.until("the first batch", () -> !cluster.batchesOf(1).isEmpty());
     monitors.forEach(monitor -> monitor.fault = Fault.ISOLATED);
@@ -118,7 +118,6 @@ class SenderTest {
     List<BatchHeader> headers = cluster.transcriptOf(1).headers();
     BatchHeader resumed =
         headers.stream().filter(it -> it.number() != headers.indexOf(it)).findFirst().orElseThrow();
-    assertThat(resumed.startsEpoch()).isTrue();
     assertThat(resumed.firstSeq()).isPositive();
     assertThat(resumed.latestEarlier()).isGreaterThanOrEqualTo(before);
     Await.until(

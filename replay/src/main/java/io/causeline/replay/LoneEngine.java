@@ -1,8 +1,8 @@
 package io.causeline.replay;
 
 import io.causeline.engine.Engine;
-import io.causeline.engine.EngineConfig;
-import io.causeline.engine.InstalledRule;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.InstalledRule;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -62,7 +62,6 @@ final class LoneEngine implements BatchSink {
       live.add(new NodeState(live.size() + 1, name, startMicros, NodeState.Status.LIVE, 0));
     }
     engine = new Engine(config);
-    engine.actForAll();
     engine.install(installed);
   }
 

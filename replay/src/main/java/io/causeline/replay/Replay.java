@@ -1,6 +1,6 @@
 package io.causeline.replay;
 
-import io.causeline.engine.EngineConfig;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleSet;
 import io.causeline.truth.NodeLog;

@@ -1,6 +1,6 @@
 package io.causeline.replay;
 
-import io.causeline.engine.EngineConfig;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.replay.Expectation.Verdict;
 import io.causeline.replay.syntax.TestsParser.ExpectationContext;
 import io.causeline.replay.syntax.TestsParser.TestContext;
@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 public final class RuleTests {
   private static final long START_MICROS =
       ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse("2000-01-01T00:00:00Z"));
-  private static final long STEP_LOG_BYTES = 64 << 20;
+  private static final long SLICE_BYTES = 64 << 20;
 
   /**
    * How one test went.
@@ -62,7 +62,7 @@ public final class RuleTests {
             rules,
             List.of(TracePlayer.NODE_NAME),
             START_MICROS,
-            new EngineConfig(STEP_LOG_BYTES),
+            new EngineConfig(SLICE_BYTES),
             reports::add);
     ScriptedRun run =
         new ScriptedRun(rules.capturePlan(LoneEngine.PLAN_VERSION), 1, START_MICROS, engine);

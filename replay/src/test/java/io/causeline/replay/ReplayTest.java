@@ -2,7 +2,7 @@ package io.causeline.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.engine.EngineConfig;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleCompiler;

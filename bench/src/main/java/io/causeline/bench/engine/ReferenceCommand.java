@@ -1,7 +1,7 @@
 package io.causeline.bench.engine;
 
 import io.causeline.engine.Engine;
-import io.causeline.engine.EngineConfig;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
 import io.causeline.report.Report;

@@ -2,8 +2,8 @@ package io.causeline.bench.engine;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.causeline.engine.Engine;
-import io.causeline.engine.EngineConfig;
-import io.causeline.engine.InstalledRule;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.InstalledRule;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
 import io.causeline.report.Report;

@@ -1,9 +1,9 @@
 package io.causeline.engine.chain;
 
-import io.causeline.engine.log.Fact;
-import io.causeline.engine.log.Graph;
-import io.causeline.engine.log.NodeLog;
-import io.causeline.engine.log.Vertex;
+import io.causeline.engine.order.Causes;
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.NotYet;
+import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.Times;
@@ -198,8 +198,7 @@ public final class Chain {
     long record = within;
     while (record != Stamp.NONE) {
       Vertex at = find(record);
-      if (at == null
-          || at.type.hidesCauses()) {
+      if (at == null || at.type.hidesCauses()) {
         complete = false;
         return;
       }
@@ -286,9 +285,7 @@ public final class Chain {
     String name =
         shape != null
             ? shape.name()
-            : kind == Event.Kind.SEND && message.kind() == RecordKind.START
-                ? "(spawn)"
-                : null;
+            : kind == Event.Kind.SEND && message.kind() == RecordKind.START ? "(spawn)" : null;
     return new Event(
         id,
         kind,
@@ -299,7 +296,9 @@ public final class Chain {
         thread ? null : role.className(),
         thread ? String.valueOf(record.actorId()) : null,
         thread ? null : record.step,
-        record.onStrand && record.kind() != RecordKind.ROOT && record.kind() != RecordKind.DEAD_LETTER,
+        record.onStrand
+            && record.kind() != RecordKind.ROOT
+            && record.kind() != RecordKind.DEAD_LETTER,
         name,
         fields,
         Times.instant(record.clock));

@@ -1,4 +1,4 @@
-package io.causeline.engine.match;
+package io.causeline.engine.gap;
 
 /**
  * An allowance for each second of the run, of which a few seconds' worth may be spent at once.

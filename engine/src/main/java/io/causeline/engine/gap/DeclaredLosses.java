@@ -1,4 +1,4 @@
-package io.causeline.engine.loss;
+package io.causeline.engine.gap;
 
 import io.causeline.report.Gap;
 import java.util.ArrayList;
@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,3 +1,25 @@
+package io.causeline.engine.gap;
+
+import io.causeline.engine.host.EndedRule;
+import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.order.Roster;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.report.Gap;
+import io.causeline.report.OpenSince;
+import io.causeline.wire.Slices;
+import io.causeline.wire.Values;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
 /** Takes everything that a monitor's partitions leave unchecked, and gives the gaps for it. */
 public final class GapBook {
   private static final long SECOND = 1_000_000;
@@ -48,15 +70,25 @@ public final class GapBook {
         key.put(check.rule.variables().get(check.trigger.key.get(place)), value);
       }
     }
-    String id = Ids.of(remark.reason(), check.rule.name(), key.isEmpty(), remark.to() / (2 * SECOND));
+    String id =
+        Ids.of(remark.reason(), check.rule.name(), key.isEmpty(), remark.to() / (2 * SECOND));
     var extent = new Gaps.Extent(null, key.isEmpty() ? null : List.of(key), null);
-    gaps.state(id, List.of(check.rule.name()), remark.from(), remark.to(), remark.reason(), extent, List.of());
+    gaps.state(
+        id,
+        List.of(check.rule.name()),
+        remark.from(),
+        remark.to(),
+        remark.reason(),
+        extent,
+        List.of());
   }
 
   public void add(Unchecked trigger) {
     Doubt doubt = trigger.doubt();
     triggers
-        .computeIfAbsent(new Subject(trigger.rule(), doubt), subject -> new TriggerGaps(subject.rule(), doubt, progress, gaps, () -> reason(doubt)))
+        .computeIfAbsent(
+            new Subject(trigger.rule(), doubt),
+            subject -> new TriggerGaps(subject.rule(), doubt, progress, gaps, () -> reason(doubt)))
         .add(trigger);
   }
 
@@ -86,7 +118,14 @@ public final class GapBook {
         (from, rules) -> {
           if (roster.anyRanBetween(from, stretch.to())) {
             String id = Ids.of(stretch.reason(), rules, stretch.to() / (2 * SECOND));
-            gaps.state(id, rules, from, stretch.to(), stretch.reason(), Gaps.Extent.ofPartition(partition), List.of());
+            gaps.state(
+                id,
+                rules,
+                from,
+                stretch.to(),
+                stretch.reason(),
+                Gaps.Extent.ofPartition(partition),
+                List.of());
           }
         });
   }
@@ -94,14 +133,29 @@ public final class GapBook {
   /** Flags what a partition had not yet judged when a rule ended, since checking trails the run. */
   public void addEnded(EndedRule rule, long from, int partition, boolean reachesBack) {
     if (from <= rule.endedAt() && roster.anyRanBetween(from, rule.endedAt())) {
-      String reason = "the rule was changed, removed or switched off before these triggers were checked";
-      gaps.state(Ids.of("ended", rule.serial(), reachesBack), List.of(rule.name()), from, rule.endedAt(), reason, Gaps.Extent.ofPartition(partition), List.of());
+      String reason =
+          "the rule was changed, removed or switched off before these triggers were checked";
+      gaps.state(
+          Ids.of("ended", rule.serial(), reachesBack),
+          List.of(rule.name()),
+          from,
+          rule.endedAt(),
+          reason,
+          Gaps.Extent.ofPartition(partition),
+          List.of());
     }
   }
 
   /** Flags triggers of a rule that has gone, which a checkpoint still had open. */
   public void addRemoved(String rule, long from, long to, int partition) {
-    gaps.state(Ids.of("removed", rule, to / SECOND), List.of(rule), from, to, Doubt.REMOVED.text, Gaps.Extent.ofPartition(partition), List.of());
+    gaps.state(
+        Ids.of("removed", rule, to / SECOND),
+        List.of(rule),
+        from,
+        to,
+        Doubt.REMOVED.text,
+        Gaps.Extent.ofPartition(partition),
+        List.of());
   }
 
   /** The gaps that are new or have grown. */

@@ -1,10 +1,24 @@
+package io.causeline.engine.gap;
+
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** The gaps that one monitor has yet to say. Every gap that the engine states is made here. */
 final class Gaps {
   private final Progress progress;
   private final Map<String, Gap> unsaid = new LinkedHashMap<>();
 
   /** Which triggers of its time a gap is for. Null stands for all. */
-  record Extent(@Nullable List<String> nodes, @Nullable List<Map<String, Object>> keys, @Nullable List<Integer> keyRanges) {
+  record Extent(
+      @Nullable List<String> nodes,
+      @Nullable List<Map<String, Object>> keys,
+      @Nullable List<Integer> keyRanges) {
     static final Extent ALL = new Extent(null, null, null);
 
     static Extent ofNodes(@Nullable List<String> nodes) {
@@ -25,17 +39,44 @@ final class Gaps {
    *
    * @param to {@code Long.MAX_VALUE} for a gap that is open
    */
-  Gap state(String id, List<String> rules, long from, long to, String reason, Extent extent, List<Report> suspects) {
+  Gap state(
+      String id,
+      List<String> rules,
+      long from,
+      long to,
+      String reason,
+      Extent extent,
+      List<Report> suspects) {
     long skew = progress.skewSince(from);
     Instant end = to == Long.MAX_VALUE ? null : Times.instant(to + skew);
-    var gap = new Gap(id, rules, Times.instant(from - skew), end, reason, extent.nodes, extent.keys, extent.keyRanges, suspects);
+    var gap =
+        new Gap(
+            id,
+            rules,
+            Times.instant(from - skew),
+            end,
+            reason,
+            extent.nodes,
+            extent.keys,
+            extent.keyRanges,
+            suspects);
     unsaid.merge(id, gap, Gap::mergedWith);
     return gap;
   }
 
   /** States an open gap again, for other rules. */
   Gap restate(Gap open, List<String> rules) {
-    var gap = new Gap(open.id(), rules, open.from(), null, open.reason(), open.nodes(), null, null, List.of());
+    var gap =
+        new Gap(
+            open.id(),
+            rules,
+            open.from(),
+            null,
+            open.reason(),
+            open.nodes(),
+            null,
+            null,
+            List.of());
     unsaid.merge(gap.id(), gap, Gap::mergedWith);
     return gap;
   }

@@ -1,4 +1,4 @@
-package io.causeline.engine.loss;
+package io.causeline.engine.gap;
 
 import io.causeline.wire.ByteWriter;
 import java.security.MessageDigest;

@@ -1,3 +1,20 @@
+package io.causeline.engine.gap;
+
+import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.order.Roster;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
+import io.causeline.report.Times;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The gaps for triggers that no monitor could have seen. Every monitor works out the same ones from
  * the slices' outlines and the roster, with the same ids.
@@ -41,7 +58,8 @@ final class NodeGaps {
     installed = on;
     rules = on.stream().map(rule -> rule.rule().name()).toList();
     // A gap that is still open concerns the new rules too.
-    latest.replaceAll((id, gap) -> gap.to() == null && !rules.isEmpty() ? gaps.restate(gap, rules) : gap);
+    latest.replaceAll(
+        (id, gap) -> gap.to() == null && !rules.isEmpty() ? gaps.restate(gap, rules) : gap);
     followed = List.of();
   }
 
@@ -58,7 +76,10 @@ final class NodeGaps {
       if (known != null && known.to == Long.MAX_VALUE && !(silent && known.since == node.since())) {
         // This monitor has vouched up to where it is on the strength of the open gap.
         boolean gone = node.status() == NodeState.Status.GONE;
-        stateSilence(node, new Silence(known.since, gone ? node.since() : Math.max(node.since(), progress.reached())));
+        stateSilence(
+            node,
+            new Silence(
+                known.since, gone ? node.since() : Math.max(node.since(), progress.reached())));
       }
       if (silent) {
         stateSilence(node, new Silence(node.since(), Long.MAX_VALUE));
@@ -70,7 +91,13 @@ final class NodeGaps {
     silences.put(node.id(), silence);
     String reason = node.name() + " fell silent";
     noteReason(silence.since + 1, reason);
-    state(Ids.of("silence", node.id(), silence.since), rules, silence.since + 1, Math.max(silence.since + 1, silence.to), reason, List.of(node.name()));
+    state(
+        Ids.of("silence", node.id(), silence.since),
+        rules,
+        silence.since + 1,
+        Math.max(silence.since + 1, silence.to),
+        reason,
+        List.of(node.name()));
   }
 
   void add(Remark remark) {
@@ -79,7 +106,14 @@ final class NodeGaps {
       case MISSING_PIECES -> addHole(remark, node);
       case LOST_EVENTS -> addDeclared(node + ": " + remark.reason(), List.of(node), remark);
       case UNMONITORED_PEER -> addDeclared(remark.reason(), null, remark);
-      case PLAN_USED -> installed.stream().filter(rule -> remark.node() != 0 && rule.since() > remark.number() && remark.to() >= rule.installedAt()).forEach(rule -> addOldPlan(rule, node, remark));
+      case PLAN_USED ->
+          installed.stream()
+              .filter(
+                  rule ->
+                      remark.node() != 0
+                          && rule.since() > remark.number()
+                          && remark.to() >= rule.installedAt())
+              .forEach(rule -> addOldPlan(rule, node, remark));
       default -> {}
     }
   }
@@ -101,10 +135,15 @@ final class NodeGaps {
     }
     run[1] = Math.max(run[1], hole.to());
     boolean ended = roster.endedAt(hole.node()) != Long.MAX_VALUE;
-    String reason = ended ? node + " fell silent" : "records of " + node + " are missing: " + hole.reason();
+    String reason =
+        ended ? node + " fell silent" : "records of " + node + " are missing: " + hole.reason();
     noteReason(run[0], reason);
-    long to = ended ? Math.max(run[1], Math.min(roundUp(run[1]), roster.endedAt(hole.node()))) : run[1] - run[0] > SECOND ? roundUp(run[1]) : run[1];
-    state(Ids.of("missing", hole.node(), run[0] / SECOND), rules, run[0], to, reason, List.of(node));
+    long to =
+        ended
+            ? Math.max(run[1], Math.min(roundUp(run[1]), roster.endedAt(hole.node())))
+            : run[1] - run[0] > SECOND ? roundUp(run[1]) : run[1];
+    state(
+        Ids.of("missing", hole.node(), run[0] / SECOND), rules, run[0], to, reason, List.of(node));
   }
 
   /** Flags the time that a node took to start capturing for a new rule. */
@@ -112,24 +151,51 @@ final class NodeGaps {
     List<String> name = List.of(rule.rule().name());
     if (used.to() > rule.installedAt() + SECOND) {
       String reason = node + " did not yet run this version of the rule";
-      state(Ids.of("blind", rule.since(), used.node()), name, rule.installedAt(), used.to(), reason, List.of(node));
+      state(
+          Ids.of("blind", rule.since(), used.node()),
+          name,
+          rule.installedAt(),
+          used.to(),
+          reason,
+          List.of(node));
     } else {
       String reason = "the rule was being installed or switched on";
-      state(Ids.of("blind", rule.since()), name, rule.installedAt(), used.to(), reason, List.of(node));
+      state(
+          Ids.of("blind", rule.since()),
+          name,
+          rule.installedAt(),
+          used.to(),
+          reason,
+          List.of(node));
     }
   }
 
   /** Opens and closes the gaps of the losses that nodes have declared. */
   void stateDeclared(Set<String> openInLedger) {
     declared.stored(openInLedger);
-    declared.state((id, from, to, reason, nodes) -> state(id, rules, from, to, reason, nodes), !rules.isEmpty());
+    declared.state(
+        (id, from, to, reason, nodes) -> state(id, rules, from, to, reason, nodes),
+        !rules.isEmpty());
     for (String id : declared.takeAbandoned()) {
       // The ledger keeps all else of a gap as it was.
-      gaps.state(id, List.of(), progress.reached(), progress.reached(), "", Gaps.Extent.ofNodes(List.of()), List.of());
+      gaps.state(
+          id,
+          List.of(),
+          progress.reached(),
+          progress.reached(),
+          "",
+          Gaps.Extent.ofNodes(List.of()),
+          List.of());
     }
   }
 
-  private void state(String id, List<String> names, long from, long to, String reason, @Nullable List<String> nodes) {
+  private void state(
+      String id,
+      List<String> names,
+      long from,
+      long to,
+      String reason,
+      @Nullable List<String> nodes) {
     Gap known = latest.get(id);
     // The skew changes from slice to slice, which alone is no reason to state the gap again.
     boolean covered =
@@ -137,9 +203,13 @@ final class NodeGaps {
             && known.rules().containsAll(names)
             && !known.from().isAfter(Times.instant(from))
             && (nodes == null || (known.nodes() != null && known.nodes().containsAll(nodes)))
-            && (to == Long.MAX_VALUE || (known.to() != null && !known.to().isBefore(Times.instant(to))));
+            && (to == Long.MAX_VALUE
+                || (known.to() != null && !known.to().isBefore(Times.instant(to))));
     if (!covered && !names.isEmpty()) {
-      latest.merge(id, gaps.state(id, names, from, to, reason, Gaps.Extent.ofNodes(nodes), List.of()), Gap::mergedWith);
+      latest.merge(
+          id,
+          gaps.state(id, names, from, to, reason, Gaps.Extent.ofNodes(nodes), List.of()),
+          Gap::mergedWith);
       if (latest.size() > REMEMBERED_MAX) {
         latest.remove(latest.keySet().iterator().next());
       }

@@ -1,3 +1,7 @@
+package io.causeline.engine.gap;
+
+import io.causeline.engine.loss.ClockErrors;
+
 /** How far the furthest of a monitor's partitions has come, and the clocks' error on the way. */
 final class Progress {
   final ClockErrors clocks = new ClockErrors();

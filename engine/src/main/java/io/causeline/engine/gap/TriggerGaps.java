@@ -1,10 +1,7 @@
-package io.causeline.engine.match;
+package io.causeline.engine.gap;
 
-import io.causeline.engine.loss.Coverage;
-import io.causeline.engine.loss.Ids;
-import io.causeline.report.Gap;
+import io.causeline.engine.loss.Doubt;
 import io.causeline.report.Report;
-import io.causeline.report.Times;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -86,7 +83,10 @@ final class TriggerGaps {
     }
 
     void state() {
-      var extent = keys == null ? new Gaps.Extent(null, null, ranges.stream().boxed().toList()) : new Gaps.Extent(null, List.copyOf(keys), null);
+      var extent =
+          keys == null
+              ? new Gaps.Extent(null, null, ranges.stream().boxed().toList())
+              : new Gaps.Extent(null, List.copyOf(keys), null);
       gaps.state(id, List.of(rule), from, to, text, extent, List.copyOf(suspects));
       suspects.clear();
       if (keys != null) {

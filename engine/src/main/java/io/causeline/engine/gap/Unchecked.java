@@ -1,7 +1,19 @@
+package io.causeline.engine.gap;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.report.Report;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One trigger that has no verdict.
  *
  * @param key null where the trigger's values are unknown or say nothing
  */
 public record Unchecked(
-    String rule, Doubt doubt, long clock, int partition, @Nullable Map<String, Object> key, @Nullable Report suspect) {}
+    String rule,
+    Doubt doubt,
+    long clock,
+    int partition,
+    @Nullable Map<String, Object> key,
+    @Nullable Report suspect) {}

@@ -1,3 +1,7 @@
+package io.causeline.engine.gap;
+
+import java.util.List;
+
 /**
  * The triggers of a stretch of time that one partition never saw, or has forgotten.
  *

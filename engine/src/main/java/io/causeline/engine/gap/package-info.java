@@ -1,2 +1,5 @@
-/** Turns what was left unchecked into few and narrow gaps. {@link io.causeline.engine.gap.Gaps} makes them all. */
+/**
+ * Turns what was left unchecked into few and narrow gaps. {@link io.causeline.engine.gap.Gaps}
+ * makes them all.
+ */
 package io.causeline.engine.gap;

@@ -1,4 +1,4 @@
-package io.causeline.engine;
+package io.causeline.engine.host;
 
 /**
  * A rule that was changed, removed or switched off. Times are microseconds of cluster time.

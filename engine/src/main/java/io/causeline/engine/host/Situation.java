@@ -5,6 +5,7 @@ import io.causeline.report.OpenSince;
 import io.causeline.report.RuleCounts;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What a monitor knows of the cluster at one moment. Times are microseconds of cluster time. A part

@@ -1,4 +1,4 @@
-package io.causeline.engine;
+package io.causeline.engine.host;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

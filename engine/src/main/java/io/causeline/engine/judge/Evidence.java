@@ -1,3 +1,34 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.chain.Chain;
+import io.causeline.engine.chain.Summary;
+import io.causeline.engine.gap.Ids;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.order.Causes;
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.Through;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Route;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.state.Row;
+import io.causeline.report.Event;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import io.causeline.rules.Clause;
+import io.causeline.rules.Relation;
+import io.causeline.wire.Keys;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Makes a violation's report from the records that show it. */
 final class Evidence {
   private static final int MATCHES_SHOWN = 3;
@@ -17,7 +48,8 @@ final class Evidence {
   /** {@code partner} is the other event of a concurrent pair, or {@link Row#NO_CELL}. */
   String reportId(Trial trial, int partner) {
     Check check = trial.check;
-    List<Object> parts = new ArrayList<>(List.of(check.rule.name(), check.rule.whenTokens(), check.clause.tokens()));
+    List<Object> parts =
+        new ArrayList<>(List.of(check.rule.name(), check.rule.whenTokens(), check.clause.tokens()));
     if (partner != Row.NO_CELL) {
       parts.add(Math.min(trial.record, row.id(partner)));
       parts.add(Math.max(trial.record, row.id(partner)));
@@ -51,25 +83,44 @@ final class Evidence {
     if (!trial.check.clause.negated()) {
       IntArrayList others = matching(trial, ruling.settledAt);
       others.removeAll(shown);
-      others.sort((int one, int other) -> Long.compare(Math.abs(row.clock(one) - trial.clock), Math.abs(row.clock(other) - trial.clock)));
+      others.sort(
+          (int one, int other) ->
+              Long.compare(
+                  Math.abs(row.clock(one) - trial.clock),
+                  Math.abs(row.clock(other) - trial.clock)));
       // Where there were too few to reach the clause's count, none was tried, and all may count.
       int earlier = MATCHES_SHOWN + (shown.isEmpty() ? trial.check.clause.count() - 1 : 0);
-      others.intStream().filter(cell -> row.clock(cell) <= ruling.settledAt).limit(earlier).forEach(shown::add);
-      others.intStream().filter(cell -> row.clock(cell) > ruling.settledAt).limit(MATCHES_SHOWN).forEach(shown::add);
+      others
+          .intStream()
+          .filter(cell -> row.clock(cell) <= ruling.settledAt)
+          .limit(earlier)
+          .forEach(shown::add);
+      others
+          .intStream()
+          .filter(cell -> row.clock(cell) > ruling.settledAt)
+          .limit(MATCHES_SHOWN)
+          .forEach(shown::add);
       shown.sort((int one, int other) -> Long.compare(row.clock(one), row.clock(other)));
     }
     return shown;
   }
 
   /** Null if the trigger is gone, or a forbidden event or the path to it. */
-  @Nullable Report report(String id, Trial trial, Ruling ruling, IntArrayList matches, long settledAt) {
+  @Nullable Report report(
+      String id, Trial trial, Ruling ruling, IntArrayList matches, long settledAt) {
     Check check = trial.check;
     Clause clause = check.clause;
     Graph graph = key.graph();
     List<LongArrayList> paths = forbiddenPaths(trial, ruling);
     List<LongArrayList> sequence = ways.ofSequence(trial);
-    Chain.fetch(graph, IntStream.concat(IntStream.of(trial.cell), matches.intStream()).mapToLong(key::record).toArray(), trial.clock);
-    Ways.Way way = check.relation.forward() && !clause.negated() ? ways.toActor(trial, ruling) : null;
+    Chain.fetch(
+        graph,
+        IntStream.concat(IntStream.of(trial.cell), matches.intStream())
+            .mapToLong(key::record)
+            .toArray(),
+        trial.clock);
+    Ways.Way way =
+        check.relation.forward() && !clause.negated() ? ways.toActor(trial, ruling) : null;
     List<String> assumptions = assumptions(trial, ruling, matches);
 
     Chain chain = new Chain(graph, trial.clock);
@@ -114,7 +165,8 @@ final class Evidence {
     List<Event> matched = new ArrayList<>();
     LongArrayList shown = new LongArrayList();
     for (int cell : matches) {
-      Event event = !trial.check.clause.negated() && chain.isFull() ? null : chain.event(row.id(cell));
+      Event event =
+          !trial.check.clause.negated() && chain.isFull() ? null : chain.event(row.id(cell));
       chain.require(event != null);
       if (event != null) {
         matched.add(event);
@@ -139,7 +191,11 @@ final class Evidence {
         int earlier = relation.backward() ? ruling.counted.getInt(at) : trial.cell;
         int later = relation.backward() ? trial.cell : ruling.counted.getInt(at);
         Through through = Through.of(trial.check.clause.through(), ruling.countedWith.get(at));
-        paths.add((relation.causal() ? orders.walkCauses(earlier, later, through) : orders.search(earlier, later, through)).path());
+        paths.add(
+            (relation.causal()
+                    ? orders.walkCauses(earlier, later, through)
+                    : orders.search(earlier, later, through))
+                .path());
       }
     }
     return paths;
@@ -149,29 +205,38 @@ final class Evidence {
     Chain proof = new Chain(key.graph(), trial.clock);
     forbidden.forEach((int cell) -> proof.event(row.id(cell)));
     paths.forEach(proof::addPath);
-    return !forbidden.isEmpty() && !proof.lacksEvents() && paths.stream().noneMatch(LongArrayList::isEmpty);
+    return !forbidden.isEmpty()
+        && !proof.lacksEvents()
+        && paths.stream().noneMatch(LongArrayList::isEmpty);
   }
 
   private List<String> assumptions(Trial trial, Ruling ruling, IntArrayList matches) {
     Check check = trial.check;
     boolean negated = check.clause.negated();
     List<String> assumptions = new ArrayList<>();
-    if (check.closesWithHistory || (!negated && check.historyFrom != null && check.relation.backward())) {
+    if (check.closesWithHistory
+        || (!negated && check.historyFrom != null && check.relation.backward())) {
       assumptions.add(Report.HISTORY);
     }
-    if ((!negated || check.relation == Relation.CONCURRENT_WITH) && mayBeOrderedOutside(trial, ruling, matches)) {
+    if ((!negated || check.relation == Relation.CONCURRENT_WITH)
+        && mayBeOrderedOutside(trial, ruling, matches)) {
       assumptions.add(Report.NO_OUTSIDE_ORDER);
     }
     return assumptions;
   }
 
-  /** Whether a match and the trigger are unordered, but one has a root that the other could prompt. */
+  /**
+   * Whether a match and the trigger are unordered, but one has a root that the other could prompt.
+   */
   private boolean mayBeOrderedOutside(Trial trial, Ruling ruling, IntArrayList shown) {
     Relation relation = trial.check.relation;
     long triggersRoot = relation.forward() || shown.isEmpty() ? 0 : latestRoot(trial.cell);
     for (int match : relation.backward() ? matching(trial, ruling.settledAt) : shown) {
-      if ((row.clock(match) < triggersRoot && orders.before(trial, match, trial.cell, null) != Answer.YES)
-          || (!relation.backward() && trial.clock < latestRoot(match) && orders.before(trial, trial.cell, match, null) != Answer.YES)) {
+      if ((row.clock(match) < triggersRoot
+              && orders.before(trial, match, trial.cell, null) != Answer.YES)
+          || (!relation.backward()
+              && trial.clock < latestRoot(match)
+              && orders.before(trial, trial.cell, match, null) != Answer.YES)) {
         return true;
       }
     }

@@ -1,3 +1,15 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.chain.Chain;
+import io.causeline.engine.order.Causes;
+import io.causeline.engine.order.Effects;
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.VertexWriter;
+import io.causeline.engine.state.Notes;
+import io.causeline.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+
 /** Keeps, with an old event, the records that it will need when its slices are gone. */
 final class Excerpts {
   /** Whatever later comes from the actor of one of these first effects is after the event. */
@@ -15,10 +27,13 @@ final class Excerpts {
   void addChainOf(Trial trial, Ruling ruling, LongLinkedOpenHashSet into) {
     Vertex trigger = key.graph().findForChain(trial.record, trial.clock);
     if (trigger != null) {
-      Causes.nearest(key.graph(), trigger, 2 * Chain.EVENTS_MAX).forEach(cause -> into.add(cause.id));
+      Causes.nearest(key.graph(), trigger, 2 * Chain.EVENTS_MAX)
+          .forEach(cause -> into.add(cause.id));
     }
     ways.ofSequence(trial).forEach(into::addAll);
-    if (trial.check.relation.forward() && !trial.check.clause.negated() && (ruling.steps == null || ruling.steps.doubt() == null)) {
+    if (trial.check.relation.forward()
+        && !trial.check.clause.negated()
+        && (ruling.steps == null || ruling.steps.doubt() == null)) {
       Ways.Way way = ways.toActor(trial, ruling);
       into.addAll(way.path());
       way.steps().forEach(step -> into.add(step.id));

@@ -1,3 +1,15 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.state.Row;
+import io.causeline.engine.state.Rows;
+import io.causeline.rules.Clause;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gives a trigger its verdict, afresh each time, from the events that its key holds. Events that
  * were seen can decide it whatever was lost. Their absence decides it only once the window has
@@ -49,7 +61,10 @@ final class Judge {
     Doubt closing = trial.closingDoubt;
     if (check.hasSteps) {
       closing = countSteps(trial, seenTo, ruling);
-      seenTo = ruling.steps != null && ruling.steps.closes(check) ? ruling.settledAt + trial.skew : seenTo;
+      seenTo =
+          ruling.steps != null && ruling.steps.closes(check)
+              ? ruling.settledAt + trial.skew
+              : seenTo;
     } else if (check.closesWithHistory && check.historyUntil != null && closing == null) {
       closing = key.unseen(check, trial.cell, check.historyUntil, trial.clock - trial.skew, seenTo);
     }
@@ -58,7 +73,10 @@ final class Judge {
     }
     if (ruling.closed) {
       ruling.doubt(trial.closingDoubt);
-      ruling.verdict = ruling.doubt != null ? Ruling.Verdict.IN_DOUBT : negated ? Ruling.Verdict.HELD : Ruling.Verdict.VIOLATED;
+      ruling.verdict =
+          ruling.doubt != null
+              ? Ruling.Verdict.IN_DOUBT
+              : negated ? Ruling.Verdict.HELD : Ruling.Verdict.VIOLATED;
       return;
     }
     if (!negated) {
@@ -76,12 +94,16 @@ final class Judge {
     long clock = row.clock(cell);
     long skew = skew(check, clock);
     long to = key.moment.frontier();
-    Doubt uncountable = check.hasSteps ? key.coverage.uncountable(check.steppedKind(), clock, to) : null;
+    Doubt uncountable =
+        check.hasSteps ? key.coverage.uncountable(check.steppedKind(), clock, to) : null;
     if (uncountable != null) {
       return uncountable;
     } else if (check.clause.negated()) {
       long lookBack = clock - Math.min(clock, check.target.lookBack) - skew;
-      long from = check.relation.forward() ? clock : Math.max(key.earliest(check, check.target, skew), lookBack);
+      long from =
+          check.relation.forward()
+              ? clock
+              : Math.max(key.earliest(check, check.target, skew), lookBack);
       return key.unseen(check, cell, check.target, from, to);
     }
     Slot until = check.closesWithHistory ? check.historyUntil : null;
@@ -95,11 +117,17 @@ final class Judge {
   private void frame(Trial trial) {
     Check check = trial.check;
     trial.skew = skew(check, trial.clock);
-    trial.from = check.relation.forward() ? trial.clock : check.hasTime ? trial.clock - check.clause.withinMicros() - trial.skew : 0;
+    trial.from =
+        check.relation.forward()
+            ? trial.clock
+            : check.hasTime ? trial.clock - check.clause.withinMicros() - trial.skew : 0;
     int end = key.closingCell(check, trial.clock - trial.skew);
     trial.closingCell = end;
     trial.to = closesAt(check, trial.clock, trial.skew, end);
-    if (end != Row.NO_CELL && end != trial.cell && row.clock(end) <= trial.clock + trial.skew && orders.before(trial, trial.cell, end, null) != Answer.YES) {
+    if (end != Row.NO_CELL
+        && end != trial.cell
+        && row.clock(end) <= trial.clock + trial.skew
+        && orders.before(trial, trial.cell, end, null) != Answer.YES) {
       trial.closingDoubt = Doubt.CLOCK;
     }
   }
@@ -111,7 +139,11 @@ final class Judge {
       return null;
     }
     StepWindow.Count known = stepWindow.noted(trial);
-    if (!ruling.closed && known.doubt() == null && !known.closes(trial.check) && known.through() < until && !trial.watched) {
+    if (!ruling.closed
+        && known.doubt() == null
+        && !known.closes(trial.check)
+        && known.through() < until
+        && !trial.watched) {
       stepWindow.watch(trial);
     }
     StepWindow.Count count = stepWindow.count(trial, until);
@@ -125,7 +157,10 @@ final class Judge {
 
   private void doubtUnseenEvents(Trial trial, long to, Ruling ruling) {
     Check check = trial.check;
-    long from = check.relation.forward() ? trial.from : Math.max(trial.from, key.earliest(check, check.target, trial.skew));
+    long from =
+        check.relation.forward()
+            ? trial.from
+            : Math.max(trial.from, key.earliest(check, check.target, trial.skew));
     // Losses are widened by the clocks' error already.
     long end = check.relation.backward() ? trial.clock : to;
     ruling.doubt(key.unseen(check, trial.cell, check.target, from, end));

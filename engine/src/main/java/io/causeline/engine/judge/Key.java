@@ -1,3 +1,30 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.Moment;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.plan.Route;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Use;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.VertexReader;
+import io.causeline.engine.state.Row;
+import io.causeline.engine.state.Rows;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.Definitions;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
 /** The key that a thread is judging: its events, its history, and what may be missing from it. */
 final class Key {
   final Row row = new Row();
@@ -98,7 +125,8 @@ final class Key {
 
   /** A cell as the first event of a search, which needs nothing that led to it. */
   Vertex vertex(int cell) {
-    return new Vertex(record(cell), row.clock(cell), type(cell), row.is(cell, Cell.ON_STRAND), row.actor(cell));
+    return new Vertex(
+        record(cell), row.clock(cell), type(cell), row.is(cell, Cell.ON_STRAND), row.actor(cell));
   }
 
   long skewSince(long clock) {
@@ -134,10 +162,15 @@ final class Key {
   int closingCell(Check check, long from) {
     int first = Row.NO_CELL;
     Slot until = check.historyUntil;
-    if (until != null && check.closesWithHistory && check.historyFrom != null && lifetime(check.historyFrom).endedAt != Long.MAX_VALUE) {
+    if (until != null
+        && check.closesWithHistory
+        && check.historyFrom != null
+        && lifetime(check.historyFrom).endedAt != Long.MAX_VALUE) {
       for (int use = 0; use < row.useCount; use++) {
         int cell = row.cellOf(use);
-        if (isOf(use, until) && row.clock(cell) >= from && (first == Row.NO_CELL || row.clock(cell) < row.clock(first))) {
+        if (isOf(use, until)
+            && row.clock(cell) >= from
+            && (first == Row.NO_CELL || row.clock(cell) < row.clock(first))) {
           first = cell;
         }
       }
@@ -172,7 +205,11 @@ final class Key {
   }
 
   /** Gives each way in which an event may match a slot, as bindings that extend the given ones. */
-  void forEachMatch(int cell, Slot slot, @Nullable Object[] bindings, BiConsumer<Answer, @Nullable Object[]> action) {
+  void forEachMatch(
+      int cell,
+      Slot slot,
+      @Nullable Object[] bindings,
+      BiConsumer<Answer, @Nullable Object[]> action) {
     @Nullable Object[] values = values(cell);
     for (Route route : plan.routes(type(cell))) {
       if (route.slot == slot) {
@@ -191,7 +228,8 @@ final class Key {
       return Answer.YES;
     }
     Answer[] any = {Answer.NO};
-    @Nullable Object[] known = bindings == Trial.NO_VALUES ? Route.unbound(slot(use).variables) : bindings;
+    @Nullable Object[] known =
+        bindings == Trial.NO_VALUES ? Route.unbound(slot(use).variables) : bindings;
     forEachMatch(row.cellOf(use), slot(use), known, (answer, unused) -> any[0] = any[0].or(answer));
     return any[0];
   }
@@ -199,13 +237,17 @@ final class Key {
   /** Whether history leaves it in doubt that a trigger can see all of its key's earlier events. */
   @Nullable Doubt pastInDoubt(Check check, long clock) {
     Lifetime history = check.historyFrom == null ? null : lifetime(check.historyFrom);
-    boolean within = history == null || (history.startedAt <= clock && (history.starts > 1 || history.endedAt >= clock));
+    boolean within =
+        history == null
+            || (history.startedAt <= clock && (history.starts > 1 || history.endedAt >= clock));
     return within ? null : Doubt.HISTORY;
   }
 
   /** No event of the key in this slot is earlier than this, by the author's word. */
   long earliest(Check check, Slot slot, long skew) {
     Lifetime history = check.historyFrom == null ? null : lifetime(check.historyFrom);
-    return history != null && history.starts == 1 && !slot.mayPrecedeHistory ? history.startedAt - skew : 0;
+    return history != null && history.starts == 1 && !slot.mayPrecedeHistory
+        ? history.startedAt - skew
+        : 0;
   }
 }

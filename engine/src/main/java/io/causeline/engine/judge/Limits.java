@@ -1,4 +1,13 @@
-/** What each clause may say on one monitor. Threads share these, and may overspend them a little. */
+package io.causeline.engine.judge;
+
+import io.causeline.engine.gap.Budget;
+import io.causeline.engine.plan.Check;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * What each clause may say on one monitor. Threads share these, and may overspend them a little.
+ */
 public final class Limits {
   private final int chainEventsPerSecond;
   private final Map<Check, OfClause> byCheck = new ConcurrentHashMap<>();
@@ -22,6 +31,8 @@ public final class Limits {
   OfClause of(Check check) {
     return byCheck.computeIfAbsent(
         check,
-        unused -> new OfClause(new Budget(chainEventsPerSecond, 3), new Budget(2, 10), new Budget(25, 4)));
+        unused ->
+            new OfClause(
+                new Budget(chainEventsPerSecond, 3), new Budget(2, 10), new Budget(25, 4)));
   }
 }

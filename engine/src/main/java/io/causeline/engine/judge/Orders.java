@@ -1,3 +1,23 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.order.Causes;
+import io.causeline.engine.order.Order;
+import io.causeline.engine.order.Search;
+import io.causeline.engine.order.Through;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.engine.state.Notes;
+import io.causeline.engine.state.Row;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Stamp;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Says how two of a key's events are ordered: from their clocks and witnesses if those tell, and
  * otherwise by asking. A trigger notes each answer, so none is asked twice, and it stays known when
@@ -34,7 +54,10 @@ final class Orders {
       return Answer.YES;
     }
     long code = asker.code(Trial.NoteKind.BEFORE, subject(a, b, through));
-    return noted(asker, code, () -> shown || (through == null && causesReach(a, b)) ? Order.YES : search(a, b, through));
+    return noted(
+        asker,
+        code,
+        () -> shown || (through == null && causesReach(a, b)) ? Order.YES : search(a, b, through));
   }
 
   Answer causes(Trial asker, int a, int b, @Nullable Through through) {
@@ -83,7 +106,8 @@ final class Orders {
       Vertex record = key.graph().find(id, Walk.CAUSES, row.clock(a));
       if (record == null || record.clock < row.clock(a)) {
         return false;
-      } else if (record.cause == row.id(a) || witnesses.follows(a, record.onStrand ? 0 : id, record.actor)) {
+      } else if (record.cause == row.id(a)
+          || witnesses.follows(a, record.onStrand ? 0 : id, record.actor)) {
         return true;
       }
       id = record.cause;

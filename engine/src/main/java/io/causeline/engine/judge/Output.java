@@ -1,3 +1,15 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.gap.Unchecked;
+import io.causeline.engine.gap.Unjudged;
+import io.causeline.engine.plan.Check;
+import io.causeline.report.Report;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
 /** What one partition has found since its findings were last collected. */
 public final class Output {
   /** What is counted for each clause. */
@@ -27,7 +39,8 @@ public final class Output {
     if (frontier != currentFrontier || at >= current.length) {
       currentFrontier = frontier;
       current = counts.getOrDefault(frontier, new long[0]);
-      current = at < current.length ? current : Arrays.copyOf(current, 2 * (check.index + 8) * COUNTS);
+      current =
+          at < current.length ? current : Arrays.copyOf(current, 2 * (check.index + 8) * COUNTS);
       counts.put(frontier, current);
     }
     current[at]++;

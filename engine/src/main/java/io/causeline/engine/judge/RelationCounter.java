@@ -1,3 +1,22 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.order.Through;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Route;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Use;
+import io.causeline.engine.state.Row;
+import io.causeline.rules.Clause;
+import io.causeline.rules.Relation;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Counts the events of a key that surely, and that possibly, make a clause's relation true. */
 final class RelationCounter {
   private final Key key;
@@ -23,8 +42,8 @@ final class RelationCounter {
   }
 
   /**
-   * Returns whether enough events surely count. If not, and enough possibly do, the ruling gets that
-   * doubt. For concurrency every event that counts is listed.
+   * Returns whether enough events surely count. If not, and enough possibly do, the ruling gets
+   * that doubt. For concurrency every event that counts is listed.
    */
   boolean count(Trial trial, Ruling ruling) {
     Clause clause = trial.check.clause;
@@ -77,24 +96,36 @@ final class RelationCounter {
       if (row.slot(use) == target) {
         int cell = row.cellOf(use);
         long clock = row.clock(cell);
-        if (clock >= from && clock <= to && cell != trial.cell && (!onlyNew || row.is(cell, Cell.NEW))) {
+        if (clock >= from
+            && clock <= to
+            && cell != trial.cell
+            && (!onlyNew || row.is(cell, Cell.NEW))) {
           candidates.add(use);
         }
       }
     }
   }
 
-  /** The nearest are tried first. Most clauses need only the first, so the rest are sorted later. */
+  /**
+   * The nearest are tried first. Most clauses need only the first, so the rest are sorted later.
+   */
   private int nearestFrom(int at, Trial trial) {
     if (at == 0 && candidates.size() > 1) {
       int nearest = 0;
       for (int other = 1; other < candidates.size(); other++) {
-        nearest = distance(candidates.getInt(other), trial) < distance(candidates.getInt(nearest), trial) ? other : nearest;
+        nearest =
+            distance(candidates.getInt(other), trial) < distance(candidates.getInt(nearest), trial)
+                ? other
+                : nearest;
       }
       candidates.set(0, candidates.set(nearest, candidates.getInt(0)));
     } else if (at == 1 && candidates.size() > 2) {
       work += candidates.size();
-      IntArrays.stableSort(candidates.elements(), 1, candidates.size(), (one, other) -> Long.compare(distance(one, trial), distance(other, trial)));
+      IntArrays.stableSort(
+          candidates.elements(),
+          1,
+          candidates.size(),
+          (one, other) -> Long.compare(distance(one, trial), distance(other, trial)));
     }
     return candidates.getInt(at);
   }
@@ -122,7 +153,11 @@ final class RelationCounter {
       @Nullable Object[] bindings = trial.bindings.clone();
       Answer matches = route.bind(values, bindings);
       Answer answer = matches == Answer.NO ? matches : relates(trial, use, bindings);
-      answer = answer == Answer.NO ? answer : answer.and(unsure(matches, row.useIs(use, Use.UNSURE) ? Doubt.UNREADABLE : Doubt.VALUE));
+      answer =
+          answer == Answer.NO
+              ? answer
+              : answer.and(
+                  unsure(matches, row.useIs(use, Use.UNSURE) ? Doubt.UNREADABLE : Doubt.VALUE));
       countedWith = answer == Answer.YES ? bindings : countedWith;
       best = best.or(answer);
       if (variable != Clause.NONE && answer != Answer.NO) {
@@ -159,12 +194,16 @@ final class RelationCounter {
       int first = row.clock(cell) < trial.clock ? cell : trial.cell;
       int second = first == cell ? trial.cell : cell;
       Answer unordered = orders.before(trial, first, second, null).not();
-      return unordered == Answer.NO ? unordered : unordered.and(orders.before(trial, second, first, null).not());
+      return unordered == Answer.NO
+          ? unordered
+          : unordered.and(orders.before(trial, second, first, null).not());
     }
     int earlier = relation.backward() ? cell : trial.cell;
     int later = relation.backward() ? trial.cell : cell;
     Through through = Through.of(trial.check.clause.through(), bindings);
-    return relation.causal() ? orders.causes(trial, earlier, later, through) : orders.before(trial, earlier, later, through);
+    return relation.causal()
+        ? orders.causes(trial, earlier, later, through)
+        : orders.before(trial, earlier, later, through);
   }
 
   private Answer inTime(Trial trial, int cell) {
@@ -178,13 +217,19 @@ final class RelationCounter {
       return Answer.YES;
     }
     // An end of history that was not seen would have closed the window before this event.
-    Doubt earlierEnd = key.unseen(check, trial.cell, check.historyUntil, trial.clock - trial.skew, clock);
+    Doubt earlierEnd =
+        key.unseen(check, trial.cell, check.historyUntil, trial.clock - trial.skew, clock);
     Answer open = unlessUnseen(earlierEnd != null ? earlierEnd : trial.closingDoubt);
     int end = trial.closingCell;
-    if (end == Row.NO_CELL || clock < row.clock(end) - trial.skew || cell == end || orders.before(trial, cell, end, null) == Answer.YES) {
+    if (end == Row.NO_CELL
+        || clock < row.clock(end) - trial.skew
+        || cell == end
+        || orders.before(trial, cell, end, null) == Answer.YES) {
       return open;
     }
-    return orders.before(trial, end, cell, null) == Answer.YES ? Answer.NO : unsure(Answer.UNKNOWN, Doubt.CLOCK);
+    return orders.before(trial, end, cell, null) == Answer.YES
+        ? Answer.NO
+        : unsure(Answer.UNKNOWN, Doubt.CLOCK);
   }
 
   /** Whether no event of the clause's {@code unless} lies between an event and the trigger. */
@@ -203,12 +248,19 @@ final class RelationCounter {
         work++;
         orders.doubt = Doubt.VALUE;
         Answer between = key.matches(trial.check, use, bindings);
-        between = between == Answer.NO ? between : between.and(orders.before(trial, earlier, other, null));
-        between = between == Answer.NO ? between : between.and(orders.before(trial, other, later, null));
+        between =
+            between == Answer.NO
+                ? between
+                : between.and(orders.before(trial, earlier, other, null));
+        between =
+            between == Answer.NO ? between : between.and(orders.before(trial, other, later, null));
         answer = answer.and(between.not());
       }
     }
-    return answer != Answer.YES ? inOrder(answer) : unlessUnseen(key.unseen(trial.check, trial.cell, unless, from + trial.skew, to - trial.skew));
+    return answer != Answer.YES
+        ? inOrder(answer)
+        : unlessUnseen(
+            key.unseen(trial.check, trial.cell, unless, from + trial.skew, to - trial.skew));
   }
 
   private Answer inOrder(Answer answer) {

@@ -1,3 +1,12 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.state.Rows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** What one trigger, with one set of values, amounts to for one clause so far. */
 final class Ruling {
   enum Verdict {

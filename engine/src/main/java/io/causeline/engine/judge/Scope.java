@@ -1,3 +1,12 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.gap.Budget;
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.state.Watches;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
+
 /** The partition whose keys are judged, and where what is found goes. */
 public final class Scope {
   /** Events that one clause may look at in a second, in one partition. */

@@ -1,6 +1,24 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.order.Order;
+import io.causeline.engine.order.Search;
+import io.causeline.engine.order.Steps;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Use;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.state.Notes;
+import io.causeline.engine.state.Row;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Stamp;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Counts an actor's steps that began after a trigger. The trigger notes its count, and the time that
- * it was counted to, so a window can outlive the slices that it began in.
+ * Counts an actor's steps that began after a trigger. The trigger notes its count, and the time
+ * that it was counted to, so a window can outlive the slices that it began in.
  */
 final class StepWindow {
   /** In a note, in place of a count. The rest of the note then says why there is none. */
@@ -33,7 +51,9 @@ final class StepWindow {
     row = key.row;
   }
 
-  /** Whether an event of the actor came before step N+1 began. {@link Orders#doubt} says why not. */
+  /**
+   * Whether an event of the actor came before step N+1 began. {@link Orders#doubt} says why not.
+   */
   Answer admits(Trial trial, int use) {
     int cell = row.cellOf(use);
     long clock = row.clock(cell);
@@ -43,10 +63,12 @@ final class StepWindow {
     }
     long lastOlderStep = row.id(cell) - Use.recordsBack(row.use(use));
     if (clock - Use.microsBack(row.use(use)) < trial.clock - trial.skew
-        || (lastOlderStep <= trial.record && Stamp.node(row.id(cell)) == Stamp.node(trial.record))) {
+        || (lastOlderStep <= trial.record
+            && Stamp.node(row.id(cell)) == Stamp.node(trial.record))) {
       return Answer.YES;
     }
-    long code = trial.code(Trial.NoteKind.IN_STEP_WINDOW, Keys.combine(trial.address(), row.id(cell)));
+    long code =
+        trial.code(Trial.NoteKind.IN_STEP_WINDOW, Keys.combine(trial.address(), row.id(cell)));
     return orders.noted(trial, code, () -> findWhetherInWindow(trial, cell));
   }
 
@@ -74,7 +96,9 @@ final class StepWindow {
       return Order.NO;
     }
     Order after = Search.before(key.graph(), key.vertex(trial.cell), found.steps().get(0).id, null);
-    return after.answer() == Answer.UNKNOWN ? after : after.answer() == Answer.YES ? Order.NO : Order.YES;
+    return after.answer() == Answer.UNKNOWN
+        ? after
+        : after.answer() == Answer.YES ? Order.NO : Order.YES;
   }
 
   /** Counts on to a time, unless the window has closed or cannot be counted. */
@@ -95,10 +119,14 @@ final class StepWindow {
       long through = last != null && steps.size() == wanted ? last.clock : until;
       doubt = found.doubt() != null ? found.doubt() : uncountable(trial, from, through);
       doubt = doubt != null || last == null ? doubt : namesake(trial, last);
-      count = new Count(count.steps + steps.size(), through, last == null ? count.last : last.id, null);
+      count =
+          new Count(count.steps + steps.size(), through, last == null ? count.last : last.id, null);
     }
     count = doubt == null ? count : new Count(0, 0, Stamp.NONE, doubt);
-    long note = doubt == null ? Stamp.tick(count.through, count.steps) : Stamp.tick(doubt.ordinal(), UNCOUNTABLE);
+    long note =
+        doubt == null
+            ? Stamp.tick(count.through, count.steps)
+            : Stamp.tick(doubt.ordinal(), UNCOUNTABLE);
     row.notes.put(trial.record, trial.code(Trial.NoteKind.STEPS_COUNTED, address), note);
     if (count.last != Stamp.NONE) {
       row.notes.put(trial.record, trial.code(Trial.NoteKind.LAST_STEP, address), count.last);
@@ -112,7 +140,8 @@ final class StepWindow {
   }
 
   private @Nullable Doubt uncountable(Trial trial, long from, long to) {
-    return key.coverage.uncountable(trial.check.steppedKind(), Math.max(from, trial.clock), Math.max(to, trial.clock));
+    return key.coverage.uncountable(
+        trial.check.steppedKind(), Math.max(from, trial.clock), Math.max(to, trial.clock));
   }
 
   /** Two actors that have one name have no one count. */
@@ -138,6 +167,7 @@ final class StepWindow {
       return new Count(0, 0, Stamp.NONE, DOUBTS[(int) Stamp.clock(note)]);
     }
     long last = row.notes.get(trial.code(Trial.NoteKind.LAST_STEP, address));
-    return new Count(Stamp.index(note), Stamp.clock(note), last == Notes.ABSENT ? Stamp.NONE : last, null);
+    return new Count(
+        Stamp.index(note), Stamp.clock(note), last == Notes.ABSENT ? Stamp.NONE : last, null);
   }
 }

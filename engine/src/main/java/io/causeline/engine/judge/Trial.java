@@ -1,3 +1,15 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.Route;
+import io.causeline.engine.state.Row;
+import io.causeline.wire.Keys;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** One trigger with one set of values, and the window in which one clause looks for events. */
 final class Trial {
   /** In place of bindings, for a clause that needs none. */

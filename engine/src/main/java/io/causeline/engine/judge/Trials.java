@@ -1,3 +1,19 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Route;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Use;
+import io.causeline.engine.state.Row;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Finds the values of the {@code when} variables with which an event is a trigger. */
 final class Trials {
   /** A sequence that takes more events than this leaves its trigger unchecked. */
@@ -47,7 +63,8 @@ final class Trials {
         found.add(bare);
       }
     }
-    if (!check.earlier.isEmpty() && (found.isEmpty() || check.hasEarlierVariables || hasUnfound(ways))) {
+    if (!check.earlier.isEmpty()
+        && (found.isEmpty() || check.hasEarlierVariables || hasUnfound(ways))) {
       doubtUnseenBeginnings(check, cell);
     }
     return found;
@@ -55,13 +72,17 @@ final class Trials {
 
   /** Whether the event fits two alternatives with different values, and not both were found. */
   private boolean hasUnfound(List<@Nullable Object[]> ways) {
-    return ways.size() > found.size() && ways.stream().map(Arrays::asList).distinct().count() > found.size();
+    return ways.size() > found.size()
+        && ways.stream().map(Arrays::asList).distinct().count() > found.size();
   }
 
   /** The trial with its values read, for a clause that could be judged without them. */
   Trial withValues(Trial trial) {
-    List<@Nullable Object[]> own = trial.bindings == Trial.NO_VALUES ? own(trial.check, trial.cell) : List.of();
-    return own.isEmpty() ? trial : new Trial(row, trial.check, trial.use, own.get(0), trial.earlier);
+    List<@Nullable Object[]> own =
+        trial.bindings == Trial.NO_VALUES ? own(trial.check, trial.cell) : List.of();
+    return own.isEmpty()
+        ? trial
+        : new Trial(row, trial.check, trial.use, own.get(0), trial.earlier);
   }
 
   /** The ways in which the event alone may match the trigger's selector under the key at hand. */
@@ -82,7 +103,11 @@ final class Trials {
     int last = earlier.isEmpty() ? Row.NO_CELL : earlier.get(earlier.size() - 1);
     if (earlier.size() == check.earlier.size()) {
       // The trigger's condition may read variables that only now have values.
-      key.forEachMatch(bare.cell, check.trigger, bindings, (matches, all) -> conclude(bare, all, earlier, sure.and(matches)));
+      key.forEachMatch(
+          bare.cell,
+          check.trigger,
+          bindings,
+          (matches, all) -> conclude(bare, all, earlier, sure.and(matches)));
       return;
     }
     Slot slot = check.earlier.get(earlier.size());
@@ -102,7 +127,9 @@ final class Trials {
           (matches, more) -> {
             Answer answer = sure.and(matches).and(follows(bare, last, cell));
             // What can follow depends only on this event and the values so far.
-            if (answer != Answer.NO && (check.earlier.size() == 1 || tried.add(List.of(slot.id, cell, answer, Arrays.asList(more))))) {
+            if (answer != Answer.NO
+                && (check.earlier.size() == 1
+                    || tried.add(List.of(slot.id, cell, answer, Arrays.asList(more))))) {
               earlier.add(cell);
               extend(bare, more, earlier, answer);
               earlier.remove(earlier.size() - 1);
@@ -111,12 +138,19 @@ final class Trials {
     }
   }
 
-  private void conclude(Trial bare, @Nullable Object[] bindings, List<Integer> earlier, Answer sure) {
-    List<@Nullable Object> values = Arrays.asList(bindings).subList(0, bare.check.rule.whenVariableCount());
+  private void conclude(
+      Trial bare, @Nullable Object[] bindings, List<Integer> earlier, Answer sure) {
+    List<@Nullable Object> values =
+        Arrays.asList(bindings).subList(0, bare.check.rule.whenVariableCount());
     work += seen.size() / 8;
     if (!seen.contains(values)) {
       orders.doubt = Doubt.UNREADABLE;
-      Answer answer = sure.and(follows(bare, earlier.isEmpty() ? Row.NO_CELL : earlier.get(earlier.size() - 1), bare.cell));
+      Answer answer =
+          sure.and(
+              follows(
+                  bare,
+                  earlier.isEmpty() ? Row.NO_CELL : earlier.get(earlier.size() - 1),
+                  bare.cell));
       if (answer == Answer.YES) {
         seen.add(values);
         found.add(new Trial(row, bare.check, bare.use, bindings, List.copyOf(earlier)));

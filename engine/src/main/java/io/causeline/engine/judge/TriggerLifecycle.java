@@ -1,3 +1,23 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.gap.Budget;
+import io.causeline.engine.gap.Unchecked;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.protocol.Use;
+import io.causeline.engine.state.Notes;
+import io.causeline.engine.state.Row;
+import io.causeline.engine.state.Rows;
+import io.causeline.report.Report;
+import io.causeline.rules.Relation;
+import io.causeline.wire.Keys;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Takes one trigger through its verdicts and says what they call for. A trigger leaves its key only
  * as held, as reported, or under a gap. A question may interrupt this at any point, and it is then
@@ -91,7 +111,8 @@ final class TriggerLifecycle {
 
   /** Flags an open match if a loss may have hidden what settles it. It reads no record. */
   void flagIfExposed(Check check, int use) {
-    Doubt doubt = TriggerState.of(row.use(use)).isUnderGap() ? null : judge.exposure(check, row.cellOf(use));
+    Doubt doubt =
+        TriggerState.of(row.use(use)).isUnderGap() ? null : judge.exposure(check, row.cellOf(use));
     if (doubt != null) {
       flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
     }
@@ -122,7 +143,9 @@ final class TriggerLifecycle {
     if (ruling.verdict == Ruling.Verdict.VIOLATED) {
       boolean reported = report(trial, Row.NO_CELL);
       long growsUntil = ruling.settledAt + Timing.REPORT_GROWS;
-      return reported && !check.clause.negated() && growsUntil > key.moment.frontier() ? growsUntil : DONE;
+      return reported && !check.clause.negated() && growsUntil > key.moment.frontier()
+          ? growsUntil
+          : DONE;
     } else if (ruling.verdict == Ruling.Verdict.IN_DOUBT && doubt != null) {
       boolean suspect = ruling.closed && !check.clause.negated() && !ruling.looksMatched;
       flag(trial, doubt, suspect ? suspect(trial) : null);
@@ -139,7 +162,8 @@ final class TriggerLifecycle {
   private void conclude(Check check, int use) {
     if (TriggerState.of(row.use(use)) == TriggerState.OPEN) {
       key.scope.output.count(key.moment.frontier(), check, Output.Count.HELD);
-      String suspect = key.scope.suspects.isEmpty() ? null : key.scope.suspects.remove(suspectCode(check, use));
+      String suspect =
+          key.scope.suspects.isEmpty() ? null : key.scope.suspects.remove(suspectCode(check, use));
       if (suspect != null) {
         key.scope.output.cleared.add(suspect);
       }
@@ -161,13 +185,17 @@ final class TriggerLifecycle {
     }
     boolean first = after.hasVerdict() && !before.hasVerdict();
     if (first) {
-      output.count(key.moment.frontier(), check, after == TriggerState.UNCHECKED ? Output.Count.UNCHECKED : Output.Count.VIOLATED);
+      output.count(
+          key.moment.frontier(),
+          check,
+          after == TriggerState.UNCHECKED ? Output.Count.UNCHECKED : Output.Count.VIOLATED);
     }
     return first;
   }
 
   /**
-   * Reports a violation if it is new or has grown, or else flags it. Returns whether it has a report.
+   * Reports a violation if it is new or has grown, or else flags it. Returns whether it has a
+   * report.
    *
    * @param partner the other event of a concurrent pair, or {@link Row#NO_CELL}
    */
@@ -194,7 +222,9 @@ final class TriggerLifecycle {
         budget.spend(Math.max(EVENTS_CHARGED_MIN, report.events().size()), key.moment.frontier());
         key.scope.output.reports.add(report);
       }
-      if (change(check, trial.use, TriggerState.Change.BROKEN) && report != null && !report.assumptions().isEmpty()) {
+      if (change(check, trial.use, TriggerState.Change.BROKEN)
+          && report != null
+          && !report.assumptions().isEmpty()) {
         key.scope.output.count(key.moment.frontier(), check, Output.Count.ASSUMED);
       }
     }
@@ -207,7 +237,8 @@ final class TriggerLifecycle {
     Trial trial = trials.withValues(bare);
     Budget budget = limits.of(trial.check).suspects();
     // Most triggers around a skip are unchecked, and fetching their chains would add to the load.
-    if (budget.isSpent(key.moment.frontier()) || key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())) {
+    if (budget.isSpent(key.moment.frontier())
+        || key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())) {
       return null;
     }
     String id = evidence.reportId(trial, Row.NO_CELL);
@@ -215,7 +246,8 @@ final class TriggerLifecycle {
     if (row.notes.get(code) != Notes.ABSENT || row.notes.get(Keys.code(id)) != Notes.ABSENT) {
       return null;
     }
-    Report suspect = evidence.report(id, trial, ruling, evidence.matches(trial, ruling), ruling.settledAt);
+    Report suspect =
+        evidence.report(id, trial, ruling, evidence.matches(trial, ruling), ruling.settledAt);
     row.notes.put(trial.record, code, 0);
     budget.spend(1, key.moment.frontier());
     key.scope.suspects.put(suspectCode(trial.check, trial.use), id);
@@ -228,7 +260,13 @@ final class TriggerLifecycle {
   private void flag(Trial trial, Doubt doubt, @Nullable Report suspect) {
     if (suspect != null || !TriggerState.of(row.use(trial.use)).isUnderGap()) {
       key.scope.output.unchecked.add(
-          new Unchecked(trial.check.rule.name(), doubt, trial.clock, key.scope.partition, keyOf(trial, doubt), suspect));
+          new Unchecked(
+              trial.check.rule.name(),
+              doubt,
+              trial.clock,
+              key.scope.partition,
+              keyOf(trial, doubt),
+              suspect));
       change(trial.check, trial.use, TriggerState.Change.DOUBTED);
     }
   }
@@ -238,11 +276,16 @@ final class TriggerLifecycle {
     Check check = trial.check;
     long now = key.moment.frontier();
     boolean alike = (doubt == Doubt.LOSS || doubt == Doubt.FORGOTTEN) && check.losesAllKeysAlike();
-    if (limits.keys.isSpent(now) || doubt == Doubt.BUDGET || (alike && !limits.of(check).alikeKeys().isRare(now))) {
+    if (limits.keys.isSpent(now)
+        || doubt == Doubt.BUDGET
+        || (alike && !limits.of(check).alikeKeys().isRare(now))) {
       return null;
     }
     Trial named = trials.withValues(trial);
-    Map<String, Object> values = named.bindings == Trial.NO_VALUES ? Map.of() : Evidence.named(named, check.clause.indexKey());
+    Map<String, Object> values =
+        named.bindings == Trial.NO_VALUES
+            ? Map.of()
+            : Evidence.named(named, check.clause.indexKey());
     limits.keys.spend(1, now);
     return values.isEmpty() ? null : values;
   }

@@ -1,3 +1,7 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.protocol.Use;
+
 /**
  * What has been said of a trigger that is still in its key's row. Each trigger is counted once when
  * it leaves {@link #NEW}, and once more at its first verdict.

@@ -1,3 +1,24 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.gap.Unjudged;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.Moment;
+import io.causeline.engine.order.NotYet;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Use;
+import io.causeline.engine.state.Row;
+import io.causeline.engine.state.Rows;
+import io.causeline.rules.Clause;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** One look at one key: judges its triggers, drops what none can need, and says when to return. */
 public final class Visit {
   /** A reason for a visit: an actor that a step window counts may have moved. */
@@ -82,7 +103,10 @@ public final class Visit {
     row.parse();
     for (int use = 0; use < row.useCount; use++) {
       Slot slot = row.slot(use) == 0 ? null : key.slot(use);
-      if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null && !TriggerState.of(row.use(use)).isUnderGap()) {
+      if (slot != null
+          && slot.part == Slot.Part.TRIGGER
+          && slot.check != null
+          && !TriggerState.of(row.use(use)).isUnderGap()) {
         oldest[slot.check.index] = Math.min(oldest[slot.check.index], row.clock(row.cellOf(use)));
       }
     }
@@ -147,7 +171,10 @@ public final class Visit {
     if (due <= frontier) {
       due = lifecycle.advance(check, use, woken);
     }
-    if (due != TriggerLifecycle.DONE && (reasons & LOSSES) != 0 && lifecycle.judge.closesAt(check, clock) > frontier && state != TriggerState.NEW) {
+    if (due != TriggerLifecycle.DONE
+        && (reasons & LOSSES) != 0
+        && lifecycle.judge.closesAt(check, clock) > frontier
+        && state != TriggerState.NEW) {
       lifecycle.flagIfExposed(check, use);
     }
     return due;
@@ -218,7 +245,11 @@ public final class Visit {
       unneededAt = expires < oldestTrigger[touch(slot.check)] ? expires : unneededAt;
     }
     Key.Lifetime history = slot.historyFrom == null ? null : key.lifetime(slot.historyFrom);
-    if (history != null && history.endedAt != Long.MAX_VALUE && history.starts <= 1 && clock <= history.endedAt && history.endedAt + skew < history.oldestTrigger) {
+    if (history != null
+        && history.endedAt != Long.MAX_VALUE
+        && history.starts <= 1
+        && clock <= history.endedAt
+        && history.endedAt + skew < history.oldestTrigger) {
       unneededAt = Math.min(unneededAt, history.endedAt + skew);
     }
     return unneededAt;
@@ -231,7 +262,10 @@ public final class Visit {
     NotYet asked = null;
     boolean sequenceAges = false;
     for (int use = 0; use < row.useCount; use++) {
-      sequenceAges |= row.slot(use) != 0 && key.slot(use).part == Slot.Part.EARLIER && isAgeing(row.cellOf(use));
+      sequenceAges |=
+          row.slot(use) != 0
+              && key.slot(use).part == Slot.Part.EARLIER
+              && isAgeing(row.cellOf(use));
     }
     for (int first = 0, end = 0; first < row.useCount; first = end) {
       int cell = row.cellOf(first);
@@ -242,7 +276,13 @@ public final class Visit {
         Slot slot = row.slot(end) == 0 ? null : key.slot(end);
         needed |= slot != null && slot.needsOrder();
         // An open trigger outlives the start of its sequence, so it keeps the paths from there now.
-        keeps |= sequenceAges && slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null && !slot.check.earlier.isEmpty() && row.clock(cell) <= key.moment.frontier();
+        keeps |=
+            sequenceAges
+                && slot != null
+                && slot.part == Slot.Part.TRIGGER
+                && slot.check != null
+                && !slot.check.earlier.isEmpty()
+                && row.clock(cell) <= key.moment.frontier();
       }
       try {
         if (needed && keeps) {
@@ -279,7 +319,8 @@ public final class Visit {
     int[] counts = new int[key.plan.slots().size() + 1];
     int busiest = 0;
     for (int use = 0; use < row.useCount; use++) {
-      busiest = ++counts[row.slot(use)] > counts[busiest] && row.slot(use) != 0 ? row.slot(use) : busiest;
+      busiest =
+          ++counts[row.slot(use)] > counts[busiest] && row.slot(use) != 0 ? row.slot(use) : busiest;
     }
     long from = Long.MAX_VALUE;
     long to = 0;
@@ -295,7 +336,8 @@ public final class Visit {
       Slot slot = key.plan.slot(busiest);
       key.coverage.forget(slot.name, from, to);
       if (slot.part == Slot.Part.TRIGGER) {
-        key.scope.output.unjudged.add(new Unjudged(from, to, List.copyOf(slot.rules), "one key has too many open matches"));
+        key.scope.output.unjudged.add(
+            new Unjudged(from, to, List.copyOf(slot.rules), "one key has too many open matches"));
       }
     }
   }

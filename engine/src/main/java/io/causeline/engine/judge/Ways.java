@@ -1,3 +1,21 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.chain.Chain;
+import io.causeline.engine.order.Effects;
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.Search;
+import io.causeline.engine.order.Steps;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.Route;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.rules.ActorPattern;
+import io.causeline.rules.Pattern;
+import io.causeline.wire.RecordKind;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
 /** Finds the way from a trigger to the actor that owes it an event. */
 final class Ways {
   private static final int STEPS_SHOWN_FOR_A_DEADLINE = 10;
@@ -35,10 +53,15 @@ final class Ways {
     if (count != null) {
       long from = trial.clock - key.skewSince(trial.clock);
       boolean known = count.doubt() == null;
-      steps = known ? Steps.upTo(key.graph(), count.last(), from, count.steps()).steps() : possibleSteps(trial, from, ruling.closesAt);
+      steps =
+          known
+              ? Steps.upTo(key.graph(), count.last(), from, count.steps()).steps()
+              : possibleSteps(trial, from, ruling.closesAt);
       // Where the count is in doubt, the first steps may not be after the trigger at all.
       LongArrayList path = new LongArrayList();
-      for (int at = 0; at < (known ? Math.min(1, steps.size()) : steps.size()) && path.isEmpty(); at++) {
+      for (int at = 0;
+          at < (known ? Math.min(1, steps.size()) : steps.size()) && path.isEmpty();
+          at++) {
         path = Search.before(key.graph(), key.vertex(trial.cell), steps.get(at).id, null).path();
       }
       if (known && steps.size() == count.steps()) {
@@ -47,12 +70,20 @@ final class Ways {
         return new Way(path, steps, known, false);
       }
     }
-    Way byEffects = byEffects(trial, ruling, count == null ? STEPS_SHOWN_FOR_A_DEADLINE : count.doubt() == null ? count.steps() : trial.check.clause.withinSteps());
+    Way byEffects =
+        byEffects(
+            trial,
+            ruling,
+            count == null
+                ? STEPS_SHOWN_FOR_A_DEADLINE
+                : count.doubt() == null ? count.steps() : trial.check.clause.withinSteps());
     if (count == null) {
       return byEffects;
     }
     List<Vertex> all = new ArrayList<>(byEffects.steps);
-    steps.stream().filter(step -> byEffects.steps.stream().noneMatch(shown -> shown.id == step.id)).forEach(all::add);
+    steps.stream()
+        .filter(step -> byEffects.steps.stream().noneMatch(shown -> shown.id == step.id))
+        .forEach(all::add);
     return new Way(byEffects.path, all, count.doubt() == null, false);
   }
 
@@ -60,8 +91,13 @@ final class Ways {
   private List<Vertex> possibleSteps(Trial trial, long from, long until) {
     List<Vertex> possible = new ArrayList<>();
     int sure = 0;
-    for (Vertex step : Steps.earliest(key.graph(), trial.address(), from, Math.min(until, key.moment.frontier()))) {
-      Answer after = sure > 0 ? Answer.YES : Search.before(key.graph(), key.vertex(trial.cell), step.id, null).answer();
+    for (Vertex step :
+        Steps.earliest(
+            key.graph(), trial.address(), from, Math.min(until, key.moment.frontier()))) {
+      Answer after =
+          sure > 0
+              ? Answer.YES
+              : Search.before(key.graph(), key.vertex(trial.cell), step.id, null).answer();
       sure += after == Answer.YES ? 1 : 0;
       if (after != Answer.NO) {
         possible.add(step);
@@ -79,7 +115,13 @@ final class Ways {
     boolean cutShort = trigger == null;
     for (ActorPattern actor : trigger == null ? List.<ActorPattern>of() : owing(trial)) {
       boolean[] metUnknownId = {false};
-      Effects.Way way = Effects.wayTo(graph, trigger, ruling.closesAt, EFFECTS_MAX, record -> isOf(record, actor, trial, metUnknownId));
+      Effects.Way way =
+          Effects.wayTo(
+              graph,
+              trigger,
+              ruling.closesAt,
+              EFFECTS_MAX,
+              record -> isOf(record, actor, trial, metUnknownId));
       cutShort |= way.cutShort() || metUnknownId[0];
       LongArrayList path = way.path();
       Vertex reached = path.isEmpty() ? null : graph.findForChain(path.topLong(), trial.clock);
@@ -112,11 +154,18 @@ final class Ways {
         .toList();
   }
 
-  /** Where any of many actors would do, the way goes on to the first step that the trigger caused. */
-  private static boolean isOf(Vertex record, ActorPattern actor, Trial trial, boolean[] metUnknownId) {
+  /**
+   * Where any of many actors would do, the way goes on to the first step that the trigger caused.
+   */
+  private static boolean isOf(
+      Vertex record, ActorPattern actor, Trial trial, boolean[] metUnknownId) {
     Object wanted = actor.id() == null ? null : Route.valueOf(actor.id(), trial.bindings);
-    Answer among = record.onStrand ? Answer.NO : Route.isActor(record.type.role, record.actorId(), actor, wanted);
+    Answer among =
+        record.onStrand
+            ? Answer.NO
+            : Route.isActor(record.type.role, record.actorId(), actor, wanted);
     metUnknownId[0] |= among == Answer.UNKNOWN;
-    return among == Answer.YES && (actor.id() != null || (record.kind() == RecordKind.STEP && record.id != trial.record));
+    return among == Answer.YES
+        && (actor.id() != null || (record.kind() == RecordKind.STEP && record.id != trial.record));
   }
 }

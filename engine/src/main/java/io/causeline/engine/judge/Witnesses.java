@@ -1,3 +1,13 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.order.Through;
+import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.state.Row;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Stamp;
+import org.jspecify.annotations.Nullable;
+
 /** Proves that one cell leads to another, from what the cells hold. It only ever says yes. */
 final class Witnesses {
   private final Key key;
@@ -16,7 +26,8 @@ final class Witnesses {
         return false;
       } else if (parent == a) {
         return row.is(cell, Cell.CAUSED_BY_PARENT) || key.type(a).causesWhatFollows();
-      } else if (key.type(parent).kind == RecordKind.WAIT || !admits(row.actor(parent), a, b, through)) {
+      } else if (key.type(parent).kind == RecordKind.WAIT
+          || !admits(row.actor(parent), a, b, through)) {
         return false;
       }
       cell = parent;
@@ -28,7 +39,8 @@ final class Witnesses {
   boolean showOrder(int a, int b, @Nullable Through through) {
     for (int cell = b; cell != Row.NO_CELL && admits(row.actor(cell), a, b, through); ) {
       long head = row.words[cell];
-      if (cell == a || follows(a, (head & Cell.ON_STRAND) == 0 ? row.id(cell) : 0, row.actor(cell))) {
+      if (cell == a
+          || follows(a, (head & Cell.ON_STRAND) == 0 ? row.id(cell) : 0, row.actor(cell))) {
         return true;
       }
       for (int at = cell + Cell.sendersAt(head); at < cell + Cell.valuesAt(head); at += 2) {
@@ -55,7 +67,9 @@ final class Witnesses {
     long head = row.words[a];
     int receive = a + Cell.firstReceiveAt(head);
     return (actor == row.actor(a) && (head & Cell.ON_STRAND) == 0 && isAtOrAfter(record, row.id(a)))
-        || ((head & Cell.HAS_FIRST_RECEIVE) != 0 && actor == row.words[receive + 1] && isAtOrAfter(record, row.words[receive]));
+        || ((head & Cell.HAS_FIRST_RECEIVE) != 0
+            && actor == row.words[receive + 1]
+            && isAtOrAfter(record, row.words[receive]));
   }
 
   private static boolean isAtOrAfter(long record, long other) {
@@ -66,7 +80,9 @@ final class Witnesses {
   private boolean passes(int cell, int a, int b, @Nullable Through through) {
     long head = row.words[cell];
     boolean passes = through == null || (head & Cell.LISTS_ALL_SENDERS) != 0;
-    for (int at = cell + Cell.sendersAt(head); passes && through != null && at < cell + Cell.valuesAt(head); at += 2) {
+    for (int at = cell + Cell.sendersAt(head);
+        passes && through != null && at < cell + Cell.valuesAt(head);
+        at += 2) {
       passes = admits(row.words[at + 1], a, b, through);
     }
     return passes;
@@ -77,7 +93,8 @@ final class Witnesses {
       return true;
     }
     // One thread's strands share an identity, and a path may not go from one to another.
-    boolean own = (actor == row.actor(a) && !isThreads(a)) || (actor == row.actor(b) && !isThreads(b));
+    boolean own =
+        (actor == row.actor(a) && !isThreads(a)) || (actor == row.actor(b) && !isThreads(b));
     return own || through.namesEntity(actor);
   }
 

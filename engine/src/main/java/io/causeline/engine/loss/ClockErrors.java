@@ -1,5 +1,7 @@
 package io.causeline.engine.loss;
 
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** The worst error of any node's clock since a given time. */

@@ -1,3 +1,18 @@
+package io.causeline.engine.loss;
+
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** The losses that one partition has met. Each is widened by the clocks' error. */
 public final class Coverage {
   public final ClockErrors clocks = new ClockErrors();
@@ -37,7 +52,8 @@ public final class Coverage {
       case MISSING_PIECES, LOST_EVENTS, UNMONITORED_PEER -> addLoss(lostEvents, from, to);
       case LOST_STEPS -> addLoss(lostSteps, from, to);
       case UNKNOWN_CAUSE -> widen(unknownCauses, from, to);
-      case HIDDEN_HAND_OFF -> widen(remark.node() == 0 ? entitiesWithoutId : abandonedEntities, from, to);
+      case HIDDEN_HAND_OFF ->
+          widen(remark.node() == 0 ? entitiesWithoutId : abandonedEntities, from, to);
       case STEPS_WITHOUT_ID -> addLoss(of(stepsWithoutIdByKind, remark.subject()), from, to);
       case ID_SCHEME -> {
         long[] span = idSchemes.computeIfAbsent(remark.number(), unused -> new long[] {from, to});
@@ -101,7 +117,9 @@ public final class Coverage {
 
   /** Whether a record of any kind may be missing. */
   public boolean lacksRecords(long from, long to) {
-    return lostEvents.overlaps(from, to) || lostSteps.overlaps(from, to) || skipped.overlaps(from, to);
+    return lostEvents.overlaps(from, to)
+        || lostSteps.overlaps(from, to)
+        || skipped.overlaps(from, to);
   }
 
   /** Whether a path in this time may have a link that was not seen. */
@@ -133,7 +151,9 @@ public final class Coverage {
     return overlaps(stepsWithoutIdByKind, kind, from, to);
   }
 
-  /** The start of the earliest loss since the last call, which open matches must be held against. */
+  /**
+   * The start of the earliest loss since the last call, which open matches must be held against.
+   */
   public long takeEarliestNewLoss() {
     long earliest = earliestNewLoss;
     earliestNewLoss = Long.MAX_VALUE;
@@ -172,7 +192,13 @@ public final class Coverage {
 
   private List<Intervals> fleetWide() {
     return List.of(
-        lostEvents, lostSteps, unknownCauses, abandonedEntities, entitiesWithoutId, skipped, forgotten);
+        lostEvents,
+        lostSteps,
+        unknownCauses,
+        abandonedEntities,
+        entitiesWithoutId,
+        skipped,
+        forgotten);
   }
 
   public void write(ByteWriter out) {

@@ -1,3 +1,5 @@
+package io.causeline.engine.loss;
+
 /** Why something is not known. A gap gives the text as its reason. */
 public enum Doubt {
   LOSS("records that could change the verdict are missing"),

@@ -1,4 +1,20 @@
-/** When events whose key could not be read in full may have matched one slot, and under which keys. */
+package io.causeline.engine.loss;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Values;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When events whose key could not be read in full may have matched one slot, and under which keys.
+ */
 final class UnreadableKeys {
   /** Past this, the oldest count for every key. */
   private static final int KEYS_MAX = 2_000;

@@ -1,3 +1,15 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Walks the causes relation backward. A record has one cause, or two where a result is read. */
 public final class Causes {
   private final Graph graph;
@@ -11,7 +23,8 @@ public final class Causes {
   private boolean whole = true;
   private Reached.@Nullable Visit found;
 
-  private Causes(Graph graph, @Nullable Vertex from, Vertex to, @Nullable Through through, int limit) {
+  private Causes(
+      Graph graph, @Nullable Vertex from, Vertex to, @Nullable Through through, int limit) {
     this.graph = graph;
     this.from = from;
     this.limit = limit;
@@ -20,7 +33,9 @@ public final class Causes {
     walk.add(to, null);
   }
 
-  /** Whether {@code a} causes the record {@code b}, by way of the named actors and their own two. */
+  /**
+   * Whether {@code a} causes the record {@code b}, by way of the named actors and their own two.
+   */
   public static Order causes(Graph graph, Vertex a, long b, @Nullable Through through) {
     Vertex to = graph.find(b, Walk.CAUSES, a.clock);
     if (to == null) {
@@ -50,7 +65,10 @@ public final class Causes {
       return Order.NO;
     }
     boolean expired = a.clock <= graph.moment.horizon();
-    return Order.unknown(walk.size() > limit ? Doubt.SEARCH : unknownId ? Doubt.ID : expired ? Doubt.EXPIRED : Doubt.ORDER);
+    return Order.unknown(
+        walk.size() > limit
+            ? Doubt.SEARCH
+            : unknownId ? Doubt.ID : expired ? Doubt.EXPIRED : Doubt.ORDER);
   }
 
   /** What set up a task that overran may or may not cause its later sends, so it is tried last. */
@@ -89,11 +107,17 @@ public final class Causes {
     if (from != null && cause == from.id) {
       // Nothing that lies before the first event can lead back to it.
       whole &= !from.type.hidesCauses();
-      found = !from.type.hidesCauses() && (asItsReceive || from.type.causesWhatFollows()) ? visit : null;
+      found =
+          !from.type.hidesCauses() && (asItsReceive || from.type.causesWhatFollows())
+              ? visit
+              : null;
       return;
     }
     long notBefore = from == null ? 0 : from.clock;
-    Vertex parent = from == null ? graph.findForChain(cause, lastClock) : graph.find(cause, Walk.CAUSES, notBefore);
+    Vertex parent =
+        from == null
+            ? graph.findForChain(cause, lastClock)
+            : graph.find(cause, Walk.CAUSES, notBefore);
     if (parent == null) {
       whole &= from != null && !graph.isLost(cause, notBefore);
     } else if (parent.clock >= notBefore) {

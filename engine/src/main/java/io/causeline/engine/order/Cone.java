@@ -1,7 +1,21 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What follows a record, as far as it has been asked. Records do not point forward, so each must be
- * put to every later slice. A slice follows the links inside itself, so a round is needed only where
- * a path leaves its slice.
+ * put to every later slice. A slice follows the links inside itself, so a round is needed only
+ * where a path leaves its slice.
  */
 final class Cone {
   private static final int FIRST_LIMIT = 24;
@@ -28,7 +42,9 @@ final class Cone {
   private int limit = FIRST_LIMIT;
   private int excerptsSeen;
 
-  /** {@code span} is how many slices the first round asks. Later ones ask more if they find little. */
+  /**
+   * {@code span} is how many slices the first round asks. Later ones ask more if they find little.
+   */
   Cone(Graph graph, Vertex first, Walk walk, long until, long span, Predicate<Vertex> admits) {
     this.graph = graph;
     this.walk = walk;
@@ -97,7 +113,8 @@ final class Cone {
     }
     long front = Long.MAX_VALUE;
     for (Reached.Visit visit : open) {
-      front = Math.min(front, Math.max(visit.record.clock, Slices.firstMicro(visit.askedThrough + 1)));
+      front =
+          Math.min(front, Math.max(visit.record.clock, Slices.firstMicro(visit.askedThrough + 1)));
     }
     return front;
   }
@@ -119,7 +136,9 @@ final class Cone {
         from = Math.min(from, visit.record.clock);
       }
     }
-    var question = new Question(Question.Kind.FUTURE, walk, new long[0], subjects.toLongArray(), from, until, limit);
+    var question =
+        new Question(
+            Question.Kind.FUTURE, walk, new long[0], subjects.toLongArray(), from, until, limit);
     lookup = graph.ask(question, first, last);
     askedCount = open.size();
     askedThrough = last;

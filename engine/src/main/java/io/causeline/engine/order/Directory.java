@@ -1,3 +1,16 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.protocol.Extent;
+import io.causeline.wire.Slices;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Which slice holds which records, and which monitor linked it. The key owner's thread changes it,
  * and between changes any thread may read it.
@@ -6,7 +19,8 @@ public final class Directory {
   /** Where a run of records lies: its first id, its length and its slice. */
   private static final int RUN_WORDS = 3;
 
-  private record Entry(long slice, long lastSlice, boolean whole, long latest, long latestEarlier, String monitor) {}
+  private record Entry(
+      long slice, long lastSlice, boolean whole, long latest, long latestEarlier, String monitor) {}
 
   /**
    * The slices that may hold records of some time.
@@ -26,17 +40,33 @@ public final class Directory {
       return;
     }
     Entry around = covering(extent.slice());
-    if (around != null && around.whole && around.slice != extent.slice() && around.lastSlice >= extent.lastSlice()) {
+    if (around != null
+        && around.whole
+        && around.slice != extent.slice()
+        && around.lastSlice >= extent.lastSlice()) {
       return;
     }
-    entries.subMap(extent.slice(), false, extent.lastSlice(), true).values().removeIf(entry -> entry.latest == 0 && entry.lastSlice <= extent.lastSlice());
+    entries
+        .subMap(extent.slice(), false, extent.lastSlice(), true)
+        .values()
+        .removeIf(entry -> entry.latest == 0 && entry.lastSlice <= extent.lastSlice());
     entries.put(
         extent.slice(),
-        new Entry(extent.slice(), extent.lastSlice(), extent.whole(), extent.latest(), extent.latestEarlier(), monitor));
+        new Entry(
+            extent.slice(),
+            extent.lastSlice(),
+            extent.whole(),
+            extent.latest(),
+            extent.latestEarlier(),
+            monitor));
     long[] runs = extent.runs();
     for (int at = 0; at < runs.length; at += 2) {
-      LongArrayList own = runsByNode.computeIfAbsent(Stamp.node(runs[at]), unused -> new LongArrayList());
-      int place = own.isEmpty() || own.getLong(own.size() - RUN_WORDS) < runs[at] ? own.size() : after(own, runs[at]);
+      LongArrayList own =
+          runsByNode.computeIfAbsent(Stamp.node(runs[at]), unused -> new LongArrayList());
+      int place =
+          own.isEmpty() || own.getLong(own.size() - RUN_WORDS) < runs[at]
+              ? own.size()
+              : after(own, runs[at]);
       if (place == 0 || own.getLong(place - RUN_WORDS) != runs[at]) {
         own.addElements(place, new long[] {runs[at], runs[at + 1], extent.slice()});
       }
@@ -60,7 +90,10 @@ public final class Directory {
     }
     droppedBefore = slice;
     // An old slice may hold records that are later than itself.
-    entries.headMap(slice).values().removeIf(entry -> entry.lastSlice < slice && Slices.of(entry.latest) < slice);
+    entries
+        .headMap(slice)
+        .values()
+        .removeIf(entry -> entry.lastSlice < slice && Slices.of(entry.latest) < slice);
     long firstKept = entries.isEmpty() ? slice : entries.firstKey();
     for (LongArrayList runs : runsByNode.values()) {
       int old = 0;
@@ -76,7 +109,9 @@ public final class Directory {
   long sliceOf(long record) {
     LongArrayList runs = runsByNode.get(Stamp.node(record));
     int at = runs == null ? -1 : after(runs, record) - RUN_WORDS;
-    return runs != null && at >= 0 && record < runs.getLong(at) + runs.getLong(at + 1) ? runs.getLong(at + 2) : 0;
+    return runs != null && at >= 0 && record < runs.getLong(at) + runs.getLong(at + 1)
+        ? runs.getLong(at + 2)
+        : 0;
   }
 
   /** No record of the slice has a later clock. */
@@ -98,7 +133,9 @@ public final class Directory {
   /** The first slice that may hold a record with this clock or a later one, as far as is known. */
   long firstReaching(long clock, long notBefore) {
     long slice = Slices.of(clock);
-    for (Entry entry = covering(slice); entry != null && entry.latestEarlier >= clock && slice > notBefore; entry = covering(slice)) {
+    for (Entry entry = covering(slice);
+        entry != null && entry.latestEarlier >= clock && slice > notBefore;
+        entry = covering(slice)) {
       slice = entry.slice - 1;
     }
     return Math.max(slice, notBefore);

@@ -1,3 +1,15 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.RecordKind;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
 /** Follows what a record set off: its receives, what their steps sent, and so on. */
 public final class Effects {
   /** A loop of timers goes through a slice a round, and need not end. */
@@ -26,15 +38,30 @@ public final class Effects {
 
   /** A record and its first effects. Whatever later comes from one of their actors is after it. */
   public static List<Vertex> first(Graph graph, Vertex record, int limit) {
-    Cone cone = grow(graph, record, Walk.CAUSES, graph.moment.frontier(), Integer.MAX_VALUE, grown -> grown.reached.size() >= limit);
+    Cone cone =
+        grow(
+            graph,
+            record,
+            Walk.CAUSES,
+            graph.moment.frontier(),
+            Integer.MAX_VALUE,
+            grown -> grown.reached.size() >= limit);
     return cone.reached.inOrder.stream().limit(limit).map(visit -> visit.record).toList();
   }
 
   /** The path to the nearest effect that is a goal, among the first few. */
-  public static Way wayTo(Graph graph, Vertex record, long until, int limit, Predicate<Vertex> goal) {
+  public static Way wayTo(
+      Graph graph, Vertex record, long until, int limit, Predicate<Vertex> goal) {
     Function<Cone, Optional<Reached.Visit>> found =
         cone -> cone.reached.inOrder.stream().filter(visit -> goal.test(visit.record)).findFirst();
-    Cone cone = grow(graph, record, Walk.CAUSES, until, 2, grown -> grown.reached.size() >= limit || found.apply(grown).isPresent());
+    Cone cone =
+        grow(
+            graph,
+            record,
+            Walk.CAUSES,
+            until,
+            2,
+            grown -> grown.reached.size() >= limit || found.apply(grown).isPresent());
     LongArrayList path = found.apply(cone).map(Reached.Visit::trace).orElseGet(LongArrayList::new);
     LongArrays.reverse(path.elements(), 0, path.size());
     return new Way(path, path.isEmpty() && (cone.partial || cone.front() != Long.MAX_VALUE));
@@ -43,13 +70,29 @@ public final class Effects {
   /** The steps that an actor took from one of its records on, in that incarnation. */
   public static List<Vertex> stepsFrom(Graph graph, Vertex first, long until, int limit) {
     Function<Cone, List<Vertex>> steps =
-        cone -> cone.reached.inOrder.stream().map(visit -> visit.record).filter(record -> record.kind() == RecordKind.STEP).limit(limit).toList();
-    return steps.apply(grow(graph, first, Walk.OWN, until, Integer.MAX_VALUE, grown -> steps.apply(grown).size() >= limit));
+        cone ->
+            cone.reached.inOrder.stream()
+                .map(visit -> visit.record)
+                .filter(record -> record.kind() == RecordKind.STEP)
+                .limit(limit)
+                .toList();
+    return steps.apply(
+        grow(
+            graph,
+            first,
+            Walk.OWN,
+            until,
+            Integer.MAX_VALUE,
+            grown -> steps.apply(grown).size() >= limit));
   }
 
-  private static Cone grow(Graph graph, Vertex first, Walk walk, long until, long span, Predicate<Cone> enough) {
+  private static Cone grow(
+      Graph graph, Vertex first, Walk walk, long until, long span, Predicate<Cone> enough) {
     long end = Math.min(until, graph.moment.frontier());
-    Growth growth = graph.resume(new Key(first.id, walk, end), () -> new Growth(new Cone(graph, first, walk, end, span, any -> true)));
+    Growth growth =
+        graph.resume(
+            new Key(first.id, walk, end),
+            () -> new Growth(new Cone(graph, first, walk, end, span, any -> true)));
     growth.cone.growUntil(() -> enough.test(growth.cone) || growth.checks++ > ROUNDS_MAX);
     return growth.cone;
   }

@@ -1,3 +1,26 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.Slices;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 /** The records that have been fetched for one key, and the questions that it waits for. */
 public final class Graph {
   /** A chain that has taken this many rounds goes on only through records that are recent. */
@@ -45,7 +68,9 @@ public final class Graph {
     return open;
   }
 
-  /** Takes in the replies. If some never came, nothing more is asked, and the rest counts as lost. */
+  /**
+   * Takes in the replies. If some never came, nothing more is asked, and the rest counts as lost.
+   */
   public void answered(boolean all) {
     unanswered |= !all;
     rounds++;
@@ -54,7 +79,9 @@ public final class Graph {
       lookup.reply.partial |= !all;
       lookup.reply.records.forEach(record -> known.putIfAbsent(record.id, record));
       if (lookup.question != null && lookup.question.kind() == Question.Kind.PAST) {
-        LongStream.of(lookup.question.subjects()).filter(id -> !known.containsKey(id)).forEach(lost::add);
+        LongStream.of(lookup.question.subjects())
+            .filter(id -> !known.containsKey(id))
+            .forEach(lost::add);
       }
     }
     open.clear();
@@ -118,7 +145,9 @@ public final class Graph {
     return placeOf(id, notBefore) == Place.LOST;
   }
 
-  /** Whether a record is lost only to this key: its slice could not be asked, or did not have it. */
+  /**
+   * Whether a record is lost only to this key: its slice could not be asked, or did not have it.
+   */
   boolean isAnswerMissing(long id) {
     return Stamp.isRecord(id) && (unanswered || lost.contains(id) || directoryLacksSlices);
   }
@@ -134,7 +163,9 @@ public final class Graph {
     if (Math.max(latest, slice != 0 && latest == 0 ? moment.horizon() : 0) < notBefore) {
       return Place.EARLIER;
     } else if (slice != 0) {
-      return latest <= moment.horizon() || unanswered || lost.contains(id) ? Place.LOST : Place.ELSEWHERE;
+      return latest <= moment.horizon() || unanswered || lost.contains(id)
+          ? Place.LOST
+          : Place.ELSEWHERE;
     } else if (latest <= moment.horizon()) {
       return Place.LOST;
     }
@@ -154,7 +185,15 @@ public final class Graph {
     }
     bySlice.forEach(
         (slice, own) ->
-            ask(new Question(Question.Kind.PAST, walk, new long[] {slice}, own.toLongArray(), notBefore, moment.frontier(), own.size() + limit)));
+            ask(
+                new Question(
+                    Question.Kind.PAST,
+                    walk,
+                    new long[] {slice},
+                    own.toLongArray(),
+                    notBefore,
+                    moment.frontier(),
+                    own.size() + limit)));
   }
 
   /** Asks the slices in {@code first..last} that hold records of the question's time. */
@@ -170,7 +209,8 @@ public final class Graph {
   Lookup ask(Question question) {
     Lookup lookup = new Lookup(question, new long[0]);
     lookup.reply.partial = unanswered;
-    lookup.done = unanswered || (question.slices().length == 0 && question.kind() != Question.Kind.OVERLAP);
+    lookup.done =
+        unanswered || (question.slices().length == 0 && question.kind() != Question.Kind.OVERLAP);
     if (!lookup.done) {
       open.add(lookup);
     }
@@ -202,6 +242,7 @@ public final class Graph {
       open.add(new Lookup(null, unknown.toLongArray()));
       throw NotYet.INSTANCE;
     }
-    return new Directory.Cover(cover.slices(), unknown, cover.whole() && !skipped && unknown.isEmpty());
+    return new Directory.Cover(
+        cover.slices(), unknown, cover.whole() && !skipped && unknown.isEmpty());
   }
 }

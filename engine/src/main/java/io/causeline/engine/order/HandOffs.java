@@ -1,3 +1,23 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Reply;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Slices;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Orders an entity's incarnations: one precedes another only if it surely ended first. */
 public final class HandOffs {
   /** The starts and stops of some entities in one stretch of time. */
@@ -15,11 +35,26 @@ public final class HandOffs {
   /** Asks at once about all these entities. Returns whether everything about them is here. */
   boolean want(LongArrayList actors, long from, long to) {
     LongSet unasked = new LongLinkedOpenHashSet();
-    actors.forEach((long actor) -> { if (asked(actor, from, to) == null) { unasked.add(actor); } });
+    actors.forEach(
+        (long actor) -> {
+          if (asked(actor, from, to) == null) {
+            unasked.add(actor);
+          }
+        });
     if (!unasked.isEmpty()) {
-      var question = new Question(Question.Kind.INCARNATIONS, Walk.OWN, new long[0], unasked.toLongArray(), from, to, 0);
-      Asked asked = new Asked(from, to, graph.ask(question, graph.firstReaching(from), Slices.of(to)));
-      unasked.forEach((long actor) -> byActor.computeIfAbsent(actor, unused -> new ArrayList<>()).add(asked));
+      var question =
+          new Question(
+              Question.Kind.INCARNATIONS,
+              Walk.OWN,
+              new long[0],
+              unasked.toLongArray(),
+              from,
+              to,
+              0);
+      Asked asked =
+          new Asked(from, to, graph.ask(question, graph.firstReaching(from), Slices.of(to)));
+      unasked.forEach(
+          (long actor) -> byActor.computeIfAbsent(actor, unused -> new ArrayList<>()).add(asked));
     }
     return actors.longStream().allMatch(actor -> isHere(actor, from, to));
   }
@@ -50,7 +85,10 @@ public final class HandOffs {
   }
 
   private static List<Vertex> of(long actor, Reply reply) {
-    return reply.records.stream().filter(edge -> edge.actor == actor).sorted(Vertex.BY_CLOCK).toList();
+    return reply.records.stream()
+        .filter(edge -> edge.actor == actor)
+        .sorted(Vertex.BY_CLOCK)
+        .toList();
   }
 
   /**
@@ -61,7 +99,8 @@ public final class HandOffs {
     Reply reply = reply(edge.actor, from, to);
     List<Vertex> known = of(edge.actor, reply);
     long skew = graph.skewSince(from);
-    known = known.stream().filter(other -> graph.roster.endedAt(other.node()) >= from - skew).toList();
+    known =
+        known.stream().filter(other -> graph.roster.endedAt(other.node()) >= from - skew).toList();
     boolean forward = edge.kind() == RecordKind.STOP;
     Vertex nearest = null;
     for (Vertex other : known) {
@@ -86,7 +125,9 @@ public final class HandOffs {
   boolean mayHaveMovedUnordered(long actor, long from, long to) {
     List<Vertex> known = edges(actor, from, to);
     return known == null
-        || known.stream().anyMatch(edge -> edge.kind() == RecordKind.STOP && across(edge, from, to) == Stamp.UNKNOWN);
+        || known.stream()
+            .anyMatch(
+                edge -> edge.kind() == RecordKind.STOP && across(edge, from, to) == Stamp.UNKNOWN);
   }
 
   /** Whether one record of an actor is, or comes before, another in the actor's own order. */
@@ -100,7 +141,8 @@ public final class HandOffs {
     }
     long ended = graph.roster.endedAt(earlier.node());
     long began = 0;
-    List<Vertex> known = of(earlier.actor, reply(earlier.actor, earlier.clock - skew, later.clock + skew));
+    List<Vertex> known =
+        of(earlier.actor, reply(earlier.actor, earlier.clock - skew, later.clock + skew));
     boolean endSeen = false;
     for (Vertex edge : known) {
       if (edge.kind() == RecordKind.STOP && isAtOrAfter(edge, earlier)) {
@@ -115,13 +157,23 @@ public final class HandOffs {
     }
     // The hand-off may have expired. Then it counts unless two incarnations ever overlapped.
     boolean expired = earlier.clock <= graph.moment.horizon() && !endSeen && !overlap(known);
-    return expired && earlier.clock < (began != 0 ? began : later.clock) - skew && !mayHaveOverlapped(earlier, later)
+    return expired
+            && earlier.clock < (began != 0 ? began : later.clock) - skew
+            && !mayHaveOverlapped(earlier, later)
         ? Answer.YES
         : Answer.UNKNOWN;
   }
 
   private boolean mayHaveOverlapped(Vertex earlier, Vertex later) {
-    var question = new Question(Question.Kind.OVERLAP, Walk.OWN, new long[0], new long[] {earlier.actor}, 0, graph.moment.frontier(), 0);
+    var question =
+        new Question(
+            Question.Kind.OVERLAP,
+            Walk.OWN,
+            new long[0],
+            new long[] {earlier.actor},
+            0,
+            graph.moment.frontier(),
+            0);
     return graph.resume(new Overlap(later.actor), () -> graph.ask(question)).await().partial;
   }
 
@@ -142,7 +194,8 @@ public final class HandOffs {
 
   private static boolean overlap(List<Vertex> known) {
     for (int at = 1; at < known.size(); at++) {
-      if (known.get(at).kind() == RecordKind.STOP && known.get(at).node() != known.get(at - 1).node()) {
+      if (known.get(at).kind() == RecordKind.STOP
+          && known.get(at).node() != known.get(at - 1).node()) {
         return true;
       }
     }

@@ -1,3 +1,9 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Reply;
+import org.jspecify.annotations.Nullable;
+
 /** One question, which may go to several monitors, and what they have answered. */
 public final class Lookup {
   /** Null if only the {@link #extents} are wanted. */

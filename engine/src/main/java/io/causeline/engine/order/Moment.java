@@ -1,3 +1,5 @@
+package io.causeline.engine.order;
+
 /**
  * How far a partition had come when a key's judging began. It stays so while the key waits.
  *

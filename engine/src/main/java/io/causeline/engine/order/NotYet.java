@@ -1,3 +1,5 @@
+package io.causeline.engine.order;
+
 /** Says that a key must wait for the answers to the questions that its {@link Graph} has noted. */
 public final class NotYet extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -1,3 +1,10 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.plan.Answer;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Whether one record leads to another.
  *

@@ -1,3 +1,13 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.Role;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.jspecify.annotations.Nullable;
+
 /** Says whether a path under a {@code through} may pass a record. */
 final class Passage {
   private static final int STRAND_RECORDS_MAX = 10_000;
@@ -45,7 +55,9 @@ final class Passage {
     }
     Answer own =
         isThreads(record)
-            ? ownStrands.contains(record.id) ? Answer.YES : ownStrandsAreWhole ? Answer.NO : Answer.UNKNOWN
+            ? ownStrands.contains(record.id)
+                ? Answer.YES
+                : ownStrandsAreWhole ? Answer.NO : Answer.UNKNOWN
             : sameActor(record, from).or(sameActor(record, to));
     Answer admitted = own == Answer.YES ? own : own.or(through.names(record));
     metUnknownId |= admitted == Answer.UNKNOWN;
@@ -59,7 +71,8 @@ final class Passage {
     }
     Role one = record.type.role;
     Role other = end.type.role;
-    boolean comparable = one.idComparable() && other.idComparable() && one.idScheme() == other.idScheme();
+    boolean comparable =
+        one.idComparable() && other.idComparable() && one.idScheme() == other.idScheme();
     boolean entities = one.nature() == Role.Nature.ENTITY && other.nature() == Role.Nature.ENTITY;
     return !comparable && entities && one.kind().equals(other.kind()) ? Answer.UNKNOWN : Answer.NO;
   }

@@ -1,3 +1,13 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.protocol.Vertex;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The records that one side of a search has reached, and how. */
 final class Reached {
   /** A record, and the one from which it was reached. */

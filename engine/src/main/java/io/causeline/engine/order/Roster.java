@@ -1,3 +1,11 @@
+package io.causeline.engine.order;
+
+import io.causeline.report.NodeState;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The nodes, by id. */
 public final class Roster {
   private final Int2ObjectMap<NodeState> byId = new Int2ObjectOpenHashMap<>();
@@ -10,7 +18,10 @@ public final class Roster {
       nodes = roster;
       byId.clear();
       roster.forEach(node -> byId.put(node.id(), node));
-      firstJoin = Math.min(firstJoin, roster.stream().mapToLong(NodeState::joinedAt).min().orElse(Long.MAX_VALUE));
+      firstJoin =
+          Math.min(
+              firstJoin,
+              roster.stream().mapToLong(NodeState::joinedAt).min().orElse(Long.MAX_VALUE));
     }
   }
 
@@ -35,7 +46,9 @@ public final class Roster {
   /** A time by which a node had stopped, or {@code Long.MAX_VALUE}. */
   public long endedAt(int id) {
     NodeState node = byId.get(id);
-    boolean ended = node != null && (node.status() == NodeState.Status.EXITED || node.status() == NodeState.Status.GONE);
+    boolean ended =
+        node != null
+            && (node.status() == NodeState.Status.EXITED || node.status() == NodeState.Status.GONE);
     return node != null && ended ? node.since() : Long.MAX_VALUE;
   }
 

@@ -1,11 +1,29 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides happened-before by searching from both ends, between the two clocks.
  *
  * <p>The sides meet on a record, or on an actor that the forward side reached no later than the
  * backward side left it. "No" needs one of two proofs: nothing was lost between the clocks and the
- * sides have passed each other, or the later event's whole past since then has been seen. No message
- * carries the clock across a hand-off, so along a path it can fall by the clocks' error, and every
- * bound here is wider by that much.
+ * sides have passed each other, or the later event's whole past since then has been seen. No
+ * message carries the clock across a hand-off, so along a path it can fall by the clocks' error,
+ * and every bound here is wider by that much.
  */
 public final class Search {
   /** A search that cannot end in "no" by crossing gets this share of the budget. */
@@ -60,8 +78,8 @@ public final class Search {
   }
 
   /**
-   * Whether {@code a} happened before the record {@code b}, by way of the named actors and their own
-   * two. Nothing that led to {@code a} is used, so it may be made from a cell.
+   * Whether {@code a} happened before the record {@code b}, by way of the named actors and their
+   * own two. Nothing that led to {@code a} is used, so it may be made from a cell.
    */
   public static Order before(Graph graph, Vertex a, long b, @Nullable Through through) {
     if (a.node() == Stamp.node(b) && a.id >= b) {
@@ -70,12 +88,16 @@ public final class Search {
     long notBefore = a.clock - graph.skewSince(a.clock);
     Vertex later = graph.find(b, Walk.ORDER, notBefore);
     if (later == null) {
-      return graph.isLost(b, notBefore) ? Order.unknown(a.clock <= graph.moment.horizon() ? Doubt.EXPIRED : Doubt.ORDER) : Order.NO;
+      return graph.isLost(b, notBefore)
+          ? Order.unknown(a.clock <= graph.moment.horizon() ? Doubt.EXPIRED : Doubt.ORDER)
+          : Order.NO;
     }
     if (a.clock > later.clock + graph.skewSince(later.clock)) {
       return Order.NO;
     }
-    return graph.resume(new Key(a.id, b, through), () -> new Search(graph, a, later, through)).run();
+    return graph
+        .resume(new Key(a.id, b, through), () -> new Search(graph, a, later, through))
+        .run();
   }
 
   private Order run() {
@@ -181,7 +203,9 @@ public final class Search {
         crossed |= record != null;
         if (record != null && edge.record.kind() == RecordKind.START) {
           links.add(new Link(other, edge));
-        } else if (record != null && record.clock <= to.clock + skew && forward.reached.of(other) == null) {
+        } else if (record != null
+            && record.clock <= to.clock + skew
+            && forward.reached.of(other) == null) {
           forward.add(record, edge);
         }
       }
@@ -211,12 +235,18 @@ public final class Search {
     boolean exhausted = back == Long.MIN_VALUE;
     boolean crossed = exhausted || (kept && forwardFront() - skew > back);
     if ((exhausted && (pastIsWhole || noLoss)) || (crossed && nothingLost)) {
-      return handOffInDoubt ? Order.unknown(Doubt.HAND_OFF) : passage.metUnknownId ? Order.unknown(Doubt.ID) : Order.NO;
+      return handOffInDoubt
+          ? Order.unknown(Doubt.HAND_OFF)
+          : passage.metUnknownId ? Order.unknown(Doubt.ID) : Order.NO;
     }
-    Doubt missing = !kept ? Doubt.EXPIRED : graph.coverage.idsHideHandOff(from.clock, to.clock) ? Doubt.ID : Doubt.ORDER;
+    Doubt missing =
+        !kept
+            ? Doubt.EXPIRED
+            : graph.coverage.idsHideHandOff(from.clock, to.clock) ? Doubt.ID : Doubt.ORDER;
     int share = nothingLost ? 1 : kept ? SHARE_WHEN_IN_DOUBT : SHARE_WHEN_EXPIRED;
     long work = forward.work + forward.reached.size() + backward.size();
-    if (work > Math.max(graph.budget / share, Math.min(graph.budget, 1000)) || rounds > ROUNDS_MAX) {
+    if (work > Math.max(graph.budget / share, Math.min(graph.budget, 1000))
+        || rounds > ROUNDS_MAX) {
       return Order.unknown(nothingLost ? Doubt.SEARCH : missing);
     }
     return exhausted || (crossed && !pastIsWhole) ? Order.unknown(missing) : null;
@@ -236,7 +266,9 @@ public final class Search {
   }
 
   private LongStream edgeClocks(RecordKind kind) {
-    return edges.stream().filter(edge -> edge.record.kind() == kind).mapToLong(edge -> edge.record.clock);
+    return edges.stream()
+        .filter(edge -> edge.record.kind() == kind)
+        .mapToLong(edge -> edge.record.clock);
   }
 
   /** Both sides grow at once, unless one is much the smaller and so likelier to end the search. */
@@ -244,10 +276,12 @@ public final class Search {
     rounds++;
     int ahead = forward.reached.size();
     int behind = backward.size();
-    boolean mayGoForward = from.clock > graph.moment.horizon() && forward.front() - skew <= backwardFront();
+    boolean mayGoForward =
+        from.clock > graph.moment.horizon() && forward.front() - skew <= backwardFront();
     LongArrayList actors = new LongArrayList();
     edges.forEach(edge -> actors.add(edge.record.actor));
-    boolean edgesAreHere = !actors.isEmpty() && graph.handOffs.want(actors, from.clock - skew, to.clock + skew);
+    boolean edgesAreHere =
+        !actors.isEmpty() && graph.handOffs.want(actors, from.clock - skew, to.clock + skew);
     if (mayGoForward && (ahead <= 4 * behind + 256 || elsewhere.isEmpty())) {
       forward.ask();
     }

@@ -1,3 +1,19 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Reply;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Slices;
+import io.causeline.wire.Stamp;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Finds the steps of the actor that a step window names. */
 public final class Steps {
   private static final int FIRST_LIMIT = 32;
@@ -19,12 +35,15 @@ public final class Steps {
    *
    * @param trigger null if every step from {@code from} on is known to be after it
    */
-  public static Found firstAfter(Graph graph, long address, @Nullable Vertex trigger, long from, long until, int wanted) {
+  public static Found firstAfter(
+      Graph graph, long address, @Nullable Vertex trigger, long from, long until, int wanted) {
     for (int limit = Math.max(FIRST_LIMIT, 2 * wanted); ; limit *= 8) {
       Reply reply = list(graph, address, from, until, limit);
       List<Vertex> steps = inOrder(reply);
       int first = 0;
-      for (int after = steps.size(), probe = 0; trigger != null && first < after; probe = (first + after) / 2) {
+      for (int after = steps.size(), probe = 0;
+          trigger != null && first < after;
+          probe = (first + after) / 2) {
         Order order = Search.before(graph, trigger, steps.get(probe).id, null);
         if (order.answer() == Answer.UNKNOWN) {
           return new Found(List.of(), order.doubt());
@@ -35,36 +54,52 @@ public final class Steps {
       if (steps.size() - first >= wanted || reply.cutAt == Long.MAX_VALUE || limit > graph.budget) {
         int end = Math.min(steps.size(), first + wanted);
         long through = end - first == wanted ? steps.get(end - 1).clock : until;
-        Doubt doubt = reply.partial ? Doubt.LOSS : end - first < wanted && reply.cutAt != Long.MAX_VALUE ? Doubt.SEARCH : disorder(graph, steps, from, through);
+        Doubt doubt =
+            reply.partial
+                ? Doubt.LOSS
+                : end - first < wanted && reply.cutAt != Long.MAX_VALUE
+                    ? Doubt.SEARCH
+                    : disorder(graph, steps, from, through);
         return new Found(steps.subList(first, end), doubt);
       }
     }
   }
 
-  /** For the chain of a count that is in doubt: the earliest steps in this time, of any namesake. */
+  /**
+   * For the chain of a count that is in doubt: the earliest steps in this time, of any namesake.
+   */
   public static List<Vertex> earliest(Graph graph, long address, long from, long until) {
     return inOrder(list(graph, address, from, until, FIRST_LIMIT));
   }
 
   private static Reply list(Graph graph, long address, long from, long until, int limit) {
-    var question = new Question(Question.Kind.STEPS, Walk.OWN, new long[0], new long[] {address}, from, until, limit);
+    var question =
+        new Question(
+            Question.Kind.STEPS, Walk.OWN, new long[0], new long[] {address}, from, until, limit);
     return graph
-        .resume(new Key(address, from, until, limit), () -> graph.ask(question, graph.firstReaching(from), Slices.of(until)))
+        .resume(
+            new Key(address, from, until, limit),
+            () -> graph.ask(question, graph.firstReaching(from), Slices.of(until)))
         .await();
   }
 
   private static List<Vertex> inOrder(Reply reply) {
-    return reply.records.stream().filter(step -> step.clock < reply.cutAt).sorted(Vertex.BY_CLOCK).toList();
+    return reply.records.stream()
+        .filter(step -> step.clock < reply.cutAt)
+        .sorted(Vertex.BY_CLOCK)
+        .toList();
   }
 
   /** A count goes by the clock, so it needs one actor whose incarnations are surely in order. */
-  private static @Nullable Doubt disorder(Graph graph, List<Vertex> steps, long from, long through) {
+  private static @Nullable Doubt disorder(
+      Graph graph, List<Vertex> steps, long from, long through) {
     if (steps.isEmpty()) {
       return null;
     }
     Vertex first = steps.get(0);
     long skew = graph.skewSince(from);
-    if (first.type.role.outlivesIncarnations() && graph.handOffs.mayHaveMovedUnordered(first.actor, from - skew, through + skew)) {
+    if (first.type.role.outlivesIncarnations()
+        && graph.handOffs.mayHaveMovedUnordered(first.actor, from - skew, through + skew)) {
       return Doubt.HAND_OFF;
     }
     for (int at = 1; at < steps.size() && steps.get(at - 1).clock <= through + skew; at++) {
@@ -86,8 +121,15 @@ public final class Steps {
       Vertex at = graph.find(id, Walk.OWN, from);
       if (at == null || at.clock < from) {
         // A record that is missing lies in some loss. If there was none since, it is from before.
-        boolean mayMatter = id == Stamp.UNKNOWN || from <= graph.moment.horizon() || id == record || graph.coverage.lacksRecords(from, reached);
-        doubt = at == null && graph.isLost(id, from) && (mayMatter || graph.isAnswerMissing(id)) ? Doubt.LOSS : null;
+        boolean mayMatter =
+            id == Stamp.UNKNOWN
+                || from <= graph.moment.horizon()
+                || id == record
+                || graph.coverage.lacksRecords(from, reached);
+        doubt =
+            at == null && graph.isLost(id, from) && (mayMatter || graph.isAnswerMissing(id))
+                ? Doubt.LOSS
+                : null;
         break;
       }
       reached = at.clock;
@@ -97,7 +139,8 @@ public final class Steps {
       id = at.previous;
       if (at.kind() == RecordKind.START && at.type.boundsIncarnation() && id == Stamp.NONE) {
         id = graph.handOffs.across(at, from, at.clock + graph.skewSince(from));
-        if (id == Stamp.UNKNOWN || (id == Stamp.NONE && graph.coverage.lacksLinks(from, at.clock))) {
+        if (id == Stamp.UNKNOWN
+            || (id == Stamp.NONE && graph.coverage.lacksLinks(from, at.clock))) {
           doubt = id == Stamp.UNKNOWN ? Doubt.HAND_OFF : Doubt.LOSS;
           break;
         }

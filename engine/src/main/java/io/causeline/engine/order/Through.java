@@ -1,3 +1,15 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.Route;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.rules.ActorPattern;
+import io.causeline.wire.Keys;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The actors that a clause's {@code through} names, for one set of values.
  *
@@ -10,14 +22,16 @@ public record Through(List<ActorPattern> actors, List<@Nullable Object> ids) {
       return null;
     }
     List<@Nullable Object> ids = new ArrayList<>(actors.size());
-    actors.forEach(actor -> ids.add(actor.id() == null ? null : Route.valueOf(actor.id(), bindings)));
+    actors.forEach(
+        actor -> ids.add(actor.id() == null ? null : Route.valueOf(actor.id(), bindings)));
     return new Through(actors, ids);
   }
 
   Answer names(Vertex record) {
     Answer named = Answer.NO;
     for (int at = 0; at < actors.size(); at++) {
-      named = named.or(Route.isActor(record.type.role, record.actorId(), actors.get(at), ids.get(at)));
+      named =
+          named.or(Route.isActor(record.type.role, record.actorId(), actors.get(at), ids.get(at)));
     }
     return named;
   }
@@ -26,7 +40,10 @@ public record Through(List<ActorPattern> actors, List<@Nullable Object> ids) {
   public boolean namesEntity(long identity) {
     for (int at = 0; at < actors.size(); at++) {
       ActorPattern actor = actors.get(at);
-      if (actor.kind() != null && actor.id() != null && actor.hiddenBy().isEmpty() && ids.get(at) != Route.UNBOUND
+      if (actor.kind() != null
+          && actor.id() != null
+          && actor.hiddenBy().isEmpty()
+          && ids.get(at) != Route.UNBOUND
           && RecordType.address(actor.kind(), Keys.code(ids.get(at))) == identity) {
         return true;
       }

@@ -1,3 +1,18 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.protocol.Legend;
+import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Request;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.Definitions;
+import io.causeline.wire.Keys;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** One slice's cells for some partitions, as they came from the slice's owner. */
 final class Delivery {
   final Request.Purpose purpose;
@@ -41,7 +56,9 @@ final class Delivery {
     return message.length;
   }
 
-  /** Call it on the owner's thread, once that has the slice's rules. Returns true the first time. */
+  /**
+   * Call it on the owner's thread, once that has the slice's rules. Returns true the first time.
+   */
   boolean readLegend(Definitions<RecordType> types, Plan plan) {
     boolean first = legend == null;
     if (first) {

@@ -1,3 +1,56 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.gap.GapBook;
+import io.causeline.engine.host.Checkpoint;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Post;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Team;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.judge.GraphMaker;
+import io.causeline.engine.judge.Limits;
+import io.causeline.engine.judge.Output;
+import io.causeline.engine.judge.Visit;
+import io.causeline.engine.order.Directory;
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.Roster;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Extent;
+import io.causeline.engine.protocol.Letters;
+import io.causeline.engine.protocol.Messages;
+import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Reply;
+import io.causeline.engine.protocol.Request;
+import io.causeline.engine.protocol.VertexReader;
+import io.causeline.report.Findings;
+import io.causeline.report.OpenSince;
+import io.causeline.report.Report;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.Definitions;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Slices;
+import io.causeline.wire.WireException;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** One monitor's half for keys. One thread calls it, apart from {@link #receive}. */
 public final class KeyOwner {
   /** A turn with fewer bytes of cells than this takes less time than waking other threads. */
@@ -47,7 +100,8 @@ public final class KeyOwner {
     lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config);
     team = new Team(config.threads, config.executor);
     Limits limits = new Limits(config.chainEventsPerSecond);
-    GraphMaker graphs = (coverage, moment) -> new Graph(directory, roster, coverage, moment, config.searchBudget);
+    GraphMaker graphs =
+        (coverage, moment) -> new Graph(directory, roster, coverage, moment, config.searchBudget);
     workers = new Worker[config.threads];
     Arrays.setAll(workers, unused -> new Worker(new Visit(plan, types, graphs, limits)));
   }
@@ -70,12 +124,27 @@ public final class KeyOwner {
     Map<String, LongSummaryStatistics> removed = new TreeMap<>();
     Pass pass = null;
     try {
-      pass = checkpoints.isEmpty() ? null : passes.restore(checkpoints, number, new Long2ObjectLinkedOpenHashMap<>(), (rule, clock) -> removed.computeIfAbsent(rule, unused -> new LongSummaryStatistics()).accept(clock));
+      pass =
+          checkpoints.isEmpty()
+              ? null
+              : passes.restore(
+                  checkpoints,
+                  number,
+                  new Long2ObjectLinkedOpenHashMap<>(),
+                  (rule, clock) ->
+                      removed
+                          .computeIfAbsent(rule, unused -> new LongSummaryStatistics())
+                          .accept(clock));
     } catch (WireException unreadable) {
       removed.clear();
     }
-    removed.forEach((rule, clocks) -> gaps.addRemoved(rule, clocks.getMin(), clocks.getMax(), number));
-    partitions.put(number, new Partition(pass != null ? pass : passes.begin(number, checkedThrough, situation.rosterTime()), checkedThrough));
+    removed.forEach(
+        (rule, clocks) -> gaps.addRemoved(rule, clocks.getMin(), clocks.getMax(), number));
+    partitions.put(
+        number,
+        new Partition(
+            pass != null ? pass : passes.begin(number, checkedThrough, situation.rosterTime()),
+            checkedThrough));
     hasWork = true;
     return pass != null || checkpoints.isEmpty();
   }
@@ -92,7 +161,9 @@ public final class KeyOwner {
     return partitions.containsKey(number);
   }
 
-  /** A partition's state, or its changes since the last call. It may be whole though not asked to. */
+  /**
+   * A partition's state, or its changes since the last call. It may be whole though not asked to.
+   */
   public Checkpoint checkpoint(int number, boolean whole) {
     return passes.checkpoint(Objects.requireNonNull(partitions.get(number)), whole);
   }
@@ -121,13 +192,22 @@ public final class KeyOwner {
     }
     work(jobs(all, situation));
     Findings findings = collect(all, situation);
-    asked.removeIf(question -> answer(question) || situation.now() - question.at > Timing.ANSWER_AWAITED);
+    asked.removeIf(
+        question -> answer(question) || situation.now() - question.at > Timing.ANSWER_AWAITED);
     questions.review(situation);
     supply.request(all.stream().map(partition -> partition.pass).toList(), situation, toSlices);
-    lateSupply.request(all.stream().map(partition -> partition.latePass).filter(Objects::nonNull).toList(), situation, toSlices);
+    lateSupply.request(
+        all.stream().map(partition -> partition.latePass).filter(Objects::nonNull).toList(),
+        situation,
+        toSlices);
     toSlices.send(post::toSliceOwner);
     toKeys.send(post::toKeyOwner);
-    hasWork |= all.stream().anyMatch(partition -> !partition.pass.answered.isEmpty() || (partition.latePass != null && !partition.latePass.answered.isEmpty()));
+    hasWork |=
+        all.stream()
+            .anyMatch(
+                partition ->
+                    !partition.pass.answered.isEmpty()
+                        || (partition.latePass != null && !partition.latePass.answered.isEmpty()));
     directory.dropBefore(Slices.of(earliest(pass -> pass.moment.frontier()) - config.searchMicros));
     return findings;
   }
@@ -135,7 +215,8 @@ public final class KeyOwner {
   /** Puts aside, for late checking, all slices before this one that have not been taken. */
   public void skipTo(long slice) {
     List<Partition> all = List.copyOf(partitions.values());
-    List<Partition> behind = all.stream().filter(partition -> partition.pass.nextSlice < slice).toList();
+    List<Partition> behind =
+        all.stream().filter(partition -> partition.pass.nextSlice < slice).toList();
     for (Partition partition : behind) {
       lateChecking.beforeSkipping(partition, slice, all);
       partition.pass.skipTo(slice, SKIPPED);
@@ -203,13 +284,18 @@ public final class KeyOwner {
   /** Every monitor hears of a trigger with no key, so one partition's owner counts it for all. */
   private boolean counts(Slot slot, Delivery delivery) {
     Partition partition = partitions.get(Keys.partition(slot.emptyKeyHash));
-    return partition != null && delivery.has(partition.number) && Slices.firstMicro(delivery.slice()) > partition.countedThrough;
+    return partition != null
+        && delivery.has(partition.number)
+        && Slices.firstMicro(delivery.slice()) > partition.countedThrough;
   }
 
   /** A slice is taken only once this monitor too knows all its nodes and rules. */
   private @Nullable Delivery next(Pass pass, Supply from, Situation situation) {
-    Delivery next = storeIsBehind || !pass.canTake() ? null : from.of(pass.nextSlice, pass.scope.partition);
-    if (next == null || next.outline.rulesVersion() > plan.edition().version() || Slices.lastMicro(next.outline.extent().lastSlice()) > situation.rosterTime()) {
+    Delivery next =
+        storeIsBehind || !pass.canTake() ? null : from.of(pass.nextSlice, pass.scope.partition);
+    if (next == null
+        || next.outline.rulesVersion() > plan.edition().version()
+        || Slices.lastMicro(next.outline.extent().lastSlice()) > situation.rosterTime()) {
       return null;
     }
     if (next.readLegend(typeReader, plan)) {
@@ -229,7 +315,11 @@ public final class KeyOwner {
         };
     long bytes = 0;
     for (Job job : jobs) {
-      bytes += 2_000L * job.pass.answered.size() + (job.delivery == null ? 0 : job.delivery.bytes() / Long.bitCount(job.delivery.partitions));
+      bytes +=
+          2_000L * job.pass.answered.size()
+              + (job.delivery == null
+                  ? 0
+                  : job.delivery.bytes() / Long.bitCount(job.delivery.partitions));
     }
     if (bytes >= BYTES_WORTH_SHARING) {
       team.forEach(jobs.size(), task);
@@ -258,7 +348,11 @@ public final class KeyOwner {
       }
       if (copy != null && partition.latePass != null) {
         collect(partition, partition.latePass, situation, reports, cleared);
-        copy.lateCounts = Tally.plus(copy.lateCounts, LateChecking.sum(partition.latePass.scope.output.takeCounts(Long.MAX_VALUE)), 1);
+        copy.lateCounts =
+            Tally.plus(
+                copy.lateCounts,
+                LateChecking.sum(partition.latePass.scope.output.takeCounts(Long.MAX_VALUE)),
+                1);
       }
       if (through > partition.covered) {
         partition.covered = through;
@@ -267,17 +361,29 @@ public final class KeyOwner {
       }
       hasWork |= lateChecking.review(partition, situation.rosterTime());
     }
-    return new Findings(reports, gaps.take(situation.openLosses()), cleared, checkedThrough, tally.take(), openSince);
+    return new Findings(
+        reports,
+        gaps.take(situation.openLosses()),
+        cleared,
+        checkedThrough,
+        tally.take(),
+        openSince);
   }
 
-  private void collect(Partition partition, Pass pass, Situation situation, List<Report> reports, List<String> cleared) {
+  private void collect(
+      Partition partition,
+      Pass pass,
+      Situation situation,
+      List<Report> reports,
+      List<String> cleared) {
     pass.asking.forEach(key -> questions.ask(key, situation));
     pass.asking.clear();
     Output output = pass.scope.output;
     reports.addAll(output.reports);
     cleared.addAll(output.cleared);
     output.unchecked.forEach(gaps::add);
-    output.unjudged.forEach(stretch -> gaps.add(stretch, partition.number, partition.covered, situation.openSince()));
+    output.unjudged.forEach(
+        stretch -> gaps.add(stretch, partition.number, partition.covered, situation.openSince()));
     output.reports.clear();
     output.cleared.clear();
     output.unchecked.clear();
@@ -288,7 +394,8 @@ public final class KeyOwner {
   private boolean answer(Asked question) {
     long actor = question.question.subjects()[0];
     Partition partition = partitions.get(Keys.partition(actor));
-    if (partition == null || partition.pass.moment.frontier() + Timing.CLOCK_ERROR_MAX * 2 < question.question.to()) {
+    if (partition == null
+        || partition.pass.moment.frontier() + Timing.CLOCK_ERROR_MAX * 2 < question.question.to()) {
       return false;
     }
     Reply reply = new Reply();
@@ -298,7 +405,9 @@ public final class KeyOwner {
   }
 
   private Stream<Pass> allPasses() {
-    return partitions.values().stream().flatMap(partition -> Stream.of(partition.pass, partition.latePass)).filter(Objects::nonNull);
+    return partitions.values().stream()
+        .flatMap(partition -> Stream.of(partition.pass, partition.latePass))
+        .filter(Objects::nonNull);
   }
 
   private long earliest(ToLongFunction<Pass> time) {
@@ -307,12 +416,23 @@ public final class KeyOwner {
 
   /** The earliest time that its partitions have reached; 0 if it has none. */
   public long frontier() {
-    return partitions.values().stream().mapToLong(partition -> Math.max(partition.pass.moment.frontier(), partition.pass.skippedThrough())).min().orElse(0);
+    return partitions.values().stream()
+        .mapToLong(
+            partition ->
+                Math.max(partition.pass.moment.frontier(), partition.pass.skippedThrough()))
+        .min()
+        .orElse(0);
   }
 
   /** The earliest time of a slice whose cells it may still ask for; 0 if it has no partition. */
   public long needsFrom() {
-    return partitions.values().stream().mapToLong(partition -> Slices.firstMicro(partition.copy == null ? partition.pass.nextSlice : partition.copy.slice)).min().orElse(0);
+    return partitions.values().stream()
+        .mapToLong(
+            partition ->
+                Slices.firstMicro(
+                    partition.copy == null ? partition.pass.nextSlice : partition.copy.slice))
+        .min()
+        .orElse(0);
   }
 
   /** How often it has put time aside. */
@@ -321,7 +441,8 @@ public final class KeyOwner {
   }
 
   public int partitionsCheckedLate() {
-    return (int) partitions.values().stream().filter(partition -> partition.latePass != null).count();
+    return (int)
+        partitions.values().stream().filter(partition -> partition.latePass != null).count();
   }
 
   /** The bytes that open matches, look-back events and their excerpts take up. */

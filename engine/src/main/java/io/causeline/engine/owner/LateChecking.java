@@ -1,3 +1,16 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.order.Roster;
+import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.report.NodeState;
+import io.causeline.wire.Slices;
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
 /** Starts, follows and ends the {@link Partition}s' late passes. */
 final class LateChecking {
   /** The first pass must have had all its records, and have kept up, for this long. */
@@ -18,7 +31,8 @@ final class LateChecking {
   /** Call it before a partition's pass takes a slice. */
   void beforeTaking(Partition partition, Outline outline, List<Partition> all) {
     for (Remark remark : outline.remarks()) {
-      if (remark.kind() == Remark.Kind.MISSING_PIECES && roster.endedAt(remark.node()) == Long.MAX_VALUE) {
+      if (remark.kind() == Remark.Kind.MISSING_PIECES
+          && roster.endedAt(remark.node()) == Long.MAX_VALUE) {
         Partition.Copy copy = lack(partition, Slices.lastMicro(outline.extent().lastSlice()), all);
         if (copy != null) {
           copy.nodes.add(remark.node());
@@ -26,7 +40,10 @@ final class LateChecking {
       }
     }
     Partition.Copy copy = partition.copy;
-    if (copy != null && partition.latePass == null && Slices.firstMicro(copy.slice) < partition.pass.moment.frontier() - outline.retentionMicros()) {
+    if (copy != null
+        && partition.latePass == null
+        && Slices.firstMicro(copy.slice)
+            < partition.pass.moment.frontier() - outline.retentionMicros()) {
       partition.copy = null;
     }
   }
@@ -42,7 +59,10 @@ final class LateChecking {
   private Partition.@Nullable Copy lack(Partition partition, long until, List<Partition> all) {
     stop(partition);
     if (partition.copy == null) {
-      long taken = all.stream().mapToLong(other -> other.copy == null ? 0 : other.copy.snapshot.length).sum();
+      long taken =
+          all.stream()
+              .mapToLong(other -> other.copy == null ? 0 : other.copy.snapshot.length)
+              .sum();
       if (taken + partition.pass.rows.arena().bytesHeld() > config.sliceBytes / 2) {
         return null;
       }
@@ -87,7 +107,9 @@ final class LateChecking {
       return false;
     }
     copy.lateCounts = new long[0];
-    partition.latePass = passes.restore(List.of(copy.snapshot), partition.number, partition.suspects, (rule, clock) -> {});
+    partition.latePass =
+        passes.restore(
+            List.of(copy.snapshot), partition.number, partition.suspects, (rule, clock) -> {});
     return true;
   }
 

@@ -1,3 +1,8 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.wire.Slices;
+
 /**
  * The one rule for overload. A monitor whose partitions are {@link Timing#OVERLOADED} behind, and
  * will not have caught up in as long again, puts the time in between aside and goes on from the

@@ -1,8 +1,29 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.gap.GapBook;
+import io.causeline.engine.host.EndedRule;
+import io.causeline.engine.host.RuleEdition;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.judge.Visit;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Plan;
+import io.causeline.report.OpenSince;
+import io.causeline.rules.Clause;
+import io.causeline.wire.Keys;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
- * One range of keys on its owner: the pass that keeps up with the present, and what has been said of
- * it. When that pass has to go without some records, the partition keeps a copy of it from before. If
- * the records come, or time is to spare again, a second pass starts from the copy, reports what the
- * first could not, and takes its place when it has caught up.
+ * One range of keys on its owner: the pass that keeps up with the present, and what has been said
+ * of it. When that pass has to go without some records, the partition keeps a copy of it from
+ * before. If the records come, or time is to spare again, a second pass starts from the copy,
+ * reports what the first could not, and takes its place when it has caught up.
  */
 final class Partition {
   /** Open matches are counted for {@link OpenSince} less often the more keys there are. */
@@ -66,8 +87,14 @@ final class Partition {
     for (EndedRule rule : rules.ended()) {
       if (rule.endedAt() > coveredBefore) {
         // A pass that was judging the rule flags its open matches by key. Any other may lack them.
-        boolean hasOpenMatches = pass.scope.output.unjudged.isEmpty() && judgedRules.rules().stream().anyMatch(judged -> judged.serial() == rule.serial());
-        long from = hasOpenMatches ? covered : Math.max(covered - rule.reachMicros(), openSince.get(rule.name(), number));
+        boolean hasOpenMatches =
+            pass.scope.output.unjudged.isEmpty()
+                && judgedRules.rules().stream()
+                    .anyMatch(judged -> judged.serial() == rule.serial());
+        long from =
+            hasOpenMatches
+                ? covered
+                : Math.max(covered - rule.reachMicros(), openSince.get(rule.name(), number));
         gaps.addEnded(rule, Math.max(from, rule.installedAt()), number, from < covered);
         endingsThrough = Math.max(endingsThrough, rule.endedAt());
       }
@@ -85,7 +112,8 @@ final class Partition {
       return OpenSince.UNKNOWN;
     }
     censusAt = through;
-    List<Check> lifelong = plan.checks().stream().filter(check -> check.rule.reachMicros() == Clause.FOREVER).toList();
+    List<Check> lifelong =
+        plan.checks().stream().filter(check -> check.rule.reachMicros() == Clause.FOREVER).toList();
     long[] oldest = new long[plan.checksEver()];
     Arrays.fill(oldest, through);
     for (long key : lifelong.isEmpty() ? new long[0] : pass.rows.keysWithTrigger()) {
@@ -94,7 +122,9 @@ final class Partition {
     }
     Map<String, Map<Integer, Long>> byRule = new HashMap<>();
     for (Check check : lifelong) {
-      byRule.computeIfAbsent(check.rule.name(), unused -> new HashMap<>()).merge(number, oldest[check.index], Math::min);
+      byRule
+          .computeIfAbsent(check.rule.name(), unused -> new HashMap<>())
+          .merge(number, oldest[check.index], Math::min);
     }
     return new OpenSince(byRule);
   }

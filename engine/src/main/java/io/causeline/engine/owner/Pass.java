@@ -1,3 +1,33 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.gap.Unjudged;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.judge.Scope;
+import io.causeline.engine.judge.Visit;
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.Moment;
+import io.causeline.engine.order.Roster;
+import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.state.Arena;
+import io.causeline.engine.state.Residences;
+import io.causeline.engine.state.Row;
+import io.causeline.engine.state.Rows;
+import io.causeline.report.NodeState;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** One partition's way through the slices. One thread works on it at a time. */
 final class Pass {
   /** A sweep reads every open match, so losses that come close together share one. */
@@ -22,9 +52,12 @@ final class Pass {
 
   private final EngineConfig config;
   private final Roster roster;
-  private final Long2ObjectLinkedOpenHashMap<Waiting> waiting = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<Waiting> waiting =
+      new Long2ObjectLinkedOpenHashMap<>();
 
-  /** The slices with steps that were still past the frontier, and so must wake their watchers again. */
+  /**
+   * The slices with steps that were still past the frontier, and so must wake their watchers again.
+   */
   private final List<Delivery> withLaterSteps = new ArrayList<>();
 
   /** The start of the earliest loss that open matches have not been held against. */
@@ -37,7 +70,13 @@ final class Pass {
   private boolean outOfRoom;
   private boolean closed;
 
-  Pass(Scope scope, Arena arena, EngineConfig config, Roster roster, long nextSlice, long judgedThrough) {
+  Pass(
+      Scope scope,
+      Arena arena,
+      EngineConfig config,
+      Roster roster,
+      long nextSlice,
+      long judgedThrough) {
     this.scope = scope;
     this.config = config;
     this.roster = roster;
@@ -50,7 +89,8 @@ final class Pass {
   /** Every violation that was settled by this time has been said, or is under a gap. */
   long vouchesThrough() {
     long through = Math.min(judgedThrough(), sweepOwedFrom - 1);
-    return Math.max(0, through - Timing.STEPS_COUNTED_AFTER - scope.coverage.clocks.skewSince(through));
+    return Math.max(
+        0, through - Timing.STEPS_COUNTED_AFTER - scope.coverage.clocks.skewSince(through));
   }
 
   /** Every key has been judged through this time. */
@@ -114,7 +154,15 @@ final class Pass {
       waiting.remove(key.key);
       if (key.moment.lastSlice() != moment.lastSlice()) {
         rows.load(key.key, worker.visit.row);
-        judge(worker, new Moment(moment.lastSlice(), moment.frontier(), key.moment.frontier(), moment.horizon(), moment.agedThrough()), key.laterReasons);
+        judge(
+            worker,
+            new Moment(
+                moment.lastSlice(),
+                moment.frontier(),
+                key.moment.frontier(),
+                moment.horizon(),
+                moment.agedThrough()),
+            key.laterReasons);
       }
     }
   }
@@ -123,11 +171,19 @@ final class Pass {
     Outline outline = delivery.outline;
     noteLosses(outline);
     long end = Slices.lastMicro(outline.extent().lastSlice());
-    long frontier = Math.max(moment.frontier(), end - scope.coverage.clocks.skewSince(moment.frontier()));
+    long frontier =
+        Math.max(moment.frontier(), end - scope.coverage.clocks.skewSince(moment.frontier()));
     long kept = Math.min(config.searchMicros, outline.retentionMicros());
     // Records must not expire in the same step in which they are first judged.
-    long horizon = Math.max(moment.horizon(), Math.min(frontier, Slices.firstMicro(nextSlice) - 1) - kept);
-    moment = new Moment(outline.extent().lastSlice(), frontier, moment.frontier(), horizon, frontier - kept * 2 / 3);
+    long horizon =
+        Math.max(moment.horizon(), Math.min(frontier, Slices.firstMicro(nextSlice) - 1) - kept);
+    moment =
+        new Moment(
+            outline.extent().lastSlice(),
+            frontier,
+            moment.frontier(),
+            horizon,
+            frontier - kept * 2 / 3);
     nextSlice = moment.lastSlice() + 1;
     rows.moveTo(moment.lastSlice());
 
@@ -156,7 +212,8 @@ final class Pass {
     if (latestEarlier >= start && (hadHole || skipReason != null)) {
       coverage.forget(start, latestEarlier);
       coverage.add(Remark.of(Remark.Kind.LOST_STEPS, 0, start, latestEarlier, ""));
-      String reason = skipReason != null ? skipReason : "records of a node are missing: they did not arrive";
+      String reason =
+          skipReason != null ? skipReason : "records of a node are missing: they did not arrive";
       scope.output.unjudged.add(new Unjudged(start, latestEarlier, List.of(), reason));
     }
     skipReason = null;
@@ -170,7 +227,10 @@ final class Pass {
   /** A node that is silent or gone has a gap until it is back, or for all the rest of its life. */
   private boolean isSilence(Remark hole) {
     NodeState node = roster.get(hole.node());
-    return node != null && (node.status() == NodeState.Status.SILENT ? node.since() < hole.from() : hole.to() >= roster.endedAt(node.id()));
+    return node != null
+        && (node.status() == NodeState.Status.SILENT
+            ? node.since() < hole.from()
+            : hole.to() >= roster.endedAt(node.id()));
   }
 
   private LongLinkedOpenHashSet wake(Delivery delivery) {
@@ -187,7 +247,11 @@ final class Pass {
     Row row = worker.visit.row;
     for (int group = 0; group < worker.keyCount; group++) {
       if (group % Worker.KEYS_AT_ONCE == 0) {
-        rows.warm(worker.keys, group, Math.min(worker.keyCount, group + Worker.KEYS_AT_ONCE), worker.scratch);
+        rows.warm(
+            worker.keys,
+            group,
+            Math.min(worker.keyCount, group + Worker.KEYS_AT_ONCE),
+            worker.scratch);
       }
       long key = worker.keys[group];
       rows.load(key, row);
@@ -201,13 +265,20 @@ final class Pass {
   private void sweep(Worker worker, LongSet woken) {
     sweepOwedFrom = Math.min(sweepOwedFrom, scope.coverage.takeEarliestNewLoss());
     long frontier = moment.frontier();
-    if (sweepOwedFrom <= frontier && (frontier >= sweptAt + SWEEP_EVERY || sweepOwedFrom < frontier - SWEEP_EVERY || rows.size() < FEW_KEYS)) {
+    if (sweepOwedFrom <= frontier
+        && (frontier >= sweptAt + SWEEP_EVERY
+            || sweepOwedFrom < frontier - SWEEP_EVERY
+            || rows.size() < FEW_KEYS)) {
       // News of a loss can come before the frontier is there.
       sweepOwedFrom = scope.coverage.latestLossStart() > frontier ? frontier + 1 : Long.MAX_VALUE;
       sweptAt = frontier;
       visitAll(worker, woken.toLongArray(), Visit.STEPS, false);
       woken.clear();
-      visitAll(worker, sweepReasons == 0 ? rows.keysWithTrigger() : rows.keys(), Visit.LOSSES | sweepReasons, false);
+      visitAll(
+          worker,
+          sweepReasons == 0 ? rows.keysWithTrigger() : rows.keys(),
+          Visit.LOSSES | sweepReasons,
+          false);
       sweepReasons = 0;
     }
   }
@@ -247,7 +318,10 @@ final class Pass {
     Row row = visit.row;
     if (!rows.store(row, visit.hasTrigger, due)) {
       row.parse();
-      var clocks = IntStream.range(0, row.cellCount).mapToLong(at -> row.clock(row.cellAt(at))).summaryStatistics();
+      var clocks =
+          IntStream.range(0, row.cellCount)
+              .mapToLong(at -> row.clock(row.cellAt(at)))
+              .summaryStatistics();
       forget(clocks.getMin(), clocks.getMax(), "there was no room for more open matches");
       outOfRoom |= row.length <= Rows.WORDS_MAX;
     }
@@ -258,7 +332,9 @@ final class Pass {
     List<Unjudged> said = scope.output.unjudged;
     Unjudged last = said.isEmpty() ? null : said.get(said.size() - 1);
     if (last != null && last.reason().equals(reason) && last.rules().isEmpty()) {
-      said.set(said.size() - 1, new Unjudged(Math.min(from, last.from()), Math.max(to, last.to()), List.of(), reason));
+      said.set(
+          said.size() - 1,
+          new Unjudged(Math.min(from, last.from()), Math.max(to, last.to()), List.of(), reason));
     } else {
       said.add(new Unjudged(from, to, List.of(), reason));
     }

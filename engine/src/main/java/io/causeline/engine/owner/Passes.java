@@ -1,3 +1,19 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.host.Checkpoint;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.judge.Scope;
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.order.Roster;
+import io.causeline.engine.state.Arena;
+import io.causeline.wire.Slices;
+import io.causeline.wire.WireException;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+
 /** Makes passes, and gives the memory of one that has ended to the next. */
 final class Passes {
   private final EngineConfig config;
@@ -12,23 +28,36 @@ final class Passes {
   }
 
   /**
-   * Starts a pass with no state. It goes back to the first node's start if that is recent. Otherwise
-   * it starts from where the ledger is, and all before that is a loss.
+   * Starts a pass with no state. It goes back to the first node's start if that is recent.
+   * Otherwise it starts from where the ledger is, and all before that is a loss.
    */
   Pass begin(int partition, long checkedThrough, long now) {
     long from = Math.min(Math.max(checkedThrough, Math.min(roster.firstJoin(), now)), now);
     boolean seesAll = roster.firstJoin() >= from - config.searchMicros / 4;
     long slice = Slices.of(seesAll ? Math.min(from, roster.firstJoin()) : from);
-    Pass pass = make(partition, new Long2ObjectLinkedOpenHashMap<>(), new Coverage(), slice, Slices.firstMicro(slice) - 1);
+    Pass pass =
+        make(
+            partition,
+            new Long2ObjectLinkedOpenHashMap<>(),
+            new Coverage(),
+            slice,
+            Slices.firstMicro(slice) - 1);
     if (!seesAll) {
-      pass.forget(roster.firstJoin(), Slices.firstMicro(slice) - 1, "no monitor had kept these keys' earlier events");
+      pass.forget(
+          roster.firstJoin(),
+          Slices.firstMicro(slice) - 1,
+          "no monitor had kept these keys' earlier events");
       pass.restorePosition(true);
     }
     return pass;
   }
 
   /** Throws {@link WireException} if the snapshots cannot be read. */
-  Pass restore(List<byte[]> saved, int partition, Long2ObjectLinkedOpenHashMap<String> suspects, BiConsumer<String, Long> removed) {
+  Pass restore(
+      List<byte[]> saved,
+      int partition,
+      Long2ObjectLinkedOpenHashMap<String> suspects,
+      BiConsumer<String, Long> removed) {
     List<Pass> made = new ArrayList<>();
     try {
       return snapshots.read(
@@ -52,15 +81,26 @@ final class Passes {
   Checkpoint checkpoint(Partition partition, boolean whole) {
     Pass pass = partition.pass;
     boolean all = whole || !pass.rows.tracksChanges() || !pass.residences.tracksChanges();
-    return new Checkpoint(partition.number, all, pass.nextSlice, Math.min(partition.covered, pass.vouchesThrough()), snapshots.write(pass, all, true));
+    return new Checkpoint(
+        partition.number,
+        all,
+        pass.nextSlice,
+        Math.min(partition.covered, pass.vouchesThrough()),
+        snapshots.write(pass, all, true));
   }
 
   void close(Pass pass) {
     spare.push(pass.close());
   }
 
-  private Pass make(int partition, Long2ObjectLinkedOpenHashMap<String> suspects, Coverage coverage, long nextSlice, long judgedThrough) {
+  private Pass make(
+      int partition,
+      Long2ObjectLinkedOpenHashMap<String> suspects,
+      Coverage coverage,
+      long nextSlice,
+      long judgedThrough) {
     Arena arena = spare.isEmpty() ? new Arena(config.stateMemory) : spare.pop();
-    return new Pass(new Scope(partition, coverage, suspects), arena, config, roster, nextSlice, judgedThrough);
+    return new Pass(
+        new Scope(partition, coverage, suspects), arena, config, roster, nextSlice, judgedThrough);
   }
 }

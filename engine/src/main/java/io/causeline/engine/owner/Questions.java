@@ -1,3 +1,27 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.host.Owners;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.order.Directory;
+import io.causeline.engine.order.Lookup;
+import io.causeline.engine.protocol.Letters;
+import io.causeline.engine.protocol.Messages;
+import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Reply;
+import io.causeline.engine.protocol.Request;
+import io.causeline.engine.protocol.VertexReader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /** Takes the questions of waiting keys to the monitors that can answer them, until they do. */
 final class Questions {
   private static final int EXTENTS_ASKED_AT_ONCE = 2_000;
@@ -11,7 +35,13 @@ final class Questions {
     final long firstAskedAt;
     final long askedAt;
 
-    Part(Waiting waiting, Lookup lookup, Question question, String monitor, long firstAskedAt, long askedAt) {
+    Part(
+        Waiting waiting,
+        Lookup lookup,
+        Question question,
+        String monitor,
+        long firstAskedAt,
+        long askedAt) {
       this.waiting = waiting;
       this.lookup = lookup;
       this.question = question;
@@ -45,7 +75,8 @@ final class Questions {
     for (Lookup lookup : waiting.graph.open()) {
       if (lookup.question == null) {
         waiting.unanswered++;
-        extentsWanted.add(new ExtentsWanted(waiting, new LongArrayList(lookup.extents), situation.now()));
+        extentsWanted.add(
+            new ExtentsWanted(waiting, new LongArrayList(lookup.extents), situation.now()));
       } else {
         send(waiting, lookup, lookup.question, situation.now(), situation);
       }
@@ -53,7 +84,8 @@ final class Questions {
     settle(waiting);
   }
 
-  private void send(Waiting waiting, Lookup lookup, Question question, long firstAskedAt, Situation situation) {
+  private void send(
+      Waiting waiting, Lookup lookup, Question question, long firstAskedAt, Situation situation) {
     Owners owners = situation.owners();
     Map<String, LongArrayList> byMonitor = new LinkedHashMap<>();
     for (long slice : question.slices()) {
@@ -63,14 +95,19 @@ final class Questions {
     }
     boolean ofKeys = question.kind() == Question.Kind.OVERLAP;
     if (ofKeys) {
-      byMonitor.put(owners.ofPartition(Keys.partition(question.subjects()[0])), new LongArrayList());
+      byMonitor.put(
+          owners.ofPartition(Keys.partition(question.subjects()[0])), new LongArrayList());
     }
     byMonitor.forEach(
         (monitor, slices) -> {
           Question part = question.about(slices.toLongArray());
           waiting.unanswered++;
-          byTicket.put(nextTicket, new Part(waiting, lookup, part, monitor, firstAskedAt, situation.now()));
-          part.write((ofKeys ? toKeys : toSlices).begin(monitor, Messages.Part.QUESTION).varint(nextTicket++));
+          byTicket.put(
+              nextTicket, new Part(waiting, lookup, part, monitor, firstAskedAt, situation.now()));
+          part.write(
+              (ofKeys ? toKeys : toSlices)
+                  .begin(monitor, Messages.Part.QUESTION)
+                  .varint(nextTicket++));
         });
   }
 
@@ -94,7 +131,13 @@ final class Questions {
     }
     reviewedAt = now;
     List<Part> overdue = new ArrayList<>();
-    byTicket.values().removeIf(part -> (now - part.askedAt >= Math.max(Timing.RETRY, part.askedAt - part.firstAskedAt) || !situation.owners().isLive(part.monitor)) && overdue.add(part));
+    byTicket
+        .values()
+        .removeIf(
+            part ->
+                (now - part.askedAt >= Math.max(Timing.RETRY, part.askedAt - part.firstAskedAt)
+                        || !situation.owners().isLive(part.monitor))
+                    && overdue.add(part));
     for (Part part : overdue) {
       if (now - part.firstAskedAt >= Timing.ANSWER_AWAITED) {
         part.waiting.allAnswered = false;

@@ -1,3 +1,19 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.protocol.Legend;
+import io.causeline.engine.state.Row;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Definitions;
+import io.causeline.wire.Slices;
+import io.causeline.wire.WireException;
+import java.util.List;
+import java.util.function.BiConsumer;
+
 /** A pass as bytes, for another monitor, for this one after a restart, or for late checking. */
 final class Snapshots {
   private static final int FORMAT_VERSION = 3;
@@ -13,7 +29,8 @@ final class Snapshots {
   }
 
   /** The part of a snapshot that the next one replaces. */
-  private record Head(boolean whole, long nextSlice, long judgedThrough, boolean afterHole, Coverage coverage) {}
+  private record Head(
+      boolean whole, long nextSlice, long judgedThrough, boolean afterHole, Coverage coverage) {}
 
   Snapshots(Plan plan, RecordTypes types) {
     this.plan = plan;
@@ -23,7 +40,9 @@ final class Snapshots {
 
   /** {@code saves} is false for a copy that later changes will not be added to. */
   byte[] write(Pass pass, boolean whole, boolean saves) {
-    ByteWriter out = new ByteWriter(whole ? (int) Math.min(1 << 30, pass.rows.arena().bytesHeld() + (1 << 16)) : 1 << 16);
+    ByteWriter out =
+        new ByteWriter(
+            whole ? (int) Math.min(1 << 30, pass.rows.arena().bytesHeld() + (1 << 16)) : 1 << 16);
     out.varint(FORMAT_VERSION).varint(pass.scope.partition).int8(whole ? 1 : 0);
     pass.writePosition(out);
     pass.scope.coverage.write(out);
@@ -39,7 +58,8 @@ final class Snapshots {
    * @param removed is told the rule and clock of each open trigger whose rule has gone since
    * @throws WireException if they are of another format, or damaged
    */
-  Pass read(List<byte[]> snapshots, int partition, PassMaker maker, BiConsumer<String, Long> removed) {
+  Pass read(
+      List<byte[]> snapshots, int partition, PassMaker maker, BiConsumer<String, Long> removed) {
     List<ByteReader> readers = snapshots.stream().map(ByteReader::new).toList();
     List<Head> heads = readers.stream().map(in -> readHead(in, partition)).toList();
     if (!heads.get(0).whole) {
@@ -62,7 +82,8 @@ final class Snapshots {
 
   private static Head readHead(ByteReader in, int partition) {
     if (in.count() != FORMAT_VERSION || in.count() != partition) {
-      throw new WireException("this is no checkpoint of partition " + partition + " in format " + FORMAT_VERSION);
+      throw new WireException(
+          "this is no checkpoint of partition " + partition + " in format " + FORMAT_VERSION);
     }
     return new Head(in.int8() != 0, in.varint(), in.varint(), in.int8() != 0, Coverage.read(in));
   }

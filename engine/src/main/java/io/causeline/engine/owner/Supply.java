@@ -1,3 +1,18 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.protocol.Letters;
+import io.causeline.engine.protocol.Messages;
+import io.causeline.engine.protocol.Request;
+import io.causeline.wire.Slices;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** Asks for the slices that some passes will need next, and holds them until they are taken. */
 final class Supply {
   private static final class Order {
@@ -39,10 +54,13 @@ final class Supply {
 
   /** Drops what no pass needs any more, and asks for what is missing or overdue. */
   void request(List<Pass> passes, Situation situation, Letters letters) {
-    long ahead = Math.max(1, Math.min(config.slicesAhead, config.sliceBytes / 4 / (sliceBytes + 1)));
+    long ahead =
+        Math.max(1, Math.min(config.slicesAhead, config.sliceBytes / 4 / (sliceBytes + 1)));
     long newest = Slices.of(situation.now()) + Math.min(2, ahead - 1);
     NavigableMap<Long, Long> cursors = new TreeMap<>();
-    passes.forEach(pass -> cursors.merge(pass.nextSlice, 1L << pass.scope.partition, (one, other) -> one | other));
+    passes.forEach(
+        pass ->
+            cursors.merge(pass.nextSlice, 1L << pass.scope.partition, (one, other) -> one | other));
     NavigableMap<Long, Long> wanted = new TreeMap<>();
     cursors.forEach(
         (cursor, partitions) -> {
@@ -52,7 +70,15 @@ final class Supply {
         });
     withdraw(cursors.isEmpty() ? Long.MAX_VALUE : cursors.firstKey(), letters);
     // A pass that is ahead has taken its cells, and must ask again if it is started afresh.
-    orders.entrySet().removeIf(entry -> !wanted.containsKey(entry.getKey()) && (entry.getValue().deliveries.isEmpty() || cursors.floorKey(entry.getKey()) == null || entry.getKey() - cursors.floorKey(entry.getKey()) >= config.slicesAhead));
+    orders
+        .entrySet()
+        .removeIf(
+            entry ->
+                !wanted.containsKey(entry.getKey())
+                    && (entry.getValue().deliveries.isEmpty()
+                        || cursors.floorKey(entry.getKey()) == null
+                        || entry.getKey() - cursors.floorKey(entry.getKey())
+                            >= config.slicesAhead));
     wanted.forEach((slice, partitions) -> ask(slice, partitions, situation, letters));
   }
 
@@ -64,7 +90,12 @@ final class Supply {
           .filter(order -> order.deliveries.isEmpty() && order.asked != 0)
           .map(order -> order.askedOf)
           .distinct()
-          .forEach(monitor -> letters.begin(monitor, Messages.Part.WITHDRAWAL).int8(purpose.ordinal()).varint(before));
+          .forEach(
+              monitor ->
+                  letters
+                      .begin(monitor, Messages.Part.WITHDRAWAL)
+                      .int8(purpose.ordinal())
+                      .varint(before));
     }
   }
 
@@ -76,7 +107,8 @@ final class Supply {
     }
     String owner = situation.owners().ofSlice(slice);
     long waited = situation.now() - Math.max(order.askedAt, Slices.lastMicro(slice));
-    boolean again = !owner.equals(order.askedOf) || waited >= Math.min(order.attempts, 2) * Timing.RETRY;
+    boolean again =
+        !owner.equals(order.askedOf) || waited >= Math.min(order.attempts, 2) * Timing.RETRY;
     long asking = again ? missing : missing & ~order.asked;
     if (asking != 0) {
       new Request(purpose, slice, asking).write(letters.begin(owner, Messages.Part.REQUEST));

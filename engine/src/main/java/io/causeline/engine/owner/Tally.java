@@ -1,3 +1,24 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.judge.Output;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.report.RuleCounts;
+import io.causeline.rules.History;
+import io.causeline.rules.Rule;
+import io.causeline.rules.Selector;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
 /** Adds up the counts that a monitor has yet to say, by rule. */
 final class Tally {
   private final Plan plan;
@@ -35,7 +56,9 @@ final class Tally {
       stored = counts;
       for (Check check : plan.checks()) {
         List<String> matched = counts.getOrDefault(check.rule.name(), RuleCounts.NONE).matched();
-        check.target.hasMatched |= check.target.selector.alternatives().stream().anyMatch(pattern -> matched.contains(pattern.text()));
+        check.target.hasMatched |=
+            check.target.selector.alternatives().stream()
+                .anyMatch(pattern -> matched.contains(pattern.text()));
       }
     }
   }
@@ -52,11 +75,20 @@ final class Tally {
         if (said.add(slot.name + remark.number())) {
           noteMatch(slot, (int) remark.number());
         }
-      } else if (remark.kind() == Remark.Kind.UNREADABLE_KEY || remark.kind() == Remark.Kind.UNREADABLE_VALUE) {
-        boolean keyless = remark.kind() == Remark.Kind.UNREADABLE_KEY && slot.part == Slot.Part.TRIGGER && counts.test(slot);
+      } else if (remark.kind() == Remark.Kind.UNREADABLE_KEY
+          || remark.kind() == Remark.Kind.UNREADABLE_VALUE) {
+        boolean keyless =
+            remark.kind() == Remark.Kind.UNREADABLE_KEY
+                && slot.part == Slot.Part.TRIGGER
+                && counts.test(slot);
         long triggers = keyless ? remark.number() : 0;
         if (said.add(slot.name + remark.reason()) || keyless) {
-          slot.rules.forEach(rule -> add(rule, new RuleCounts(triggers, 0, 0, triggers, List.of(), List.of(remark.reason()))));
+          slot.rules.forEach(
+              rule ->
+                  add(
+                      rule,
+                      new RuleCounts(
+                          triggers, 0, 0, triggers, List.of(), List.of(remark.reason()))));
         }
       }
     }
@@ -77,7 +109,9 @@ final class Tally {
     if (slot.check != null || history == null) {
       return slot.selector;
     }
-    return slot.part == Slot.Part.HISTORY_UNTIL && history.until() != null ? history.until() : history.from();
+    return slot.part == Slot.Part.HISTORY_UNTIL && history.until() != null
+        ? history.until()
+        : history.from();
   }
 
   private void add(String rule, RuleCounts more) {
@@ -88,7 +122,15 @@ final class Tally {
     for (Check check : plan.checks()) {
       int at = check.index * Output.COUNTS;
       if (at < byCheck.length) {
-        var counts = new RuleCounts(byCheck[at], byCheck[at + 1], byCheck[at + 2], byCheck[at + 3], List.of(), List.of(), byCheck[at + 4]);
+        var counts =
+            new RuleCounts(
+                byCheck[at],
+                byCheck[at + 1],
+                byCheck[at + 2],
+                byCheck[at + 3],
+                List.of(),
+                List.of(),
+                byCheck[at + 4]);
         if (!counts.equals(RuleCounts.NONE)) {
           add(check.rule.name(), counts);
         }

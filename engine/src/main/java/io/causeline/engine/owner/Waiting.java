@@ -1,3 +1,8 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.Moment;
+
 /** A key whose judging waits for answers. Its moment stays as it was, so its questions do too. */
 final class Waiting {
   final Pass pass;

@@ -1,3 +1,12 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.judge.Visit;
+import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Legend;
+import io.causeline.wire.ByteReader;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+
 /** One thread's tools for a partition's turn. */
 final class Worker {
   /** The rows of so many keys are fetched into the cache at once. */
@@ -35,7 +44,9 @@ final class Worker {
     return count;
   }
 
-  /** Reads the cells, and groups them by key. They come latest first, and each list earliest first. */
+  /**
+   * Reads the cells, and groups them by key. They come latest first, and each list earliest first.
+   */
   void group(ByteReader in, Legend legend) {
     int end = read(in);
     int most = end / (1 + Cell.USES) + 1;

@@ -1,3 +1,9 @@
+package io.causeline.engine.pieces;
+
+import io.causeline.engine.protocol.Extent;
+import io.causeline.engine.protocol.Remark;
+import java.util.List;
+
 /**
  * All that a slice will be linked from.
  *

@@ -1,3 +1,21 @@
+package io.causeline.engine.pieces;
+
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.protocol.Extent;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.report.NodeState;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Slices;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides when a slice has all the pieces that it will get. Every verdict waits for that, so keys'
  * owners never see time in which a record may still be on its way: it is either here, or lost.
@@ -80,7 +98,8 @@ public final class Sealer {
   }
 
   private boolean mayGoWithout(List<NodeState> missing, long slice, long now) {
-    if (missing.stream().allMatch(node -> isSilentIn(node, slice) && node.since() < Slices.firstMicro(slice))) {
+    if (missing.stream()
+        .allMatch(node -> isSilentIn(node, slice) && node.since() < Slices.firstMicro(slice))) {
       return true;
     }
     long age = now - Slices.lastMicro(slice);

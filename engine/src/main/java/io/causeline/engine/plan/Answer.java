@@ -1,4 +1,4 @@
-package io.causeline.engine.order;
+package io.causeline.engine.plan;
 
 /** Yes and no are true whatever was not seen. */
 public enum Answer {

@@ -1,3 +1,17 @@
+package io.causeline.engine.plan;
+
+import io.causeline.engine.host.InstalledRule;
+import io.causeline.rules.ActorPattern;
+import io.causeline.rules.Clause;
+import io.causeline.rules.Pattern;
+import io.causeline.rules.Relation;
+import io.causeline.rules.Rule;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** One clause of one installed rule, with the slots that hold its events. */
 public final class Check {
   /** Numbers checks densely, for arrays. */
@@ -87,7 +101,9 @@ public final class Check {
     return Objects.requireNonNull(namedActors.get(0).kind());
   }
 
-  /** Whether a loss leaves every trigger near it unchecked, so that listing keys narrows nothing. */
+  /**
+   * Whether a loss leaves every trigger near it unchecked, so that listing keys narrows nothing.
+   */
   public boolean losesAllKeysAlike() {
     return clause.negated() && rule.history() == null && !hasSteps && earlier.isEmpty();
   }

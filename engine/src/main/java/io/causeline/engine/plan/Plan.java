@@ -1,3 +1,25 @@
+package io.causeline.engine.plan;
+
+import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.RuleEdition;
+import io.causeline.rules.Clause;
+import io.causeline.rules.History;
+import io.causeline.rules.Pattern;
+import io.causeline.rules.Rule;
+import io.causeline.rules.Selector;
+import io.causeline.wire.Keys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The installed rules as checks and slots. A rule that stays keeps its slots, and so its state. Any
  * thread may read it, but not during {@link #install}.
@@ -56,7 +78,8 @@ public final class Plan {
           new Slot.Filing(clause.indexKey(), rule.variables().size(), Keys.code(rule.name()));
       List<Slot> when = new ArrayList<>();
       for (Selector selector : rule.when()) {
-        Slot.Part part = when.size() == rule.when().size() - 1 ? Slot.Part.TRIGGER : Slot.Part.EARLIER;
+        Slot.Part part =
+            when.size() == rule.when().size() - 1 ? Slot.Part.TRIGGER : Slot.Part.EARLIER;
         when.add(slot(prefix + "when" + when.size(), part, selector, filing, Clause.FOREVER));
       }
       long lookBack =
@@ -81,7 +104,8 @@ public final class Plan {
       return null;
     }
     String name = history.signature() + (history.key().isEmpty() ? rule.name() : "");
-    Slot from = slot(name + "/from", Slot.Part.HISTORY_FROM, history.from(), filing, Clause.FOREVER);
+    Slot from =
+        slot(name + "/from", Slot.Part.HISTORY_FROM, history.from(), filing, Clause.FOREVER);
     from.historyFrom = from;
     if (history.until() != null) {
       Slot until = slot(name + "/until", Slot.Part.HISTORY_UNTIL, history.until(), filing, 0);

@@ -1,3 +1,13 @@
+package io.causeline.engine.plan;
+
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Keys;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** What many records have in common. Each half of an engine keeps one instance of each. */
 public final class RecordType {
   /** From 1, and only this half's own. */

@@ -1,3 +1,16 @@
+package io.causeline.engine.plan;
+
+import io.causeline.wire.Definitions;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.WireException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** Numbers the types of record that one half of an engine has met. Any thread may use it. */
 public final class RecordTypes {
   public static final int BITS = 20;

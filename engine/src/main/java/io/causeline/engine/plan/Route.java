@@ -1,3 +1,22 @@
+package io.causeline.engine.plan;
+
+import io.causeline.rules.ActorPattern;
+import io.causeline.rules.Condition;
+import io.causeline.rules.FieldPattern;
+import io.causeline.rules.Pattern;
+import io.causeline.rules.Term;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Values;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** One pattern, fitted to the records of one type. */
 public final class Route {
   /** The value of a variable that has none yet. */
@@ -46,7 +65,9 @@ public final class Route {
     key = slot.key.stream().mapToInt(Integer::intValue).toArray();
     where = pattern.where();
     conditionNeeds =
-        where == null ? new int[0] : where.variables().stream().mapToInt(Integer::intValue).toArray();
+        where == null
+            ? new int[0]
+            : where.variables().stream().mapToInt(Integer::intValue).toArray();
   }
 
   static boolean fits(Slot slot, Pattern pattern, RecordType type) {
@@ -142,7 +163,9 @@ public final class Route {
     for (int term = places.length - 1; term >= 0; term--) {
       if (places[term] < 0 || values[places[term]] == Values.UNREADABLE) {
         return term < firstField
-            ? "`" + pattern.text() + "` needs a plain id, but met an actor whose id is hashed or absent"
+            ? "`"
+                + pattern.text()
+                + "` needs a plain id, but met an actor whose id is hashed or absent"
             : Objects.requireNonNull(type.shape).name()
                 + " has no readable field "
                 + pattern.fields().get(term - firstField).path();
@@ -158,7 +181,8 @@ public final class Route {
   }
 
   /** Whether an actor fits a pattern. {@code wanted} is the id that the pattern names, if any. */
-  public static Answer isActor(Role role, @Nullable Object id, ActorPattern actor, @Nullable Object wanted) {
+  public static Answer isActor(
+      Role role, @Nullable Object id, ActorPattern actor, @Nullable Object wanted) {
     if (actor.kind() != null && !role.kinds().contains(actor.kind())) {
       return Answer.NO;
     } else if (actor.id() == null) {

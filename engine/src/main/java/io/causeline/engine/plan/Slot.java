@@ -1,3 +1,11 @@
+package io.causeline.engine.plan;
+
+import io.causeline.rules.Clause;
+import io.causeline.rules.Selector;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** One use of a selector, under which matching events are filed by key. */
 public final class Slot {
   public static final int BITS = 20;

@@ -1,3 +1,10 @@
+package io.causeline.engine.protocol;
+
+import io.causeline.engine.plan.RecordTypes;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /**
  * The words of one event, as it travels to its key's owner and as that keeps it. Beside the event
  * they hold <em>witnesses</em>: a few records around it, which prove most orders with no question.

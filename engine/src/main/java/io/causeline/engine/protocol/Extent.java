@@ -1,3 +1,8 @@
+package io.causeline.engine.protocol;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+
 /**
  * Which records a slice holds, or a run of slices that hold none.
  *

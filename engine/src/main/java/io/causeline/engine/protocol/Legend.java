@@ -1,3 +1,18 @@
+package io.causeline.engine.protocol;
+
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.Slot;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Definitions;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
 /** Turns the numbers that another engine gave to types and slots into this one's. */
 public final class Legend {
   private int[] types = new int[0];

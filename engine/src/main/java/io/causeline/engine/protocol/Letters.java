@@ -1,3 +1,10 @@
+package io.causeline.engine.protocol;
+
+import io.causeline.wire.ByteWriter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
 /** Gathers one turn's parts into one message for each monitor. */
 public final class Letters {
   private record Letter(ByteWriter out, VertexWriter vertices) {}

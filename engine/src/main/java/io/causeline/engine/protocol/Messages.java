@@ -1,3 +1,9 @@
+package io.causeline.engine.protocol;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.WireException;
+
 /** A message is a series of parts. Each is its {@link Part}, and then what that names. */
 public final class Messages {
   /** The parts of a message. */

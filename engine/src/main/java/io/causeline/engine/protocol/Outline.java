@@ -1,3 +1,9 @@
+package io.causeline.engine.protocol;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import java.util.List;
+
 /**
  * What every key's owner is told of a slice, beside its own cells.
  *
@@ -29,6 +35,11 @@ public record Outline(
 
   public static Outline read(ByteReader in) {
     return new Outline(
-        Extent.read(in), in.count(), in.count(), in.varint(), in.list(Remark::read), Messages.words(in));
+        Extent.read(in),
+        in.count(),
+        in.count(),
+        in.varint(),
+        in.list(Remark::read),
+        Messages.words(in));
   }
 }

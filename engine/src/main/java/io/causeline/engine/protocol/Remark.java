@@ -1,3 +1,12 @@
+package io.causeline.engine.protocol;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Values;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Something about a stretch of time that every key's owner must know, whatever its keys.
  *
@@ -6,7 +15,14 @@
  * @param subject and {@code number} mean what each kind says
  */
 public record Remark(
-    Kind kind, int node, long from, long to, String subject, String reason, long number, List<@Nullable Object> key) {
+    Kind kind,
+    int node,
+    long from,
+    long to,
+    String subject,
+    String reason,
+    long number,
+    List<@Nullable Object> key) {
 
   /** What a remark says. */
   public enum Kind {
@@ -48,7 +64,14 @@ public record Remark(
 
   static Remark read(ByteReader in) {
     return new Remark(
-        in.oneOf(Kind.values()), in.count(), in.varint(), in.varint(), in.text(), in.text(), in.varint(), readKey(in));
+        in.oneOf(Kind.values()),
+        in.count(),
+        in.varint(),
+        in.varint(),
+        in.text(),
+        in.text(),
+        in.varint(),
+        readKey(in));
   }
 
   private static List<@Nullable Object> readKey(ByteReader in) {

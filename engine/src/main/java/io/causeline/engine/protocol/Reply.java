@@ -1,3 +1,10 @@
+package io.causeline.engine.protocol;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
 /** What the owners have said to one {@link Question}. */
 public final class Reply {
   public final List<Vertex> records = new ArrayList<>();

@@ -1,3 +1,8 @@
+package io.causeline.engine.protocol;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+
 /**
  * Asks for a slice, as soon as it is sealed.
  *

@@ -1,3 +1,7 @@
+package io.causeline.engine.protocol;
+
+import io.causeline.engine.plan.Slot;
+
 /**
  * The word that files an event under one slot.
  *

@@ -1,3 +1,13 @@
+package io.causeline.engine.protocol;
+
+import io.causeline.engine.plan.RecordType;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
 /** A record, with its place in the graph of events. */
 public final class Vertex {
   /** The order in which a node made its records, and between nodes that of their clocks. */

@@ -1,3 +1,13 @@
+package io.causeline.engine.protocol;
+
+import io.causeline.engine.plan.RecordType;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.Definitions;
+import io.causeline.wire.Slices;
+import io.causeline.wire.WireException;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Reads what one {@link VertexWriter} wrote. */
 public final class VertexReader {
   private final Definitions<RecordType> known;

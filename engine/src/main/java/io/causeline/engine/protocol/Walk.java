@@ -1,3 +1,8 @@
+package io.causeline.engine.protocol;
+
+import io.causeline.engine.plan.RecordType;
+import io.causeline.wire.Stamp;
+
 /** Which links between records a question follows, in either direction. */
 public enum Walk {
   /** Happened-before. */

@@ -1,3 +1,25 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Reply;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import io.causeline.wire.WireException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 /** Finds the records that a {@link Question} asks for in one slice. One thread uses it. */
 final class Answerer {
   private final Decoder decoder;
@@ -55,7 +77,9 @@ final class Answerer {
     void past() {
       LongStream.of(question.subjects()).forEach(this::offerId);
       Walk walk = question.walk();
-      while (!open.isEmpty() && seen.size() < question.limit() && open.element().clock >= question.from()) {
+      while (!open.isEmpty()
+          && seen.size() < question.limit()
+          && open.element().clock >= question.from()) {
         Vertex record = open.remove();
         if (walk.followsCause(record.causeIndex)) {
           offerId(record.cause);
@@ -92,13 +116,17 @@ final class Answerer {
       for (int at = 0; at < found.size(); at++) {
         int position = found.getInt(at);
         // Only the node's own records can follow in its own order, so others need no decoding.
-        boolean may = walk != Walk.OWN || slice.table.pieces[slice.table.pieceOf(position)].header().node() == Stamp.node(id);
+        boolean may =
+            walk != Walk.OWN
+                || slice.table.pieces[slice.table.pieceOf(position)].header().node()
+                    == Stamp.node(id);
         records = may ? at(position) : null;
         if (records != null && records.clock(position) <= question.to()) {
           int causeIndex = records.causeIndex(position);
           if ((records.cause(position) == id && walk.followsCause(causeIndex))
               || (records.previous(position) == id
-                  && walk.followsPrevious(causeIndex, records.onStrand(position), records.type(position)))) {
+                  && walk.followsPrevious(
+                      causeIndex, records.onStrand(position), records.type(position)))) {
             offer(records, position);
           }
         }
@@ -112,7 +140,9 @@ final class Answerer {
         for (int at = 0; at < found.size(); at++) {
           int position = found.getInt(at);
           Records records = at(position);
-          if (records != null && records.actor(position) == actor && records.type(position).boundsIncarnation()) {
+          if (records != null
+              && records.actor(position) == actor
+              && records.type(position).boundsIncarnation()) {
             offer(records, position);
           }
         }
@@ -125,7 +155,9 @@ final class Answerer {
       index.find(RecordIndex.stepsKey(address), found);
       for (int last : found.toIntArray()) {
         Records records = at(last);
-        if (records != null && records.kind(last) == RecordKind.STEP && hasAddress(records, last, address)) {
+        if (records != null
+            && records.kind(last) == RecordKind.STEP
+            && hasAddress(records, last, address)) {
           addEarliestSteps(records, last);
         }
       }
@@ -142,7 +174,9 @@ final class Answerer {
       int start = slice.table.starts[records.piece(last)];
       int actor = records.actorNumber(last);
       for (int position = last; position >= start && records.clock(position) >= question.from(); ) {
-        if (records.kind(position) == RecordKind.STEP && records.clock(position) <= question.to() && records.actorNumber(position) == actor) {
+        if (records.kind(position) == RecordKind.STEP
+            && records.clock(position) <= question.to()
+            && records.actorNumber(position) == actor) {
           steps.add(position);
         }
         long previous = records.previous(position);

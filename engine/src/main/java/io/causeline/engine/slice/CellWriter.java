@@ -1,3 +1,22 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Messages;
+import io.causeline.engine.protocol.Use;
+import io.causeline.rules.Clause;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Keys;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.stream.Stream;
+
 /** Finds the witnesses of a slice's events, and writes their {@link Cell}s by partition. */
 final class CellWriter {
   /** An event with no parent among so many causes goes without one. */
@@ -53,7 +72,8 @@ final class CellWriter {
       LongArrayList edges = incarnations[partition];
       values.clear();
       values.varint(ends[partition]).words(cells[partition], 0, ends[partition]);
-      blobs[partition] = values.varint(edges.size()).words(edges.elements(), 0, edges.size()).toArray();
+      blobs[partition] =
+          values.varint(edges.size()).words(edges.elements(), 0, edges.size()).toArray();
     }
     return blobs;
   }
@@ -96,7 +116,8 @@ final class CellWriter {
     senderCount = 0;
     parent = Stamp.NONE;
     long flags = Cell.NEW | (records.onStrand(position) ? Cell.ON_STRAND : 0);
-    flags |= needsOrder ? walkCauses(records, position, key, needsSenders ? Cell.SENDERS_MAX : 0) : 0;
+    flags |=
+        needsOrder ? walkCauses(records, position, key, needsSenders ? Cell.SENDERS_MAX : 0) : 0;
     int receive = needsFirstReceive ? firstReceives[position] - 1 : -1;
     flags |= receive >= 0 ? Cell.HAS_FIRST_RECEIVE : 0;
     values.clear();
@@ -104,7 +125,8 @@ final class CellWriter {
       records.copyValues(position, in, values);
     }
     int valueWords = Cell.wordsFor(values.size());
-    long head = Cell.head(records.type(position).number, endUse - firstUse, valueWords, senderCount, flags);
+    long head =
+        Cell.head(records.type(position).number, endUse - firstUse, valueWords, senderCount, flags);
 
     int partition = Keys.partition(key);
     int at = ends[partition] + 1;
@@ -155,10 +177,12 @@ final class CellWriter {
       flags &= type.hidesCauses() ? ~Cell.SHARES_PARENTS_CAUSES : -1L;
       if (records.isEvent(at) && events.find(at, key) >= 0) {
         parent = cause;
-        boolean caused = (received || type.causesWhatFollows()) && (flags & Cell.SHARES_PARENTS_CAUSES) != 0;
+        boolean caused =
+            (received || type.causesWhatFollows()) && (flags & Cell.SHARES_PARENTS_CAUSES) != 0;
         return flags | (caused ? Cell.CAUSED_BY_PARENT : 0);
       }
-      if (records.actorNumber(at) != records.actorNumber(child) || records.onStrand(at) != records.onStrand(child)) {
+      if (records.actorNumber(at) != records.actorNumber(child)
+          || records.onStrand(at) != records.onStrand(child)) {
         if (senderCount < sendersMax) {
           senders[2 * senderCount] = records.onStrand(at) ? -cause : cause;
           senders[2 * senderCount++ + 1] = records.actor(at);

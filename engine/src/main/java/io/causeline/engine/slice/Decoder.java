@@ -1,3 +1,19 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.RecordTypes;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.BatchReader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.Keys;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import io.causeline.wire.WireException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** Decodes pieces into {@link Records}. One thread uses it. */
 final class Decoder {
   private static final int KINDS = 16;

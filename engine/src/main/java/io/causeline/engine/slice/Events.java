@@ -1,3 +1,23 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.Route;
+import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.protocol.Use;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.Values;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** The records of a slice that fit a pattern. A record is one event for each key that it has. */
 final class Events {
   private final ByteReader in = new ByteReader(new byte[0]);
@@ -36,7 +56,9 @@ final class Events {
 
   /** The event that a marked record is under a key, or -1. */
   int find(int position, long key) {
-    for (int event = firstAt[position]; event < size() && positions.getInt(event) == position; event++) {
+    for (int event = firstAt[position];
+        event < size() && positions.getInt(event) == position;
+        event++) {
       if (keys.getLong(event) == key) {
         return event;
       }
@@ -62,10 +84,12 @@ final class Events {
         // A history's events are used by their time alone, so one in doubt is of no use.
         String problem = route.problem(values);
         if (route.hasKey(bindings) && route.slot.needsOrder()) {
-          remarks.widen(Remark.Kind.UNREADABLE_VALUE, route.slot.name, problem, 0, records.clock(position));
+          remarks.widen(
+              Remark.Kind.UNREADABLE_VALUE, route.slot.name, problem, 0, records.clock(position));
           note(route.keyHash(bindings), route.slot.id | Use.UNSURE);
         } else {
-          remarks.unreadableKey(route.slot.name, problem, route.keyValues(bindings), records.clock(position));
+          remarks.unreadableKey(
+              route.slot.name, problem, route.keyValues(bindings), records.clock(position));
         }
       }
     }
@@ -102,7 +126,9 @@ final class Events {
 
   /** An event that matches two alternatives is still one event. A slot's routes come together. */
   private void note(long key, long use) {
-    for (int at = usesOfRoutes.size() - 1; at >= 0 && Use.slot(usesOfRoutes.getLong(at)) == Use.slot(use); at--) {
+    for (int at = usesOfRoutes.size() - 1;
+        at >= 0 && Use.slot(usesOfRoutes.getLong(at)) == Use.slot(use);
+        at--) {
       if (keysOfRoutes.getLong(at) == key) {
         usesOfRoutes.set(at, usesOfRoutes.getLong(at) | use);
         return;
@@ -137,7 +163,8 @@ final class Events {
         .map(
             route -> {
               int alternative = route.slot.selector.alternatives().indexOf(route.pattern);
-              return new Remark(Remark.Kind.MATCHED, 0, 0, 0, route.slot.name, "", alternative, List.of());
+              return new Remark(
+                  Remark.Kind.MATCHED, 0, 0, 0, route.slot.name, "", alternative, List.of());
             })
         .distinct()
         .sorted(Comparator.comparing(Remark::subject).thenComparingLong(Remark::number))

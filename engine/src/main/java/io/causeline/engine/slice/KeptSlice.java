@@ -1,3 +1,14 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.pieces.Sealed;
+import io.causeline.engine.protocol.Messages;
+import io.causeline.engine.protocol.Request;
+import io.causeline.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A sealed slice that this monitor answers for. Its pieces are on disk. What was made from them
  * stays in memory for as long as it is worth its room, and can be made again.
@@ -59,8 +70,12 @@ final class KeptSlice {
       return null;
     }
     int[] wanted =
-        IntStream.range(0, cells.length).filter(at -> (request.partitions() & 1L << at) != 0).toArray();
-    ByteWriter out = new ByteWriter(outline.length + 16 + IntStream.of(wanted).map(at -> cells[at].length + 16).sum());
+        IntStream.range(0, cells.length)
+            .filter(at -> (request.partitions() & 1L << at) != 0)
+            .toArray();
+    ByteWriter out =
+        new ByteWriter(
+            outline.length + 16 + IntStream.of(wanted).map(at -> cells[at].length + 16).sum());
     Messages.begin(out, Messages.Part.CELLS).int8(request.purpose().ordinal());
     out.raw(outline, 0, outline.length).int64(request.partitions());
     for (int partition : wanted) {

@@ -1,6 +1,20 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.plan.RecordTypes;
+import io.causeline.wire.Slices;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The slices that this monitor answers for, within its memory. Decoded records are the largest part
- * and the least missed, so they go first; then cells, which a takeover asks for again; then indexes.
+ * and the least missed, so they go first; then cells, which a takeover asks for again; then
+ * indexes.
  */
 final class KeptSlices {
   /** Nearly all questions are about the last few seconds. */
@@ -61,10 +75,12 @@ final class KeptSlices {
           spare.push(records);
         }
       }
-      for (Records piece : slice.decodedPieces.isEmpty() ? List.<Records>of() : slice.decodedPieces.values()) {
+      for (Records piece :
+          slice.decodedPieces.isEmpty() ? List.<Records>of() : slice.decodedPieces.values()) {
         decodedRoom -= piece.heapBytes();
       }
-      if (!slice.decodedPieces.isEmpty() && (decodedRoom < 0 || now - slice.usedAt > Timing.RETRY)) {
+      if (!slice.decodedPieces.isEmpty()
+          && (decodedRoom < 0 || now - slice.usedAt > Timing.RETRY)) {
         slice.decodedPieces.clear();
       }
       cellRoom -= slice.cellBytes;
@@ -74,11 +90,14 @@ final class KeptSlices {
         slice.dropCells();
       }
       indexRoom -= slice.index == null ? 0 : slice.index.heapBytes();
-      boolean idle = now - Math.max(slice.usedAt, slice.linkedAt) > Timing.RETRY && !slice.beingLinked;
+      boolean idle =
+          now - Math.max(slice.usedAt, slice.linkedAt) > Timing.RETRY && !slice.beingLinked;
       if (idle && indexRoom < 0) {
         slice.index = null;
       }
-      if (idle && now - Math.max(slice.usedAt, Slices.lastMicro(slice.number())) > config.searchMicros + Timing.PROMISE) {
+      if (idle
+          && now - Math.max(slice.usedAt, Slices.lastMicro(slice.number()))
+              > config.searchMicros + Timing.PROMISE) {
         all.remove();
       }
     }

@@ -1,3 +1,31 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.pieces.PieceSource;
+import io.causeline.engine.pieces.Sealed;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.plan.Route;
+import io.causeline.engine.protocol.Extent;
+import io.causeline.engine.protocol.Legend;
+import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Reads one sealed slice at a time. One thread uses it. */
 final class Linker {
   private final Decoder decoder;
@@ -53,7 +81,8 @@ final class Linker {
    * Returns null if the slice must be sealed again later: the disk has lost a piece, which is then
    * forgotten, or a record was read under newer rules than these.
    */
-  @Nullable Linked link(Sealed sealed, PieceTable table, Records records, Plan plan, PieceSource source) {
+  @Nullable Linked link(
+      Sealed sealed, PieceTable table, Records records, Plan plan, PieceSource source) {
     begin(table, records);
     boolean whole = sealed.extent().whole();
     sealed.holes().forEach(remarks::add);
@@ -79,7 +108,9 @@ final class Linker {
       return null;
     }
     cells.addEvents(records, plan, receives);
-    var index = new RecordIndex(indexKeys.elements(), indexPositions.elements(), indexKeys.size(), table.size());
+    var index =
+        new RecordIndex(
+            indexKeys.elements(), indexPositions.elements(), indexKeys.size(), table.size());
     byte[] outline = outline(sealed.extent(), whole, plan, source.retentionMicros());
     return new Linked(records, index, outline, cells.finish(), whole, messages);
   }
@@ -116,7 +147,9 @@ final class Linker {
       if (cause == Stamp.UNKNOWN || previous == Stamp.UNKNOWN) {
         remarks.unknownCause(records.clock(position));
       }
-      if (Stamp.isRecord(cause) && records.causeIndex(position) == 0 && !records.onStrand(position)) {
+      if (Stamp.isRecord(cause)
+          && records.causeIndex(position) == 0
+          && !records.onStrand(position)) {
         receives.add(position);
       }
       if (handling.type.kind == RecordKind.STEP) {
@@ -185,9 +218,23 @@ final class Linker {
     for (int at = 0; at < stepped.size(); at++) {
       prints[at / 2] |= Integer.toUnsignedLong(stepped.getInt(at)) << at % 2 * Integer.SIZE;
     }
-    var extent = new Extent(sealed.slice(), sealed.lastSlice(), whole, sealed.latest(), sealed.latestEarlier(), sealed.runs());
+    var extent =
+        new Extent(
+            sealed.slice(),
+            sealed.lastSlice(),
+            whole,
+            sealed.latest(),
+            sealed.latestEarlier(),
+            sealed.runs());
     ByteWriter out = new ByteWriter();
-    new Outline(extent, plan.edition().version(), remarks.clockError(), retentionMicros, remarks.all(), prints).write(out);
+    new Outline(
+            extent,
+            plan.edition().version(),
+            remarks.clockError(),
+            retentionMicros,
+            remarks.all(),
+            prints)
+        .write(out);
     ByteWriter legend = new ByteWriter();
     Legend.write(legend, routed, plan);
     return out.blob(legend.toArray()).toArray();
@@ -196,7 +243,10 @@ final class Linker {
   /** An entity is known by its id, so one that is absent or hashed anew hides its hand-offs. */
   private void remarkOnIds(Handling handling) {
     Role role = handling.type.role;
-    for (long clock : handling.lastClock == 0 ? new long[0] : new long[] {handling.firstClock, handling.lastClock}) {
+    for (long clock :
+        handling.lastClock == 0
+            ? new long[0]
+            : new long[] {handling.firstClock, handling.lastClock}) {
       for (String kind : handling.steppedKinds) {
         remarks.widen(Remark.Kind.STEPS_WITHOUT_ID, kind, "", 0, clock);
       }

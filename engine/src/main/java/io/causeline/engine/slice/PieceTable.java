@@ -1,3 +1,12 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.pieces.Piece;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.List;
+
 /** Gives each record of a slice's pieces a position, from 0. */
 final class PieceTable {
   /** The position of a record that is in none of the pieces. */
@@ -15,7 +24,9 @@ final class PieceTable {
 
   PieceTable(List<Piece> byNodeAndNumber) {
     pieces =
-        byNodeAndNumber.stream().filter(piece -> piece.header().records() > 0).toArray(Piece[]::new);
+        byNodeAndNumber.stream()
+            .filter(piece -> piece.header().records() > 0)
+            .toArray(Piece[]::new);
     starts = new int[pieces.length + 1];
     firstIds = new long[pieces.length + 1];
     byNode = new int[HashCommon.nextPowerOfTwo(4 * pieces.length + 1)];
@@ -34,7 +45,9 @@ final class PieceTable {
 
   int position(long id) {
     int node = Stamp.node(id);
-    for (int piece = byNode[slotOf(node)] - 1; piece >= 0 && Stamp.node(firstIds[piece]) == node; piece++) {
+    for (int piece = byNode[slotOf(node)] - 1;
+        piece >= 0 && Stamp.node(firstIds[piece]) == node;
+        piece++) {
       long offset = id - firstIds[piece];
       if (offset < starts[piece + 1] - starts[piece]) {
         return offset < 0 ? ELSEWHERE : starts[piece] + (int) offset;

@@ -1,3 +1,8 @@
+package io.causeline.engine.slice;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
 /**
  * Finds a slice's records by what they follow, or by their actor, without decoding the slice. An
  * entry is one int: a position, under a few bits of its key's hash. So it now and then gives a
@@ -32,7 +37,9 @@ final class RecordIndex {
 
   void find(long key, IntArrayList positions) {
     long hash = hash(key);
-    for (int slot = slotOf(hash); entries[slot] != 0; slot = slot + 1 == entries.length ? 0 : slot + 1) {
+    for (int slot = slotOf(hash);
+        entries[slot] != 0;
+        slot = slot + 1 == entries.length ? 0 : slot + 1) {
       if ((entries[slot] & ~positionMask) == ((int) hash & ~positionMask)) {
         positions.add((entries[slot] & positionMask) - 1);
       }

@@ -1,3 +1,20 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.protocol.Cell;
+import io.causeline.wire.BatchReader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The decoded records of some pieces of a slice, by position, in arrays that are used again.
  *

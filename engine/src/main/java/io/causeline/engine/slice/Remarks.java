@@ -1,3 +1,16 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Notice;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** Gathers what a slice's outline must say, in few remarks. */
 final class Remarks {
   /** More unknown causes than this in one slice are told as one stretch of time. */
@@ -6,7 +19,13 @@ final class Remarks {
   /** Past so many remarks in one slice, what could be read of a key is left out. */
   private static final int KEYS_NAMED_MAX = 200;
 
-  private record Subject(Remark.Kind kind, int node, String subject, String reason, long number, List<@Nullable Object> key) {}
+  private record Subject(
+      Remark.Kind kind,
+      int node,
+      String subject,
+      String reason,
+      long number,
+      List<@Nullable Object> key) {}
 
   private static final class Span {
     long from = Long.MAX_VALUE;
@@ -54,7 +73,13 @@ final class Remarks {
     int error = header.clockErrorMicros();
     if (error > Timing.CLOCK_ERROR_MAX) {
       String reason = "its clock may be wrong by " + error / 1_000 + " ms";
-      add(Remark.of(Remark.Kind.LOST_EVENTS, node, header.since(), Math.max(header.since(), end), reason));
+      add(
+          Remark.of(
+              Remark.Kind.LOST_EVENTS,
+              node,
+              header.since(),
+              Math.max(header.since(), end),
+              reason));
     } else {
       clockError = Math.max(clockError, error);
     }
@@ -76,7 +101,8 @@ final class Remarks {
     if (header.firstSeq() + header.records() > 0) {
       // Only a node that is behind the rules is named, since only that leaves a gap.
       int behind = header.planVersion() < rulesVersion ? node : 0;
-      widen(new Subject(Remark.Kind.PLAN_USED, behind, "", "", header.planVersion(), List.of()), end);
+      widen(
+          new Subject(Remark.Kind.PLAN_USED, behind, "", "", header.planVersion(), List.of()), end);
     }
   }
 
@@ -87,13 +113,17 @@ final class Remarks {
           boolean counted =
               of.kind == Remark.Kind.UNREADABLE_KEY || of.kind == Remark.Kind.UNREADABLE_VALUE;
           long number = counted ? span.count : of.number;
-          all.add(new Remark(of.kind, of.node, span.from, span.to, of.subject, of.reason, number, of.key));
+          all.add(
+              new Remark(
+                  of.kind, of.node, span.from, span.to, of.subject, of.reason, number, of.key));
         });
     unknownCauses.unstableSort(null);
     boolean apart = unknownCauses.size() <= UNKNOWN_CAUSES_APART;
     for (int at = 0; at < unknownCauses.size(); at += apart ? 1 : unknownCauses.size()) {
       long from = unknownCauses.getLong(at);
-      all.add(Remark.of(Remark.Kind.UNKNOWN_CAUSE, 0, from, apart ? from : unknownCauses.topLong(), ""));
+      all.add(
+          Remark.of(
+              Remark.Kind.UNKNOWN_CAUSE, 0, from, apart ? from : unknownCauses.topLong(), ""));
     }
     return all;
   }

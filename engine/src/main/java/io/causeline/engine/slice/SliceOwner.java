@@ -1,7 +1,39 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Post;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.pieces.PieceSource;
+import io.causeline.engine.pieces.Sealed;
+import io.causeline.engine.pieces.Sealer;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.protocol.Letters;
+import io.causeline.engine.protocol.Messages;
+import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Reply;
+import io.causeline.engine.protocol.Request;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.Slices;
+import io.causeline.wire.WireException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One monitor's half for slices. It does only what it is asked for: a slice is sealed and linked
- * when some key's owner wants its cells or has a question about it. So checking, a takeover's replay
- * and late checking are all one path, and a slice that everybody skips costs nothing.
+ * when some key's owner wants its cells or has a question about it. So checking, a takeover's
+ * replay and late checking are all one path, and a slice that everybody skips costs nothing.
  */
 public final class SliceOwner {
   /** An asker repeats what it still wants, so what is older than this has been given up. */
@@ -17,7 +49,8 @@ public final class SliceOwner {
 
   private record Attempt(long changes, long rosterTime, long at) {}
 
-  private record Finished(KeptSlice slice, Linker linker, @Nullable Linked linked, @Nullable Throwable failure) {}
+  private record Finished(
+      KeptSlice slice, Linker linker, @Nullable Linked linked, @Nullable Throwable failure) {}
 
   private final EngineConfig config;
   private final PieceSource source;
@@ -101,7 +134,8 @@ public final class SliceOwner {
   }
 
   private void want(String monitor, Request request, long now) {
-    Map<Asker, Wanted> askers = requests.computeIfAbsent(request.slice(), unused -> new LinkedHashMap<>());
+    Map<Asker, Wanted> askers =
+        requests.computeIfAbsent(request.slice(), unused -> new LinkedHashMap<>());
     Asker asker = new Asker(monitor, request.purpose());
     Wanted earlier = askers.get(asker);
     long partitions = request.partitions() | (earlier == null ? 0 : earlier.request.partitions());
@@ -135,7 +169,12 @@ public final class SliceOwner {
     byte[] message = slice.cellsMessage(request);
     if (message == null) {
       // Late checking leaves a thread free, or with only one thread waits until that is idle.
-      link(slice, request.purpose() == Request.Purpose.CHECKING ? config.threads : Math.max(1, config.threads - 1), situation.now());
+      link(
+          slice,
+          request.purpose() == Request.Purpose.CHECKING
+              ? config.threads
+              : Math.max(1, config.threads - 1),
+          situation.now());
       return false;
     }
     post.toKeyOwner(monitor, message);
@@ -169,10 +208,16 @@ public final class SliceOwner {
   private @Nullable KeptSlice sealed(long number, Situation situation) {
     long now = situation.now();
     KeptSlice slice = kept.get(number);
-    if (slice == null || (!slice.sealed.holes().isEmpty() && !slice.beingLinked && isOutdated(slice, situation))) {
+    if (slice == null
+        || (!slice.sealed.holes().isEmpty()
+            && !slice.beingLinked
+            && isOutdated(slice, situation))) {
       var attempt = new Attempt(source.index().changes(number), situation.rosterTime(), now);
       Attempt last = failedSeals.get(number);
-      if (last != null && last.changes == attempt.changes && last.rosterTime == attempt.rosterTime && now - last.at < Slices.MICROS / 2) {
+      if (last != null
+          && last.changes == attempt.changes
+          && last.rosterTime == attempt.rosterTime
+          && now - last.at < Slices.MICROS / 2) {
         return null;
       }
       Sealed sealed = sealer.seal(number, situation);
@@ -220,7 +265,8 @@ public final class SliceOwner {
 
   private void finish(Finished done, long now) {
     if (done.failure != null) {
-      throw new IllegalStateException("linking slice " + done.slice.number() + " failed", done.failure);
+      throw new IllegalStateException(
+          "linking slice " + done.slice.number() + " failed", done.failure);
     }
     KeptSlice slice = done.slice;
     linking--;

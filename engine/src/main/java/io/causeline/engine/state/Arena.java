@@ -1,3 +1,10 @@
+package io.causeline.engine.state;
+
+import io.causeline.engine.host.StateMemory;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.LongBuffer;
+import java.util.Arrays;
+
 /** Blocks of longs in a few sizes, outside the reach of the garbage collector. One thread's. */
 public final class Arena {
   /** In place of a block's address. */

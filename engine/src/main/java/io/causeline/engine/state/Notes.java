@@ -1,9 +1,21 @@
+package io.causeline.engine.state;
+
+import io.causeline.engine.protocol.Cell;
+import io.causeline.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a key remembers beside its events. A <em>note</em> is a number under a code, such as the
  * answer to a question, and goes with its trigger. An <em>excerpt</em> is the records around an old
  * event, and goes with that. Most rows have neither.
  *
- * <p>Each is a head with no type, its event's record, and a code and a value or the excerpt's bytes.
+ * <p>Each is a head with no type, its event's record, and a code and a value or the excerpt's
+ * bytes.
  */
 public final class Notes {
   public static final long ABSENT = Long.MIN_VALUE;
@@ -17,7 +29,8 @@ public final class Notes {
   private record Note(long owner, long value) {}
 
   private final Long2ObjectLinkedOpenHashMap<Note> byCode = new Long2ObjectLinkedOpenHashMap<>(0);
-  private final Long2ObjectLinkedOpenHashMap<long[]> excerpts = new Long2ObjectLinkedOpenHashMap<>(0);
+  private final Long2ObjectLinkedOpenHashMap<long[]> excerpts =
+      new Long2ObjectLinkedOpenHashMap<>(0);
   private final LongSet keptNotes = new LongOpenHashSet(0);
   private final LongSet keptExcerpts = new LongOpenHashSet(0);
 
@@ -81,7 +94,9 @@ public final class Notes {
 
   int words() {
     int words = (PAYLOAD + 2) * byCode.size();
-    return excerpts.isEmpty() ? words : words + excerpts.values().stream().mapToInt(excerpt -> PAYLOAD + excerpt.length).sum();
+    return excerpts.isEmpty()
+        ? words
+        : words + excerpts.values().stream().mapToInt(excerpt -> PAYLOAD + excerpt.length).sum();
   }
 
   /** Returns where the next cell or note begins. */

@@ -1,6 +1,19 @@
+package io.causeline.engine.state;
+
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Legend;
+import io.causeline.engine.protocol.Use;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.Values;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
- * One key's words while it is judged: its {@link Cell}s, and after them its {@link Notes}. A cell is
- * named by the offset of its first word, and a use by its number in the row.
+ * One key's words while it is judged: its {@link Cell}s, and after them its {@link Notes}. A cell
+ * is named by the offset of its first word, and a use by its number in the row.
  */
 public final class Row {
   public static final int NO_CELL = -1;
@@ -182,7 +195,8 @@ public final class Row {
   /** The actor's id and the fields, of a cell that came with them. */
   public @Nullable Object[] values(int cell, RecordType type) {
     int count = Cell.valueWords(words[cell]);
-    valueBytes = valueBytes.length < count * Long.BYTES ? new byte[2 * count * Long.BYTES] : valueBytes;
+    valueBytes =
+        valueBytes.length < count * Long.BYTES ? new byte[2 * count * Long.BYTES] : valueBytes;
     Cell.unpack(words, cell + Cell.valuesAt(words[cell]), count, valueBytes);
     in.reset(valueBytes, 0);
     @Nullable Object[] values = new Object[1 + type.fields().size()];
@@ -194,7 +208,9 @@ public final class Row {
 
   /** Rewrites the numbers of types and slots in a row that another engine has written. */
   public void translate(Legend legend, BiConsumer<String, Long> droppedTrigger) {
-    for (int at = 0; at < length; at += Notes.isNote(words[at]) ? Notes.length(words[at]) : Cell.length(words[at])) {
+    for (int at = 0;
+        at < length;
+        at += Notes.isNote(words[at]) ? Notes.length(words[at]) : Cell.length(words[at])) {
       if (!Notes.isNote(words[at])) {
         legend.translate(words, at, droppedTrigger);
       }

@@ -1,3 +1,15 @@
+package io.causeline.engine.state;
+
+import io.causeline.engine.protocol.Messages;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One partition's rows, and when to look at each next. A block begins with one word:
  *
@@ -67,7 +79,9 @@ public final class Rows {
       sum += scratch[at] == Arena.NONE ? 0 : arena.get(scratch[at]);
     }
     for (int at = 0; at < to - from; at++) {
-      for (int word = scratch[at] == Arena.NONE ? 0 : Math.min(64, length(arena.get(scratch[at]))); word > 0; word -= 8) {
+      for (int word = scratch[at] == Arena.NONE ? 0 : Math.min(64, length(arena.get(scratch[at])));
+          word > 0;
+          word -= 8) {
         sum += arena.get(scratch[at] + word);
       }
     }
@@ -137,7 +151,10 @@ public final class Rows {
   /** A timer that is still to come, and early enough, serves as well as a new one. */
   private long schedule(long key, long header, long dueAt) {
     int oldAhead = header >>> DUE_SHIFT == 0 ? 0 : (int) (header >>> DUE_SHIFT) - (int) slice;
-    long ahead = dueAt == NEVER ? Long.MAX_VALUE : Math.min(SLICES_AHEAD_MAX, Math.max(1, Slices.of(dueAt) - slice));
+    long ahead =
+        dueAt == NEVER
+            ? Long.MAX_VALUE
+            : Math.min(SLICES_AHEAD_MAX, Math.max(1, Slices.of(dueAt) - slice));
     if (oldAhead > 0 && oldAhead <= ahead) {
       return header >>> DUE_SHIFT;
     } else if (dueAt == NEVER) {

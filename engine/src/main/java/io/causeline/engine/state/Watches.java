@@ -1,3 +1,13 @@
+package io.causeline.engine.state;
+
+import io.causeline.engine.protocol.Outline;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import java.util.function.Supplier;
+
 /** The keys to wake when an actor takes its next step, by the print of its address. */
 public final class Watches {
   private final Int2ObjectMap<LongArrayList> keysByPrint = new Int2ObjectOpenHashMap<>();
@@ -12,7 +22,8 @@ public final class Watches {
       return;
     }
     IntSet prints = stepped.get();
-    for (int print : (prints.size() < keysByPrint.size() ? prints : keysByPrint.keySet()).toIntArray()) {
+    for (int print :
+        (prints.size() < keysByPrint.size() ? prints : keysByPrint.keySet()).toIntArray()) {
       LongArrayList keys = prints.contains(print) ? keysByPrint.remove(print) : null;
       if (keys != null) {
         woken.addAll(keys);

@@ -1,10 +1,10 @@
 package io.causeline.conformance;
 
 import io.causeline.conformance.Agents.Arrival;
-import io.causeline.engine.EndedRule;
+import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.Engine;
-import io.causeline.engine.EngineConfig;
-import io.causeline.engine.InstalledRule;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.InstalledRule;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;

@@ -30,7 +30,7 @@ public sealed interface Frame {
    *
    * @param cluster random and not 0; tells this cluster of monitors from any other
    * @param nextBatch the first batch that this monitor lacks. An agent that no longer has it starts
-   *     at a later epoch
+   *     at a later one
    * @param monitors every monitor's {@code host:port} for agents, in the same order on each
    */
   record Welcome(long cluster, int node, long joinedAt, long nextBatch, List<String> monitors)
