@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import io.causeline.engine.host.EngineConfig;
 import static io.causeline.engine.Freight.CONFIRMED;
 import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.shipments;

@@ -71,7 +71,7 @@ class NarrowLossTest {
     scene.east.start("Dock", 1).wakes().sends(new Charge(7, UNREADABLE));
     scene.pass(ofSeconds(2));
     int another = (Keys.partition("r", List.of()) + 1) % Keys.PARTITIONS;
-    scene.engine.adopt(another, null, Times.micros(scene.now()));
+    scene.adopt(another, List.of());
     scene.pass(ofSeconds(2));
 
     assertThat(scene.counts("r").triggers()).isEqualTo(1);
@@ -131,6 +131,6 @@ class NarrowLossTest {
     assertThat(shipments(scene.reports())).containsExactly(7L);
     assertThat(scene.isUnderGap("paid", 6, misdated)).isTrue();
     assertThat(scene.gaps()).allMatch(gap -> gap.reason().contains("clock"));
-    assertThat(Times.instant(scene.engine.progress())).isAfter(scene.now().minusSeconds(1));
+    assertThat(scene.checkedThrough()).isAfter(scene.now().minusSeconds(1));
   }
 }

@@ -128,37 +128,40 @@ class NodeKilledTest {
   }
 
   @Test
-  void aCopyThatReplaysTheLossFlagsOnlyWhatOutlastsTheLedgersTime() throws RuleException {
+  void aReplayOfTheLossFlagsNothingMore() throws RuleException {
     Scene scene = new Scene(PICKED_UP);
-    long ledgerTime = Times.micros(scene.now().plusSeconds(20));
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      scene.engine.standBy(partition, ledgerTime);
-      scene.engine.act(partition);
-    }
     Entity desk = scene.east.start("Desk", 1);
     desk.wakes().sends(new Book(1));
     desk.sends(new Book(2));
+    desk.sends(new Confirm(1));
     Instant booked = scene.now();
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(true);
     killWest(scene, 1);
-    desk.wakes().sends(new Delivered(1));
+    List<Gap> before = scene.gaps();
+    scene.restartMonitors();
     scene.pass(ofSeconds(14));
 
     assertThat(scene.isUnderGap("picked-up", 1, booked)).isFalse();
     assertThat(scene.isUnderGap("picked-up", 2, booked)).isTrue();
+    assertThat(scene.gaps()).hasSameSizeAs(before);
+    assertThat(scene.counts("picked-up").unchecked()).isEqualTo(1);
   }
 
   @Test
-  void aMatchThatAnotherCopySawClosedBecomesNoSuspect() throws RuleException {
+  void aMatchThatClosedBetweenTwoCheckpointsBecomesNoSuspect() throws RuleException {
     Scene scene = new Scene(PICKED_UP);
     Entity desk = scene.east.start("Desk", 1);
     desk.wakes().sends(new Book(1));
     desk.sends(new Book(2));
     Instant booked = scene.now();
     scene.pass(ofSeconds(1));
-    int closedElsewhere = Keys.partition("picked-up", List.of(1L));
-    scene.learn(OpenSince.of("picked-up", closedElsewhere, Times.micros(scene.now())));
+    scene.checkpoint(true);
+    desk.wakes().sends(new Confirm(1));
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(false);
+    scene.restartMonitors();
     killWest(scene, 1);
-
     desk.wakes().sends(new Delivered(1));
     desk.sends(new Delivered(2));
     scene.pass(ofSeconds(5));

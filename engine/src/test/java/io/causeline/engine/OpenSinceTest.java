@@ -55,8 +55,7 @@ class OpenSinceTest {
     Instant releasedAt = scene.now();
     scene.pass(ofMinutes(5));
 
-    scene.engine.adopt(PARTITION, null, Times.micros(scene.now().minusSeconds(1)));
-    scene.engine.act(PARTITION);
+    scene.adopt(PARTITION, List.of());
     scene.pass(ofSeconds(3));
 
     assertThat(scene.isUnderGap("prompt", 7, releasedAt)).isTrue();

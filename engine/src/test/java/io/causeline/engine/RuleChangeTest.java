@@ -101,16 +101,18 @@ class RuleChangeTest {
   @ParameterizedTest(name = "within {0}")
   @ValueSource(strings = {"5 steps or 1h", "5 steps"})
   void anOpenMatchGetsAGapThoughItsRuleEndsDuringATakeover(String window) throws RuleException {
-    int partition = Keys.partition("confirmed", List.of(7L));
+    
     Scene scene = new Scene(CONFIRMED.replace("5 steps or 1h", window));
     scene.east.start("Dock", 1).wakes().sends(new Release(7));
     Instant released = scene.now();
     scene.pass(ofSeconds(10));
-    scene.engine.standBy(partition, scene.engine.progress());
+    scene.checkpoint(true);
+ scene.judgesNothing = true;
     scene.pass(ofSeconds(1));
     scene.apply(CONFIRMED.replace("5 steps or 1h", "9 steps"));
     scene.pass(ofSeconds(60));
-    scene.engine.act(partition);
+    scene.judgesNothing = false;
+ scene.restartMonitors();
     scene.pass(ofSeconds(2));
 
     assertThat(scene.isUnderGap("confirmed", 7, released)).isTrue();

@@ -1,5 +1,12 @@
 package io.causeline.engine;
 
+import java.util.Arrays;
+import io.causeline.engine.host.Checkpoint;
+import io.causeline.engine.host.EndedRule;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.InstalledRule;
+import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
@@ -32,8 +39,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Two real recorders and an engine on a clock that the test moves. It plays the ledger too. */
+/** Two real recorders and two monitors on a clock that the test moves. It plays the ledger too. */
 final class Scene {
+  private static final int MONITORS = 2;
   private static final long START = 1_000_000_000;
   private static final long ROUND_MICROS = 100_000;
   private static final long ROUND_MICROS_MAX = 20_000_000;
@@ -56,6 +64,8 @@ final class Scene {
   private final Map<String, Gap> gaps = new LinkedHashMap<>();
   private final Set<String> cleared = new HashSet<>();
   private final Map<String, RuleCounts> counts = new HashMap<>();
+  private final long[] checkedThrough = new long[Keys.PARTITIONS];
+  private final Map<Integer, List<byte[]>> checkpoints = new HashMap<>();
   private OpenSince openSince = OpenSince.UNKNOWN;
   private CapturePlan plan = CapturePlan.EMPTY;
   private int serial;
@@ -69,8 +79,7 @@ final class Scene {
   }
 
   Scene(EngineConfig config, String rules) throws RuleException {
-    engine = new Engine(config);
-    engine.actForAll();
+    engine = new Engine(config, MONITORS);
     apply(rules, START - 1);
     east = new Node(1, "east");
     west = new Node(2, "west");
@@ -146,19 +155,53 @@ final class Scene {
     findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
     cleared.addAll(findings.cleared());
     openSince = openSince.mergedWith(findings.openSince());
-    engine.stored(openSince);
-    engine.storedOpenLosses(
+    findings.checkedThrough().forEach((partition, through) -> checkedThrough[partition] = Math.max(checkedThrough[partition], through));
+    engine.stored(openSince, Map.copyOf(counts),
         gaps.values().stream()
             .filter(gap -> gap.to() == null && gap.isOfDeclaredLoss())
             .map(Gap::id)
             .collect(Collectors.toSet()));
   }
 
-  /** The ledger hears this from another monitor. */
-  void learn(OpenSince more) {
-    openSince = openSince.mergedWith(more);
+  /** Keeps every partition's state, or its changes since the last call. */
+  void checkpoint(boolean whole) {
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      Checkpoint checkpoint = engine.checkpoint(partition, whole);
+      List<byte[]> kept = checkpoints.computeIfAbsent(partition, unused -> new ArrayList<>());
+      if (checkpoint.whole()) {
+        kept.clear();
+      }
+      kept.add(checkpoint.bytes());
+    }
   }
 
+  /** Both monitors start afresh from the checkpoints, and their findings are stored again. */
+  void restartMonitors() {
+    findingsAreLost = false;
+    IntStream.range(0, MONITORS).forEach(engine::restart);
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      assertThat(adopt(partition, checkpoints.getOrDefault(partition, List.of()))).isTrue();
+    }
+  }
+
+  boolean adopt(int partition, List<byte[]> saved) {
+    return engine.adopt(partition, saved, checkedThrough[partition]);
+  }
+
+  /** Time passes that both monitors are too busy to check, and then put aside. */
+  void skip(Duration time) {
+    judgesNothing = true;
+    pass(time);
+    judgesNothing = false;
+    IntStream.range(0, MONITORS).forEach(monitor -> engine.skip(monitor, now));
+  }
+
+  /** As the ledger has it, for all partitions. */
+  Instant checkedThrough() {
+    return Times.instant(Arrays.stream(checkedThrough).min().orElseThrow());
+  }
+
+  /** The ledger hears this from another monitor. */
   void learn(Gap gap) {
     gaps.merge(gap.id(), gap, Gap::mergedWith);
   }

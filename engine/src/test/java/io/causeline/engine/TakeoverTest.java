@@ -1,76 +1,91 @@
 package io.causeline.engine;
 
 import static io.causeline.engine.Freight.CONFIRMED;
-import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.causeline.engine.Freight.Release;
-import io.causeline.report.NodeState.Status;
-import io.causeline.rules.RuleException;
-import io.causeline.wire.Keys;
+import io.causeline.engine.Freight.Confirm;
+import io.causeline.engine.Scene.Entity;
 import java.time.Instant;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import io.causeline.engine.Freight.Release;
+import io.causeline.report.RuleCounts;
+import io.causeline.rules.RuleException;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.report.NodeState.Status;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.ValueSource;
-
-/** A copy that takes over may lack an open match that the one before it still had. */
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static io.causeline.engine.Freight.shipments;
+/** A new owner starts from a checkpoint, and says again whatever the ledger may lack. */
 class TakeoverTest {
-  private static final int PARTITION = Keys.partition("confirmed", List.of(7L));
-
   private final Scene scene = new Scene(CONFIRMED);
 
-  TakeoverTest() throws RuleException {}
+  TakeoverTest() throws RuleException {
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(true);
+  }
 
   @Test
-  void aCopyThatStoodByForLongStillOwnsUpToTheLastRecordsOfAGoneNode() {
-    scene.pass(ofSeconds(1));
-    standByForAll();
+  void aLateTakerStillOwnsUpToTheLastRecordsOfAGoneNode() {
+    scene.findingsAreLost = true;
     scene.west.delayed = true;
     scene.west.start("Dock", 1).wakes().sends(new Release(7));
     Instant released = scene.now();
     scene.pass(ofSeconds(1));
     scene.west.becomes(Status.GONE);
     scene.pass(ofSeconds(90));
-    standByForAll();
-    scene.pass(ofSeconds(1));
-
-    scene.engine.act(PARTITION);
+    scene.restartMonitors();
     scene.pass(ofSeconds(2));
 
     assertThat(scene.isUnderGap("confirmed", 7, released)).isTrue();
   }
 
-  private void standByForAll() {
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      scene.engine.standBy(partition, scene.engine.progress());
-    }
-  }
-
-  /** Meanwhile a third copy, which has the match open, moves the ledger on. */
-  @ParameterizedTest(name = "the trigger was shed: {0}")
-  @ValueSource(booleans = {true, false})
-  void aGapThatWasNeverStoredIsStatedByTheTakerOfTheSnapshot(boolean shed) {
-    scene.pass(ofSeconds(1));
+  @Test
+  void aGapThatWasNeverStoredIsStatedByTheTaker() {
     scene.findingsAreLost = true;
-    scene.engine.shed(PARTITION, shed);
     scene.east.start("Dock", 1).wakes().sends(new Release(7));
     Instant released = scene.now();
     scene.pass(ofMillis(200));
-    if (!shed) {
-      scene.west.start("Truck", 7).wakes();
-      scene.west.losesItsBatch();
-    }
-    scene.pass(ofSeconds(2));
-    scene.engine.adopt(PARTITION, scene.engine.export(PARTITION), 0);
-    scene.findingsAreLost = false;
-
+    scene.west.start("Truck", 7).wakes();
+    scene.west.losesItsBatch();
     scene.pass(ofSeconds(5));
-    scene.engine.standBy(PARTITION, scene.engine.progress());
-    scene.engine.act(PARTITION);
+    scene.restartMonitors();
     scene.pass(ofSeconds(2));
 
     assertThat(scene.isUnderGap("confirmed", 7, released)).isTrue();
+  }
+
+  @Test
+  void whatWasSkippedWithNoStoredGapIsCheckedByTheTaker() {
+    scene.findingsAreLost = true;
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.skip(ofMillis(200));
+    scene.pass(ofMillis(500));
+    scene.restartMonitors();
+    scene.pass(ofMinutes(61));
+
+    assertThat(shipments(scene.reports())).containsExactly(7L);
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "the first owner''s findings were stored: {0}")
+  @ValueSource(booleans = {true, false})
+  void aReplayGivesOneReportAndCountsEachTriggerOnce(boolean stored) {
+    scene.findingsAreLost = !stored;
+    Entity dock = scene.east.start("Dock", 1);
+    Sent seven = dock.wakes().sends(new Release(7));
+    Sent eight = dock.wakes().sends(new Release(8));
+    scene.west.start("Truck", 7).receives(seven).sends(new Confirm(7));
+    scene.west.start("Truck", 8).receives(eight).wakes().wakes().wakes().wakes().wakes();
+    scene.pass(ofSeconds(3));
+    scene.restartMonitors();
+    scene.pass(ofSeconds(3));
+
+    assertThat(shipments(scene.reports())).containsExactly(8L);
+    assertThat(scene.counts("confirmed"))
+        .extracting(RuleCounts::triggers, RuleCounts::held, RuleCounts::violated)
+        .containsExactly(2L, 1L, 1L);
+    assertThat(scene.gaps()).isEmpty();
   }
 }

@@ -1,4 +1,4 @@
-package io.causeline.engine;
+package io.causeline.engine.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,0 +1,98 @@
+package io.causeline.engine;
+
+import io.causeline.engine.Freight.Ack;
+import java.util.Arrays;
+import static io.causeline.engine.Freight.CONFIRMED;
+import io.causeline.engine.Scene.Entity;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.time.Instant;
+import io.causeline.wire.Keys;
+import java.util.List;
+import static io.causeline.engine.Freight.PAID;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import io.causeline.engine.Freight.Release;
+import io.causeline.report.Report;
+import io.causeline.rules.RuleException;
+import io.causeline.engine.Scene.Sent;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.causeline.engine.Freight.chain;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+/** A checkpoint holds an ack and an open match whose slices have long expired. */
+class CheckpointTest {
+  private static final int PARTITION = Keys.partition("paid", List.of(7L));
+
+  private final Scene scene = new Scene(PAID + CONFIRMED);
+  private final Entity dock = scene.east.start("Dock", 1);
+  private final Instant released;
+
+  CheckpointTest() throws RuleException {
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(true);
+    Sent ack = scene.west.start("Payment", 7).wakes().sends(new Ack(7));
+    dock.receives(ack).sends(new Release(7));
+    released = scene.now();
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(false);
+    scene.pass(ofMinutes(10));
+  }
+
+  @ParameterizedTest(name = "whole: {0}")
+  @ValueSource(booleans = {true, false})
+  void newMonitorsCarryOnFromIt(boolean whole) {
+    scene.checkpoint(whole);
+    scene.restartMonitors();
+    scene.pass(ofMinutes(49));
+    dock.wakes().sends(new Release(7));
+    scene.pass(ofMinutes(2));
+
+    assertThat(scene.counts("paid").held()).isEqualTo(2);
+    assertThat(scene.reports()).extracting(Report::rule).containsExactly("confirmed");
+    assertThat(chain(scene.reports().get(0)))
+        .containsSubsequence("gateway SEND String", "Payment/7 SEND Ack", "Dock/1 SEND Release");
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  @Test
+  void oneOfAnEarlierFormatIsLostUnderAGap() throws IOException {
+    assertLostUnderAGap(Files.readAllBytes(Path.of("src/test/resources/format-1.snapshot")));
+  }
+
+  @Test
+  void oneOfALaterFormatIsLostUnderAGap() {
+    byte[] checkpoint = scene.engine.checkpoint(PARTITION, true).bytes();
+    checkpoint[0] = 99;
+    assertLostUnderAGap(checkpoint);
+  }
+
+  @Test
+  void oneThatIsCutShortIsLostUnderAGap() {
+    byte[] checkpoint = scene.engine.checkpoint(PARTITION, true).bytes();
+    assertLostUnderAGap(Arrays.copyOf(checkpoint, checkpoint.length - 40));
+  }
+
+  @Test
+  void changesWithoutTheirWholeCheckpointAreLostUnderAGap() {
+    assertLostUnderAGap(scene.engine.checkpoint(PARTITION, false).bytes());
+  }
+
+  @Test
+  void anotherPartitionsIsLostUnderAGap() {
+    assertLostUnderAGap(scene.engine.checkpoint((PARTITION + 1) % Keys.PARTITIONS, true).bytes());
+  }
+
+  private void assertLostUnderAGap(byte[] checkpoint) {
+    assertThat(scene.adopt(PARTITION, List.of(checkpoint))).isFalse();
+    dock.wakes().sends(new Release(7));
+    Instant releasedAgain = scene.now();
+    scene.pass(ofMinutes(1));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.isUnderGap("confirmed", 7, released)).isTrue();
+    assertThat(scene.isUnderGap("paid", 7, releasedAgain)).isTrue();
+  }
+}

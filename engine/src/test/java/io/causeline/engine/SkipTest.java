@@ -1,0 +1,112 @@
+package io.causeline.engine;
+
+import io.causeline.engine.Freight.Ack;
+import java.util.ArrayList;
+import static io.causeline.engine.Freight.CONFIRMED;
+import io.causeline.engine.Freight.Confirm;
+import io.causeline.engine.Scene.Entity;
+import java.time.Instant;
+import java.util.List;
+import static io.causeline.engine.Freight.PAID;
+import io.causeline.engine.Freight.Release;
+import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
+import io.causeline.rules.RuleException;
+import io.causeline.engine.Scene.Sent;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static io.causeline.engine.Freight.shipments;
+/** Time that overload puts aside is under a gap at once, and is checked late. */
+class SkipTest {
+  @Test
+  void manyOpenMatchesAreAllUnderAGapThatNamesFewOfThem() throws RuleException {
+    Scene scene = new Scene(CONFIRMED);
+    List<Instant> released = new ArrayList<>();
+    for (int shipment = 0; shipment < 2_000; shipment++) {
+      scene.east.start("Dock", shipment).wakes().sends(new Release(shipment));
+      released.add(scene.now());
+    }
+    scene.pass(ofSeconds(3));
+    scene.skip(ofSeconds(2));
+    scene.pass(ofSeconds(5));
+
+    for (int shipment = 0; shipment < released.size(); shipment++) {
+      assertThat(scene.isUnderGap("confirmed", shipment, released.get(shipment))).isTrue();
+    }
+    assertThat(
+            scene.gaps().stream().mapToInt(gap -> gap.keys() == null ? 0 : gap.keys().size()).sum())
+        .isLessThan(500);
+  }
+
+  @Test
+  void aRareTriggerAfterASkipIsNamedInItsGapAndThenCheckedLate() throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.pass(ofSeconds(1));
+    Sent ack = scene.west.start("Payment", 8).wakes().sends(new Ack(8));
+    scene.skip(ofSeconds(2));
+    scene.pass(ofMillis(200));
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    Instant released = scene.now();
+    scene.east.start("Dock", 2).receives(ack).sends(new Release(8));
+    scene.pass(ofMillis(300));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
+    assertThat(scene.gaps())
+        .filteredOn(gap -> gap.to() == null || gap.to().isAfter(released))
+        .allMatch(gap -> gap.keys() != null);
+
+    scene.pass(ofSeconds(3));
+
+    assertThat(shipments(scene.reports())).containsExactly(7L);
+    assertThat(scene.counts("paid"))
+        .extracting(RuleCounts::triggers, RuleCounts::held, RuleCounts::unchecked)
+        .containsExactly(2L, 1L, 0L);
+  }
+
+  @Test
+  void aTriggerThatWasPutAsideGetsAGapAndThenItsReport() throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.pass(ofSeconds(1));
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    Instant released = scene.now();
+    scene.skip(ofSeconds(2));
+    scene.pass(ofMillis(100));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
+
+    scene.pass(ofSeconds(3));
+
+    assertThat(scene.reports()).singleElement().matches(Report::complete);
+  }
+
+  @Test
+  void anOpenMatchIsFlaggedWhenItsForbiddenEventMayHaveBeenPutAside() throws RuleException {
+    Scene scene =
+        new Scene(
+            """
+            rule never {
+              when Dock sends Release(shipment: s)
+              must not be followed by Truck(s) sends Confirm(shipment: s) within 1h
+            }
+            """);
+    Entity truck = scene.west.start("Truck", 7);
+    truck.wakes().sends(new Confirm(7));
+    scene.pass(ofMillis(200));
+    Sent release = scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    Instant released = scene.now();
+    scene.pass(ofSeconds(1));
+    truck.receives(release).sends(new Confirm(7));
+    scene.skip(ofSeconds(2));
+    scene.pass(ofMillis(300));
+
+    assertThat(scene.isUnderGap("never", 7, released)).isTrue();
+
+    scene.pass(ofSeconds(3));
+
+    assertThat(shipments(scene.reports())).containsExactly(7L);
+  }
+}
