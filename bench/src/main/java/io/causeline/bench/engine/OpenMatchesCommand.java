@@ -61,7 +61,7 @@ public final class OpenMatchesCommand implements Callable<Integer> {
     long before = Rig.processNanos();
     releases.idle(PAST_STEP_LOG_SECONDS);
     long ageing = (Rig.processNanos() - before) / open;
-    double heap = (double) (Rig.liveHeap() - emptyHeap - rig.stepLogPeak) / open;
+    double heap = (double) (Rig.liveHeap() - emptyHeap) / open;
     double state = (double) rig.reservedBytes / open;
     System.out.printf(
         "open=%d bytes_each=%.0f heap=%.0f state=%.0f chain_bytes_each=%.0f ns_per_chain_kept=%d%n",

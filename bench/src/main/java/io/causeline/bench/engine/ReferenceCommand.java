@@ -11,7 +11,6 @@ import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
 import io.causeline.simulator.VirtualRun;
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.Keys;
 import io.causeline.workload.Load;
 import io.causeline.workload.RuleFile;
 import io.causeline.workload.Script;
@@ -27,13 +26,14 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** One monitor's engine on the reference load, with no network and no ledger. */
+/** All monitors' engines on the reference load, on one thread, with no network and no ledger. */
 @Command(
     name = "reference",
-    description = "Nanoseconds for each message of the reference load, in one monitor's engine.")
+    description = "Nanoseconds for each message of the reference load, in all monitors' engines.")
 public final class ReferenceCommand implements Callable<Integer> {
-  private static final long ROUND_MICROS = 50_000;
-  private static final long LEDGER_DELAY_MICROS = 300_000;
+  private static final long ROUND_MICROS = 100_000;
+  private static final long SLICE_BYTES = 1L << 30;
+  private static final int GAPS_SHOWN = 5;
   private static final int SECONDS_PER_LINE = 10;
   private static final List<Script> BUGS =
       Stream.of(Script.values()).filter(script -> script.outcome() == Script.Outcome.BUG).toList();
@@ -50,11 +50,11 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "The workload's seed.")
   long seed = 1;
 
-  @Option(names = "--monitors", description = "How many share the partitions: 5, 4 or 3.")
+  @Option(names = "--monitors", description = "How many share the work.")
   int monitors = 5;
 
-  @Option(names = "--step-log-mb", description = "The default is that of a monitor's 6 GB heap.")
-  long stepLogMegabytes = 3_600;
+  @Option(names = "--awkward", description = "The load with slow hops and long chains.")
+  boolean awkward;
 
   @Option(names = "--tapes", description = "Where recorded runs are kept for the next time.")
   Path tapes = Path.of(System.getProperty("causeline.root", "."), "bench", "target");
@@ -73,17 +73,9 @@ public final class ReferenceCommand implements Callable<Integer> {
       Load load = new Load(rate, seconds, Load.REFERENCE_BUG_RATE, List.of(), Load.Burst.NONE);
       Tape.record(file, seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), seconds);
     }
-    var config = new EngineConfig(stepLogMegabytes << 20);
+    var config = new EngineConfig(SLICE_BYTES);
     config.stateMemory = Rig::offHeap;
-    Engine engine = new Engine(config);
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      if (holds(partition)) {
-        engine.adopt(partition, null, 0);
-      }
-      if (acts(partition)) {
-        engine.act(partition);
-      }
-    }
+    Engine engine = new Engine(config, monitors);
     engine.install(Rig.installed(rules, VirtualRun.START_MICROS));
     try (Tape tape = new Tape(file)) {
       play(tape, engine);
@@ -100,14 +92,6 @@ public final class ReferenceCommand implements Callable<Integer> {
     return unplanted == 0 && gaps == 0 && !reportIds.isEmpty() ? 0 : 1;
   }
 
-  private boolean acts(int partition) {
-    return partition % monitors == 0;
-  }
-
-  private boolean holds(int partition) {
-    return partition % monitors < 3;
-  }
-
   private void play(Tape tape, Engine engine) throws IOException {
     List<NodeState> roster = Rig.roster(nodes, VirtualRun.START_MICROS);
     engine.roster(roster, VirtualRun.START_MICROS);
@@ -119,13 +103,8 @@ public final class ReferenceCommand implements Callable<Integer> {
       if (BatchHeader.read(batch).watermark() > now + ROUND_MICROS) {
         now += ROUND_MICROS;
         engine.roster(roster, now);
-        standBy(engine);
-        long before = Rig.threadNanos();
         engine.ingest(round);
-        long between = Rig.threadNanos();
         take(engine.advance());
-        line.add(between - before, Rig.threadNanos() - between);
-        whole.add(between - before, Rig.threadNanos() - between);
         round.clear();
         long elapsed = now - VirtualRun.START_MICROS;
         if (elapsed % (SECONDS_PER_LINE * 1_000_000L) == 0) {
@@ -138,14 +117,6 @@ public final class ReferenceCommand implements Callable<Integer> {
     whole.print("whole run");
   }
 
-  private void standBy(Engine engine) {
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      if (holds(partition) && !acts(partition)) {
-        engine.standBy(partition, engine.progress() - LEDGER_DELAY_MICROS);
-      }
-    }
-  }
-
   private void take(Findings findings) {
     for (Report report : findings.reports()) {
       if (reportIds.add(report.id())) {
@@ -153,6 +124,7 @@ public final class ReferenceCommand implements Callable<Integer> {
         incompleteChains += report.complete() ? 0 : 1;
       }
     }
+    findings.gaps().stream().limit(Math.max(0, GAPS_SHOWN - gaps)).forEach(gap -> System.out.println(gap.withSuspects(List.of())));
     gaps += findings.gaps().size();
     findings.counts().values().forEach(more -> counts = counts.plus(more));
   }
@@ -173,29 +145,17 @@ public final class ReferenceCommand implements Callable<Integer> {
     private final Engine engine;
     private final long messagesBefore;
     private final long processBefore = Rig.processNanos();
-    private long reading;
-    private long judging;
+    private final long threadBefore = Rig.threadNanos();
 
     Meter(Engine engine) {
       this.engine = engine;
       messagesBefore = engine.messages();
     }
 
-    void add(long readingNanos, long judgingNanos) {
-      reading += readingNanos;
-      judging += judgingNanos;
-    }
-
     void print(String stretch) {
       long messages = engine.messages() - messagesBefore;
       System.out.printf(
-          "%s: reading_ns=%d judging_ns=%d process_ns=%d step_log_s=%d state_mb=%d%n",
-          stretch,
-          reading / messages,
-          judging / messages,
-          (Rig.processNanos() - processBefore) / messages,
-          engine.stepLogMicros() / 1_000_000,
-          engine.stateBytes() >> 20);
+          "%s: thread_ns=%d process_ns=%d state_mb=%d%n", stretch, (Rig.threadNanos() - threadBefore) / messages, (Rig.processNanos() - processBefore) / messages, engine.stateBytes() >> 20);
     }
   }
 }

@@ -30,9 +30,6 @@ final class Rig {
   /** State memory that the engine has taken, used or not. A monitor's is off-heap or on disk. */
   long reservedBytes;
 
-  /** The most heap that the step log has had. It keeps the pages that it has emptied. */
-  long stepLogPeak;
-
   /** This thread's CPU time inside the engine. */
   long engineNanos;
 
@@ -46,10 +43,9 @@ final class Rig {
   private record Violation(long shipment, int clause) {}
 
   Rig(String rules) throws RuleException {
-    var config = new EngineConfig(6L << 30);
+    var config = new EngineConfig(1L << 30);
     config.stateMemory = this::reserve;
     engine = new Engine(config);
-    engine.actForAll();
     engine.install(installed(RuleCompiler.compile("bench.rules", rules), Nodes.START));
     engine.roster(roster, Nodes.START);
   }
@@ -90,7 +86,6 @@ final class Rig {
     long before = threadNanos();
     engine.roster(roster, now);
     engine.ingest(batches);
-    stepLogPeak = Math.max(stepLogPeak, engine.stepLogBytes());
     Findings findings = engine.advance();
     engineNanos += threadNanos() - before;
     for (Report report : findings.reports()) {
