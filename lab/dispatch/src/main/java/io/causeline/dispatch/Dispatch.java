@@ -157,7 +157,11 @@ public final class Dispatch implements Callable<Integer> {
     System.out.println(name + " is up");
 
     if (index < lanes) {
-      placement().placeAll(system);
+      // A thread's own waits cause all that it sends later, and placing takes over a thousand
+      // events.
+      var placing = new Thread(() -> placement().placeAll(system), "placing");
+      placing.start();
+      placing.join();
       generate(new Generator(world, load, index, lanes), site, system);
     } else {
       pause(leave ? seconds : warmUpSeconds + rampSeconds + seconds + Generator.TAIL_SECONDS);

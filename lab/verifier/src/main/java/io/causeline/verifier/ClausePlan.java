@@ -5,7 +5,6 @@ import io.causeline.rules.Clause;
 import io.causeline.rules.Pattern;
 import io.causeline.rules.Rule;
 import io.causeline.rules.Selector;
-import io.causeline.wire.EventKind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ends the events of the history's {@code until}, where they close this clause's windows
  * @param actor the kind of actor that all of the target's alternatives name, if they agree
- * @param senders the actor of each alternative that has one
+ * @param senders the actor of each alternative; a dead letter's is {@code any}
  */
 record ClausePlan(
     Rule rule,
@@ -46,10 +45,7 @@ record ClausePlan(
         unless == null ? null : new Candidates(kinds, unless, variables, known),
         isClosedByHistory(clause) ? ends : null,
         oneActor ? new ActorFilter(kinds, first) : null,
-        alternatives.stream()
-            .filter(each -> each.kind() != EventKind.DEAD_LETTER)
-            .map(each -> new ActorFilter(kinds, each.actor()))
-            .toList(),
+        alternatives.stream().map(each -> new ActorFilter(kinds, each.actor())).toList(),
         clause.through().stream().map(actor -> new ActorFilter(kinds, actor)).toList());
   }
 
