@@ -56,7 +56,8 @@ final class Timeline {
         .filter(span -> overlapsRun(span.from(), span.to()))
         .forEach(gaps::add);
     gapVersions.addAll(gaps);
-    gapsByTime = new SpanTree(gaps);
+    // A loss always hides triggers whose keys nobody knows, so a list of keys is no sign of one.
+    gapsByTime = new SpanTree(gaps.stream().filter(span -> span.gap().keys() == null).toList());
     Map<String, Instant> byNode = claims.checkedThrough();
     checkedThrough =
         run.nodes.stream()
