@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
     description = "Bytes for each open match, and the cost of an event beside them.")
 public final class OpenMatchesCommand implements Callable<Integer> {
   private static final int WINDOW_SECONDS = 3_600;
-  private static final int PAST_STEP_LOG_SECONDS = 100;
+  private static final int UNTIL_AGED_SECONDS = 100;
   private static final int OPENED_PER_ROUND = 50_000;
   private static final int TRAFFIC_PER_ROUND = 5_000;
   private static final int TRAFFIC_ROUNDS = 300;
@@ -42,7 +42,7 @@ public final class OpenMatchesCommand implements Callable<Integer> {
     }
     releases.idle(2);
     System.out.printf("ns_per_old_match_closed=%d%n", (Rig.processNanos() - before) / open);
-    releases.idle(WINDOW_SECONDS + PAST_STEP_LOG_SECONDS);
+    releases.idle(WINDOW_SECONDS + UNTIL_AGED_SECONDS);
     return releases.rig.checkAnswers() ? 0 : 1;
   }
 
@@ -59,7 +59,7 @@ public final class OpenMatchesCommand implements Callable<Integer> {
     // Nothing has aged yet, so whatever state is added from here on is for chains.
     double matches = (double) rig.reservedBytes / open;
     long before = Rig.processNanos();
-    releases.idle(PAST_STEP_LOG_SECONDS);
+    releases.idle(UNTIL_AGED_SECONDS);
     long ageing = (Rig.processNanos() - before) / open;
     double heap = (double) (Rig.liveHeap() - emptyHeap) / open;
     double state = (double) rig.reservedBytes / open;

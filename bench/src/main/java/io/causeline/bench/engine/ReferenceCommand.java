@@ -11,6 +11,7 @@ import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
 import io.causeline.simulator.VirtualRun;
 import io.causeline.wire.BatchHeader;
+import io.causeline.workload.Hardships;
 import io.causeline.workload.Load;
 import io.causeline.workload.RuleFile;
 import io.causeline.workload.Script;
@@ -68,9 +69,9 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, RuleException {
     RuleSet rules = RuleCompiler.compile("reference.rules", RuleFile.REFERENCE.text());
-    Path file = tapes.resolve("reference-%d-%d-%d-%d.tape".formatted(rate, nodes, seconds, seed));
+    Path file = tapes.resolve("%s-%d-%d-%d-%d.tape".formatted(awkward ? "awkward" : "reference", rate, nodes, seconds, seed));
     if (!Files.exists(file)) {
-      Load load = new Load(rate, seconds, Load.REFERENCE_BUG_RATE, List.of(), Load.Burst.NONE);
+      Load load = new Load(rate, seconds, Load.REFERENCE_BUG_RATE, List.of(), Load.Burst.NONE).with(new Hardships(awkward, 0));
       Tape.record(file, seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), seconds);
     }
     var config = new EngineConfig(SLICE_BYTES);

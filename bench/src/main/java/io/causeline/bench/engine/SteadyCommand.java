@@ -12,7 +12,7 @@ public final class SteadyCommand implements Callable<Integer> {
   private static final int ROUNDS_PER_MINUTE = 60 * Releases.ROUNDS_PER_SECOND;
   private static final int QUICK_ROUNDS = 5 * Releases.ROUNDS_PER_SECOND;
 
-  /** A fifth of the matches stay open for this long, and so outlive the step log. */
+  /** A fifth of the matches stay open for this long, and so are aged. */
   private static final int SLOW_ROUNDS = 90 * Releases.ROUNDS_PER_SECOND;
 
   private static final int WINDOW_SECONDS = 120;
@@ -38,11 +38,10 @@ public final class SteadyCommand implements Callable<Integer> {
       releases.endRound();
       if (round < rounds && (round + 1) % ROUNDS_PER_MINUTE == 0) {
         System.out.printf(
-            "minute=%d open=%d heap_mb=%d step_log_mb=%d state_mb=%d reserved_mb=%d%n",
+            "minute=%d open=%d heap_mb=%d state_mb=%d reserved_mb=%d%n",
             (round + 1) / ROUNDS_PER_MINUTE,
             rig.openMatches(),
             Rig.liveHeap() >> 20,
-            rig.engine.stepLogBytes() >> 20,
             rig.engine.stateBytes() >> 20,
             rig.reservedBytes >> 20);
       }

@@ -59,7 +59,7 @@ public final class VirtualRun implements Node.Network {
     }
   }
 
-  /** Runs on to this second. Nodes ship their batches by turns, as real ones are out of step. */
+  /** Runs on to this second. */
   public void runTo(double seconds) {
     while (rounds * ROUND_MICROS < seconds * 1e6) {
       long began = now;
@@ -77,11 +77,11 @@ public final class VirtualRun implements Node.Network {
         nodes.get(envelope.node()).deliver(envelope);
       }
       now = began + ROUND_MICROS;
-      for (int at = (int) (rounds++ % ROUNDS_PER_BATCH);
-          at < nodes.size();
-          at += ROUNDS_PER_BATCH) {
-        recorders.get(at).setClock();
-        recorders.get(at).flush();
+      if (++rounds % ROUNDS_PER_BATCH == 0) {
+        for (MemoryNode recorder : recorders) {
+          recorder.setClock();
+          recorder.flushWholeSlices();
+        }
       }
     }
   }
