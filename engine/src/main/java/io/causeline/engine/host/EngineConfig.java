@@ -14,7 +14,7 @@ public final class EngineConfig {
   /** The most records that one search may visit. */
   public int searchBudget = 400_000;
 
-  /** What one clause's reports may hold on one monitor. Further violations get a gap. */
+  /** What one clause's reports may hold in the whole cluster. Further violations get a gap. */
   public int chainEventsPerSecond = 100_000;
 
   /** How many slices a key owner asks for ahead of the one that it needs. */

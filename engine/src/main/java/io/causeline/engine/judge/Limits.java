@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.wire.Keys;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.plan.Check;
 import java.util.Map;
@@ -24,8 +25,21 @@ public final class Limits {
    */
   record OfClause(Budget chainEvents, Budget suspects, Budget alikeKeys) {}
 
+  /** How many monitors with as many partitions as this one would hold them all. */
+  private volatile double shares = 1;
+
   public Limits(int chainEventsPerSecond) {
     this.chainEventsPerSecond = chainEventsPerSecond;
+  }
+
+  /** Reports are limited for the whole cluster, since one ledger stores them all. */
+  public void holds(int partitions) {
+    shares = (double) Keys.PARTITIONS / Math.max(1, partitions);
+  }
+
+  /** What so many events of a chain cost this monitor's share. */
+  long charge(int events) {
+    return Math.round(events * shares);
   }
 
   OfClause of(Check check) {

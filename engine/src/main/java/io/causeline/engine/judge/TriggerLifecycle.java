@@ -30,6 +30,9 @@ final class TriggerLifecycle {
   /** However short its chain, a report costs every monitor and reader this much. */
   private static final int EVENTS_CHARGED_MIN = 50;
 
+  /** The heavier a flood, the fewer of its reports are made, so that readers soon reach its gap. */
+  private static final int REFUSAL_CHARGE = 5;
+
   private static final int SUSPECTS_REMEMBERED = 256;
 
   final Judge judge;
@@ -214,12 +217,14 @@ final class TriggerLifecycle {
       boolean flood = said == Notes.ABSENT && budget.isSpent(key.moment.frontier());
       Report report = flood ? null : evidence.report(id, trial, ruling, matches, settledAt);
       if (report == null && said == Notes.ABSENT) {
+        budget.overspend(flood ? limits.charge(REFUSAL_CHARGE) : 0, key.moment.frontier());
         flag(trial, flood ? Doubt.FLOOD : Doubt.EVIDENCE, null);
         return false;
       }
       row.notes.put(trial.record, code, digest);
       if (report != null) {
-        budget.spend(Math.max(EVENTS_CHARGED_MIN, report.events().size()), key.moment.frontier());
+        int events = Math.max(EVENTS_CHARGED_MIN, report.events().size());
+        budget.spend(limits.charge(events), key.moment.frontier());
         key.scope.output.reports.add(report);
       }
       if (change(check, trial.use, TriggerState.Change.BROKEN)

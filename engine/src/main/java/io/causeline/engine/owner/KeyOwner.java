@@ -85,6 +85,7 @@ public final class KeyOwner {
   private final LateChecking lateChecking;
   private final Supply supply;
   private final Supply lateSupply;
+  private final Limits limits;
   private final Team team;
   private final Worker[] workers;
   private boolean storeIsBehind;
@@ -99,7 +100,7 @@ public final class KeyOwner {
     supply = new Supply(Request.Purpose.CHECKING, config);
     lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config);
     team = new Team(config.threads, config.executor);
-    Limits limits = new Limits(config.chainEventsPerSecond);
+    limits = new Limits(config.chainEventsPerSecond);
     GraphMaker graphs =
         (coverage, moment) -> new Graph(directory, roster, coverage, moment, config.searchBudget);
     workers = new Worker[config.threads];
@@ -226,6 +227,7 @@ public final class KeyOwner {
 
   private void follow(Situation situation) {
     roster.set(situation.roster());
+    limits.holds(partitions.size());
     if (situation.rules().version() != plan.edition().version()) {
       List<Check> before = plan.checks();
       plan.install(situation.rules());
