@@ -108,14 +108,24 @@ final class TriggerLifecycle {
 
   /** Gives up on a trigger, under a gap. */
   long abandon(Check check, int use, Doubt doubt) {
-    flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
+    if (!isReportedInFull(check, use)) {
+      flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
+    }
     return DONE;
+  }
+
+  /** Whether a trigger can have only one violation, and stays only so that its report may grow. */
+  private boolean isReportedInFull(Check check, int use) {
+    return TriggerState.of(row.use(use)) == TriggerState.REPORTED
+        && check.relation != Relation.CONCURRENT_WITH
+        && check.earlier.isEmpty()
+        && check.trigger.selector.alternatives().size() == 1;
   }
 
   /** Flags an open match if a loss may have hidden what settles it. It reads no record. */
   void flagIfExposed(Check check, int use) {
     Doubt doubt =
-        TriggerState.of(row.use(use)).isUnderGap() ? null : judge.exposure(check, row.cellOf(use));
+        TriggerState.of(row.use(use)).isUnderGap() || isReportedInFull(check, use) ? null : judge.exposure(check, row.cellOf(use));
     if (doubt != null) {
       flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
     }
