@@ -290,7 +290,8 @@ final class TriggerLifecycle {
   private @Nullable Map<String, Object> keyOf(Trial trial, Doubt doubt) {
     Check check = trial.check;
     long now = key.moment.frontier();
-    boolean alike = (doubt == Doubt.LOSS || doubt == Doubt.FORGOTTEN) && check.losesAllKeysAlike();
+    // A skip touches every open match, just when the monitors can least afford long lists.
+    boolean alike = key.coverage.wasSkipped(now - Timing.PROMISE, now) || ((doubt == Doubt.LOSS || doubt == Doubt.FORGOTTEN) && check.losesAllKeysAlike());
     if (limits.keys.isSpent(now)
         || doubt == Doubt.BUDGET
         || (alike && !limits.of(check).alikeKeys().isRare(now))) {
