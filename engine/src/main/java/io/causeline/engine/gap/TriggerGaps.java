@@ -154,7 +154,9 @@ final class TriggerGaps {
   private void list(List<Unchecked> keyed) {
     for (int at = 0; at < keyed.size(); at += KEYS_PER_LIST) {
       Unchecked first = keyed.get(at);
-      Tally tally = new Tally(true, List.of(first.clock(), first.partition()));
+      // Every monitor flags its own keys for one loss, and short lists can share a gap.
+      Object name = keyed.size() <= TRICKLE_KEYS ? List.of(progress.reached() / SECOND) : List.of(first.clock(), first.partition());
+      Tally tally = new Tally(true, name);
       keyed.subList(at, Math.min(keyed.size(), at + KEYS_PER_LIST)).forEach(tally::add);
     }
   }
