@@ -68,11 +68,24 @@ public final class Sealer {
       long from = Math.max(node.joinedAt(), Slices.firstMicro(slice));
       long to = Math.max(Slices.lastMicro(lastSlice), latestOfIncomplete.get(node.id()));
       from = isSilentIn(node, slice) ? Math.max(from, node.since() + 1) : from;
+      from = Math.max(from, vouchedThrough(node.id(), pieces) + 1);
       to = hasEnded(node) ? Math.max(from, Math.min(to, node.since())) : to;
       holes.add(Remark.of(Remark.Kind.MISSING_PIECES, node.id(), from, to, "they did not arrive"));
     }
     return new Sealed(
         extent(slice, lastSlice, holes.isEmpty(), latestEarlier, pieces), pieces, holes, changes);
+  }
+
+  /** A node's pieces from the slice's start on hold all its records up to this time. */
+  private static long vouchedThrough(int node, List<Piece> pieces) {
+    BatchHeader before = null;
+    for (Piece piece : pieces) {
+      BatchHeader header = piece.header();
+      if (header.node() == node && (before == null ? header.opensSlice() : header.number() == before.number() + 1)) {
+        before = header;
+      }
+    }
+    return before == null ? 0 : before.watermark();
   }
 
   /** A node is complete if it has a run of pieces from the slice's start to its end. */
