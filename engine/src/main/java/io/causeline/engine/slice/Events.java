@@ -70,6 +70,7 @@ final class Events {
     readValues(records, position, type, routes);
     keysOfRoutes.clear();
     usesOfRoutes.clear();
+    int unreadableSlot = 0;
     for (int at = 0; at < routes.length; at++) {
       Route route = routes[at];
       if (bindings.length < route.slot.variables) {
@@ -89,7 +90,8 @@ final class Events {
           note(route.keyHash(bindings), route.slot.id | Use.UNSURE);
         } else {
           remarks.unreadableKey(
-              route.slot.name, problem, route.keyValues(bindings), records.clock(position));
+              route.slot.name, problem, route.keyValues(bindings), records.clock(position), route.slot.id != unreadableSlot);
+          unreadableSlot = route.slot.id;
         }
       }
     }

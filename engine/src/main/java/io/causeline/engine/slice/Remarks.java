@@ -48,19 +48,20 @@ final class Remarks {
 
   /** Widens the one remark that has this kind, subject, reason and number. */
   void widen(Remark.Kind kind, String subject, String reason, long number, long clock) {
-    widen(new Subject(kind, 0, subject, reason, number, List.of()), clock);
+    widen(new Subject(kind, 0, subject, reason, number, List.of()), clock).count++;
   }
 
-  void unreadableKey(String slot, String reason, List<@Nullable Object> key, long clock) {
+  /** {@code counts} is false for a record's further ways to fit the slot. */
+ void unreadableKey(String slot, String reason, List<@Nullable Object> key, long clock, boolean counts) {
     List<@Nullable Object> named = spans.size() < KEYS_NAMED_MAX ? key : List.of();
-    widen(new Subject(Remark.Kind.UNREADABLE_KEY, 0, slot, reason, 0, named), clock);
+    widen(new Subject(Remark.Kind.UNREADABLE_KEY, 0, slot, reason, 0, named), clock).count += counts ? 1 : 0;
   }
 
-  private void widen(Subject subject, long clock) {
+  private Span widen(Subject subject, long clock) {
     Span span = spans.computeIfAbsent(subject, unused -> new Span());
     span.from = Math.min(span.from, clock);
     span.to = Math.max(span.to, clock);
-    span.count++;
+    return span;
   }
 
   void unknownCause(long clock) {
