@@ -34,6 +34,20 @@ public final class Output {
   private long[] current = new long[0];
   private long currentFrontier;
 
+  /** Joins a stretch to an earlier one for the same rules and reason. */
+  public void addUnjudged(Unjudged stretch) {
+    for (int at = 0; at < unjudged.size(); at++) {
+      Unjudged known = unjudged.get(at);
+      if (known.reason().equals(stretch.reason()) && known.rules().equals(stretch.rules())) {
+        long from = Math.min(known.from(), stretch.from());
+        long to = Math.max(known.to(), stretch.to());
+        unjudged.set(at, new Unjudged(from, to, known.rules(), known.reason()));
+        return;
+      }
+    }
+    unjudged.add(stretch);
+  }
+
   void count(long frontier, Check check, Count what) {
     int at = check.index * COUNTS + what.ordinal();
     if (frontier != currentFrontier || at >= current.length) {

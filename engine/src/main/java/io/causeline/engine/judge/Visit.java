@@ -112,6 +112,27 @@ public final class Visit {
     }
   }
 
+  /** Makes a loss of each event of a row that could not be stored. */
+  public void forgetRow(Scope scope, String reason) {
+    row.parse();
+    for (int use = 0; use < row.useCount; use++) {
+      if (row.slot(use) != 0) {
+        forget(scope, use, reason);
+      }
+    }
+  }
+
+  /** Only an event's own slot lacks it, so matches that wait for other events stay checked. */
+  private void forget(Scope scope, int use, String reason) {
+    Slot slot = key.slot(use);
+    long clock = row.clock(row.cellOf(use));
+    scope.coverage.forget(slot.name, clock, clock);
+    Check check = slot.check;
+    if (slot.part == Slot.Part.TRIGGER && check != null) {
+      scope.output.addUnjudged(new Unjudged(clock, clock, List.of(check.rule.name()), reason));
+    }
+  }
+
   private void noteNews() {
     visit++;
     if (visitOf.length < key.plan.checksEver()) {
@@ -322,22 +343,11 @@ public final class Visit {
       busiest =
           ++counts[row.slot(use)] > counts[busiest] && row.slot(use) != 0 ? row.slot(use) : busiest;
     }
-    long from = Long.MAX_VALUE;
-    long to = 0;
     for (int use = 0, left = busiest == 0 ? 0 : counts[busiest] / 2; left > 0; use++) {
       if (row.slot(use) == busiest) {
-        from = Math.min(from, row.clock(row.cellOf(use)));
-        to = Math.max(to, row.clock(row.cellOf(use)));
+        forget(key.scope, use, "one key has too many open matches");
         row.drop(use);
         left--;
-      }
-    }
-    if (to != 0) {
-      Slot slot = key.plan.slot(busiest);
-      key.coverage.forget(slot.name, from, to);
-      if (slot.part == Slot.Part.TRIGGER) {
-        key.scope.output.unjudged.add(
-            new Unjudged(from, to, List.copyOf(slot.rules), "one key has too many open matches"));
       }
     }
   }

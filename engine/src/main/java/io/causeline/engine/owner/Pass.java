@@ -317,27 +317,14 @@ final class Pass {
   private void store(Visit visit, long due) {
     Row row = visit.row;
     if (!rows.store(row, visit.hasTrigger, due)) {
-      row.parse();
-      var clocks =
-          IntStream.range(0, row.cellCount)
-              .mapToLong(at -> row.clock(row.cellAt(at)))
-              .summaryStatistics();
-      forget(clocks.getMin(), clocks.getMax(), "there was no room for more open matches");
+      visit.forgetRow(scope, "there was no room for more open matches");
       outOfRoom |= row.length <= Rows.WORDS_MAX;
     }
   }
 
   void forget(long from, long to, String reason) {
     scope.coverage.forget(from, to);
-    List<Unjudged> said = scope.output.unjudged;
-    Unjudged last = said.isEmpty() ? null : said.get(said.size() - 1);
-    if (last != null && last.reason().equals(reason) && last.rules().isEmpty()) {
-      said.set(
-          said.size() - 1,
-          new Unjudged(Math.min(from, last.from()), Math.max(to, last.to()), List.of(), reason));
-    } else {
-      said.add(new Unjudged(from, to, List.of(), reason));
-    }
+    scope.output.addUnjudged(new Unjudged(from, to, List.of(), reason));
   }
 
   private void forgetOlderHalf(Worker worker) {
