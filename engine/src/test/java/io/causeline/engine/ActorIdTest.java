@@ -1,6 +1,7 @@
 package io.causeline.engine;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.report.Gap;
 import io.causeline.rules.RuleException;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,29 +38,36 @@ class ActorIdTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "not"})
-  void anExpiredIdIsNotAnotherActors(String not) throws RuleException {
+  void anExpiredPathIsNotAnotherActors(String not) throws RuleException {
+    assertUnchecked(releaseAfter(not, ofSeconds(200)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "not"})
+  void anIdIsKnownForAsLongAsAnyRecordOfItsActor(String not) throws RuleException {
+    Scene scene = releaseAfter(not, ofSeconds(110));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.counts("r").held()).isEqualTo(not.isEmpty() ? 1 : 0);
+    assertThat(scene.reports()).hasSize(not.isEmpty() ? 0 : 1);
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  private static Scene releaseAfter(String not, Duration wait) throws RuleException {
     Scene scene = new Scene(paid(not, "through Shipment(s), Clerk"));
     Entity shipment = scene.west.start("Shipment", 7);
     Entity payment = scene.east.start("Payment", 7);
     Entity dock = scene.east.start("Dock", 1);
-    Entity busy = scene.west.start("Clerk", 0);
-    // The shipment's id stays behind in a page of the step log that expires first.
-    Sent tick = scene.fromOutside("tick");
-    for (int step = 0; step < 600; step++) {
-      busy.receives(tick);
-    }
+    scene.pass(ofMinutes(5));
     // The path is longer than what the ack keeps of its effects.
     Sent onward = payment.wakes().sends(new Ack(7));
     for (int clerk = 1; clerk < 20; clerk++) {
       onward = scene.east.start("Clerk", clerk).receives(onward).sends("on");
     }
     dock.receives(shipment.receives(onward).sends("go"));
-    scene.pass(ofSeconds(50));
-    busy.wakes();
-    scene.pass(ofSeconds(25));
+    scene.pass(wait);
     dock.wakes().sends(new Release(7));
-
-    assertUnchecked(scene);
+    return scene;
   }
 
   @ParameterizedTest

@@ -1,6 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.engine.host.EngineConfig;
 import static io.causeline.engine.Freight.CONFIRMED;
 import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.shipments;
@@ -13,6 +12,7 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.NodeState.Status;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
@@ -131,7 +131,7 @@ class LimitsTest {
     config.searchBudget = 50;
     Scene scene = new Scene(config, PAID);
     Sent ack = scene.east.start("Payment", 7).wakes().sends(new Ack(7));
-    scene.east.start("Dock", 1).receives(passedOn(scene, ack, 200)).sends(new Release(7));
+    scene.east.start("Dock", 1).receives(passedOn(scene, ack, 2_000)).sends(new Release(7));
     scene.pass(ofSeconds(2));
 
     assertThat(scene.reports()).isEmpty();
@@ -152,7 +152,9 @@ class LimitsTest {
 
   @Test
   void aHeavyFloodGetsItsFirstReportsAndThenOnlyItsGap() throws RuleException {
-    Scene scene = new Scene(PAID);
+    var config = new EngineConfig(256 << 20);
+    config.chainEventsPerSecond = 15_000;
+    Scene scene = new Scene(config, PAID);
     Entity dock = scene.east.start("Dock", 1);
     int reportsAtFirst = 0;
     Instant last = scene.now();
@@ -166,7 +168,7 @@ class LimitsTest {
     }
     scene.pass(ofSeconds(1));
 
-    assertThat(reportsAtFirst).isGreaterThan(700);
+    assertThat(reportsAtFirst).isBetween(700, 1_000);
     assertThat(scene.reports()).hasSizeLessThan(reportsAtFirst + 50);
     assertThat(scene.isUnderGap("paid", 30_000, last)).isTrue();
   }

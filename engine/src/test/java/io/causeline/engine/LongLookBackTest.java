@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The step log lasts a minute. These verdicts need events that left it long ago. */
+/** A search goes back two minutes. These verdicts need events that are much older. */
 class LongLookBackTest {
   @Test
   void anAckADayOldStillCounts() throws RuleException {
@@ -86,9 +86,9 @@ class LongLookBackTest {
     assertThat(scene.gaps()).isEmpty();
   }
 
-  /** Records expire by the page, so a busier node can keep a send for longer than its receive. */
-  @Test
-  void anAckThatOutlastsItsReceiveInTheStepLogStillCounts() throws RuleException {
+  @ParameterizedTest
+  @ValueSource(ints = {40, 50, 89, 90, 91, 100})
+  void anAckCountsAtEveryAgeAroundItsExpiry(int seconds) throws RuleException {
     Scene scene = new Scene(PAID);
     Entity dock = scene.east.start("Dock", 1);
     Entity shipment = scene.west.start("Shipment", 7);
@@ -96,7 +96,7 @@ class LongLookBackTest {
     shipment.wakes();
     scene.pass(ofSeconds(30));
     dock.wakes();
-    scene.pass(ofSeconds(40));
+    scene.pass(ofSeconds(seconds));
 
     dock.receives(shipment.wakes().sends("go")).sends(new Release(7));
     scene.pass(ofSeconds(2));
@@ -161,7 +161,7 @@ class LongLookBackTest {
   }
 
   @Test
-  void aLateMessageThatIsCrowdedOutLeavesAChainThatSaysItIsIncomplete() throws RuleException {
+  void aLateMessageInACrowdStillLeadsToTheActor() throws RuleException {
     Scene scene = new Scene(CONFIRMED.replace("5 steps or 1h", "5m"));
     Entity dock = scene.east.start("Dock", 1);
     Sent unconfirmed = dock.wakes().sends(new Release(7));
@@ -174,15 +174,15 @@ class LongLookBackTest {
     scene.pass(ofSeconds(20));
 
     assertThat(shipments(scene.reports())).containsExactly(7L);
-    assertThat(chain(scene.reports().get(0))).doesNotContain("Truck/7 RECEIVE Release");
-    assertThat(scene.reports().get(0).complete()).isFalse();
+    assertThat(chain(scene.reports().get(0))).contains("Truck/7 RECEIVE Release");
+    assertThat(scene.reports().get(0).complete()).isTrue();
     assertThat(scene.counts("confirmed").held()).isEqualTo(1);
     assertThat(scene.gaps()).isEmpty();
   }
 
   @ParameterizedTest(name = "within {0}")
   @ValueSource(strings = {"10m", "5 steps or 10m"})
-  void twoMessagesThatEachOutlastTheLogGiveNoWrongAnswer(String window) throws RuleException {
+  void twoMessagesThatEachOutlastTheirSlicesGiveNoWrongAnswer(String window) throws RuleException {
     Scene scene = new Scene(CONFIRMED.replace("5 steps or 1h", window));
     Entity dock = scene.east.start("Dock", 1);
     Sent unconfirmed = dock.wakes().sends(new Release(7));
@@ -199,7 +199,7 @@ class LongLookBackTest {
     assertThat(shipments(scene.reports())).containsExactly(7L);
     assertThat(scene.reports().get(0).complete()).isFalse();
     assertThat(scene.isUnderGap("confirmed", 8, released)).isTrue();
-    assertThat(scene.gaps()).allMatch(gap -> gap.reason().contains("has left the step log"));
+    assertThat(scene.gaps()).allMatch(gap -> gap.reason().contains("is older than what is kept"));
   }
 
   @ParameterizedTest(name = "it confirms in step {0}")

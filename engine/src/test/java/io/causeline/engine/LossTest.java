@@ -116,7 +116,7 @@ class LossTest {
   }
 
   @Test
-  void aTriggerFromANodesSilenceNeedsNoSecondGap() throws RuleException {
+  void aTriggerFromANodesSilenceIsReportedLateAndNeedsNoSecondGap() throws RuleException {
     Scene returning = new Scene(PAID);
     Entity dock = returning.west.start("Dock", 1);
     returning.pass(ofSeconds(1));
@@ -127,7 +127,8 @@ class LossTest {
     returning.west.becomes(Status.LIVE);
     returning.pass(ofSeconds(3));
 
-    assertThat(returning.counts("paid").unchecked()).isEqualTo(1);
+    assertThat(shipments(returning.reports())).containsExactly(7L);
+    assertThat(returning.counts("paid").triggers()).isEqualTo(1);
     assertThat(returning.isUnderGap("paid", 7, released)).isTrue();
     assertThat(returning.gaps()).allMatch(gap -> gap.reason().equals("west fell silent"));
   }

@@ -13,7 +13,6 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState.Status;
-import io.causeline.report.OpenSince;
 import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
@@ -184,7 +183,8 @@ class NodeKilledTest {
     scene.pass(ofSeconds(30));
 
     assertThat(scene.isUnderGap("picked-up", 1, booked)).isTrue();
-    assertThat(scene.counts("picked-up").unchecked()).isEqualTo(1);
+    assertThat(shipments(scene.reports())).containsExactly(1L);
+    assertThat(scene.counts("picked-up").open()).isZero();
     long openSince = scene.openSince().get("picked-up", Keys.partition("picked-up", List.of(1L)));
     assertThat(Times.instant(openSince)).isAfter(scene.now().minusSeconds(5));
   }

@@ -1,6 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.engine.host.EngineConfig;
 import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.chain;
 import static java.time.Duration.ofMillis;
@@ -8,7 +7,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Freight.Ack;
-import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
@@ -149,31 +147,5 @@ class ReportContentTest {
         .receives(scene.east.start("Dock", 1).wakes().sends(new Release(7)));
 
     assertThat(chain(onlyReport(scene))).endsWith("Dock/1 SEND Release", "Truck/3 RECEIVE Release");
-  }
-
-  @Test
-  void aForbiddenEventThatCannotBeShownLeavesAGapAndNoReport() throws RuleException {
-    // There is room for two of the three pages, so the one with the truck's id goes unjudged.
-    Scene scene =
-        new Scene(
-            new EngineConfig(100_000),
-            "rule r { when Dock sends Release(shipment: s) must not be caused by Truck sends Confirm(shipment: s) }");
-    scene.pass(ofMillis(200));
-    scene.judgesNothing = true;
-    Entity truck = scene.west.start("Truck", 3);
-    Sent tick = scene.fromOutside("tick");
-    for (int step = 0; step < 511; step++) {
-      truck.receives(tick);
-    }
-    scene.pass(ofMillis(150));
-    Sent confirm = truck.wakes().sends(new Confirm(7));
-    scene.east.start("Dock", 1).receives(confirm).sends(new Release(7));
-    var released = scene.now();
-    scene.pass(ofSeconds(1));
-    scene.judgesNothing = false;
-    scene.pass(ofSeconds(3));
-
-    assertThat(scene.reports()).isEmpty();
-    assertThat(scene.isUnderGap("r", 7, released)).isTrue();
   }
 }

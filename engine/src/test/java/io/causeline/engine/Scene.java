@@ -1,12 +1,11 @@
 package io.causeline.engine;
 
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.InstalledRule;
-import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
@@ -31,6 +30,7 @@ import io.causeline.wire.Keys;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,13 +38,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Two real recorders and two monitors on a clock that the test moves. It plays the ledger too. */
 final class Scene {
   private static final int MONITORS = 2;
   private static final long START = 1_000_000_000;
   private static final long ROUND_MICROS = 100_000;
-  private static final long ROUND_MICROS_MAX = 20_000_000;
+  private static final long ROUND_MICROS_MAX = 1_200_000_000;
+  private static final long CLOCKS_SET_EVERY = 20_000_000;
 
   final Engine engine;
   final Node east;
@@ -121,7 +123,12 @@ final class Scene {
     for (long passed = 0; now < end; ) {
       long round =
           Math.min(end - now, Math.max(ROUND_MICROS, Math.min(ROUND_MICROS_MAX, passed / 20)));
-      now += round;
+      long left = round;
+      for (; left > CLOCKS_SET_EVERY; left -= CLOCKS_SET_EVERY) {
+        now += CLOCKS_SET_EVERY;
+        nodes.forEach(node -> node.agent.setClock());
+      }
+      now += left;
       passed += round;
       round();
     }
@@ -155,8 +162,14 @@ final class Scene {
     findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
     cleared.addAll(findings.cleared());
     openSince = openSince.mergedWith(findings.openSince());
-    findings.checkedThrough().forEach((partition, through) -> checkedThrough[partition] = Math.max(checkedThrough[partition], through));
-    engine.stored(openSince, Map.copyOf(counts),
+    findings
+        .checkedThrough()
+        .forEach(
+            (partition, through) ->
+                checkedThrough[partition] = Math.max(checkedThrough[partition], through));
+    engine.stored(
+        openSince,
+        Map.copyOf(counts),
         gaps.values().stream()
             .filter(gap -> gap.to() == null && gap.isOfDeclaredLoss())
             .map(Gap::id)

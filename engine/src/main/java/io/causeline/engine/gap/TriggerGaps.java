@@ -155,7 +155,10 @@ final class TriggerGaps {
     for (int at = 0; at < keyed.size(); at += KEYS_PER_LIST) {
       Unchecked first = keyed.get(at);
       // Every monitor flags its own keys for one loss, and short lists can share a gap.
-      Object name = keyed.size() <= TRICKLE_KEYS ? List.of(progress.reached() / SECOND) : List.of(first.clock(), first.partition());
+      Object name =
+          keyed.size() <= TRICKLE_KEYS
+              ? List.of(progress.reached() / SECOND)
+              : List.of(first.clock(), first.partition());
       Tally tally = new Tally(true, name);
       keyed.subList(at, Math.min(keyed.size(), at + KEYS_PER_LIST)).forEach(tally::add);
     }

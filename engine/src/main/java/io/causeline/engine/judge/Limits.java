@@ -1,8 +1,8 @@
 package io.causeline.engine.judge;
 
-import io.causeline.wire.Keys;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.plan.Check;
+import io.causeline.wire.Keys;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 

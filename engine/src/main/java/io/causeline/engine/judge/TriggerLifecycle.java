@@ -125,7 +125,9 @@ final class TriggerLifecycle {
   /** Flags an open match if a loss may have hidden what settles it. It reads no record. */
   void flagIfExposed(Check check, int use) {
     Doubt doubt =
-        TriggerState.of(row.use(use)).isUnderGap() || isReportedInFull(check, use) ? null : judge.exposure(check, row.cellOf(use));
+        TriggerState.of(row.use(use)).isUnderGap() || isReportedInFull(check, use)
+            ? null
+            : judge.exposure(check, row.cellOf(use));
     if (doubt != null) {
       flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
     }
@@ -291,7 +293,9 @@ final class TriggerLifecycle {
     Check check = trial.check;
     long now = key.moment.frontier();
     // A skip touches every open match, just when the monitors can least afford long lists.
-    boolean alike = key.coverage.wasSkipped(now - Timing.PROMISE, now) || ((doubt == Doubt.LOSS || doubt == Doubt.FORGOTTEN) && check.losesAllKeysAlike());
+    boolean alike =
+        key.coverage.wasSkipped(now - Timing.PROMISE, now)
+            || ((doubt == Doubt.LOSS || doubt == Doubt.FORGOTTEN) && check.losesAllKeysAlike());
     if (limits.keys.isSpent(now)
         || doubt == Doubt.BUDGET
         || (alike && !limits.of(check).alikeKeys().isRare(now))) {

@@ -53,7 +53,11 @@ public final class Effects {
   public static Way wayTo(
       Graph graph, Vertex record, long until, int limit, Predicate<Vertex> goal) {
     Function<Cone, Optional<Reached.Visit>> found =
-        cone -> cone.reached.inOrder.stream().limit(limit).filter(visit -> goal.test(visit.record)).findFirst();
+        cone ->
+            cone.reached.inOrder.stream()
+                .limit(limit)
+                .filter(visit -> goal.test(visit.record))
+                .findFirst();
     Cone cone =
         grow(
             graph,
@@ -64,7 +68,10 @@ public final class Effects {
             grown -> grown.reached.size() >= limit || found.apply(grown).isPresent());
     LongArrayList path = found.apply(cone).map(Reached.Visit::trace).orElseGet(LongArrayList::new);
     LongArrays.reverse(path.elements(), 0, path.size());
-    return new Way(path, path.isEmpty() && (cone.partial || cone.reached.size() > limit || cone.front() != Long.MAX_VALUE));
+    return new Way(
+        path,
+        path.isEmpty()
+            && (cone.partial || cone.reached.size() > limit || cone.front() != Long.MAX_VALUE));
   }
 
   /** The steps that an actor took from one of its records on, in that incarnation. */

@@ -81,7 +81,8 @@ public final class Sealer {
     BatchHeader before = null;
     for (Piece piece : pieces) {
       BatchHeader header = piece.header();
-      if (header.node() == node && (before == null ? header.opensSlice() : header.number() == before.number() + 1)) {
+      if (header.node() == node
+          && (before == null ? header.opensSlice() : header.number() == before.number() + 1)) {
         before = header;
       }
     }

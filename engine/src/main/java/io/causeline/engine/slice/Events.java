@@ -90,7 +90,11 @@ final class Events {
           note(route.keyHash(bindings), route.slot.id | Use.UNSURE);
         } else {
           remarks.unreadableKey(
-              route.slot.name, problem, route.keyValues(bindings), records.clock(position), route.slot.id != unreadableSlot);
+              route.slot.name,
+              problem,
+              route.keyValues(bindings),
+              records.clock(position),
+              route.slot.id != unreadableSlot);
           unreadableSlot = route.slot.id;
         }
       }

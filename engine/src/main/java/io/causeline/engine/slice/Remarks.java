@@ -52,9 +52,11 @@ final class Remarks {
   }
 
   /** {@code counts} is false for a record's further ways to fit the slot. */
- void unreadableKey(String slot, String reason, List<@Nullable Object> key, long clock, boolean counts) {
+  void unreadableKey(
+      String slot, String reason, List<@Nullable Object> key, long clock, boolean counts) {
     List<@Nullable Object> named = spans.size() < KEYS_NAMED_MAX ? key : List.of();
-    widen(new Subject(Remark.Kind.UNREADABLE_KEY, 0, slot, reason, 0, named), clock).count += counts ? 1 : 0;
+    widen(new Subject(Remark.Kind.UNREADABLE_KEY, 0, slot, reason, 0, named), clock).count +=
+        counts ? 1 : 0;
   }
 
   private Span widen(Subject subject, long clock) {
