@@ -6,6 +6,7 @@ import io.causeline.wire.BatchWriter;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
+import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
@@ -169,20 +170,21 @@ final class Agents {
     var writer = new BatchWriter(node);
     List<Arrival> batches = new ArrayList<>();
     int next = 0;
+    // Real agents cut where slices end, but nothing may rely on that.
+    boolean cutsAtSlices = dice.percent(60);
     for (long watermark = JOINED_AT; watermark < end; ) {
       int version =
           watermark < oldPlanUntil[node] + 2L * clockError ? PLAN_VERSION - 1 : PLAN_VERSION;
       boolean idle = earliestFrom[next] > watermark + 500_000;
       long stride = idle ? 1_000_000 : Math.min(1_000_000, tickMicros * 40);
-      watermark = Math.min(end, watermark + dice.between(stride / 20, stride));
+      long cut =
+          cutsAtSlices && !idle ? watermark + 1 : watermark + dice.between(stride / 20, stride);
+      watermark = Math.min(end, cutsAtSlices ? Slices.lastMicro(Slices.of(cut)) : cut);
       for (; earliestFrom[next] <= watermark; next++) {
         write(writer, node, entries.get(next));
       }
       byte[] batch = writer.finish(watermark, clockError, version, watermark == end);
       batches.add(new Arrival(watermark + clockError, node, batch));
-      if (dice.percent(25) && !twists.contains(Twist.EXPIRED_IDS)) {
-        writer.startEpoch();
-      }
     }
     return batches;
   }

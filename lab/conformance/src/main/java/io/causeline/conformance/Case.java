@@ -3,6 +3,7 @@ package io.causeline.conformance;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
@@ -88,6 +89,16 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Outcome outcome = new Verifier(truth, tolerance).check(ruleSet, claims, Disguise.key(), null);
     List<String> faults = new ArrayList<>(outcome.details());
     faults.addAll(monitors.ledger.faults);
+    if (Twist.HARMLESS.containsAll(twists)) {
+      for (Outcome.RuleOutcome rule : outcome.rules()) {
+        long counted = monitors.ledger.counts.getOrDefault(rule.name(), RuleCounts.NONE).triggers();
+        if (counted != rule.triggers()) {
+          faults.add(
+              "miscounted: %s has %d triggers, not %d"
+                  .formatted(rule.name(), rule.triggers(), counted));
+        }
+      }
+    }
     claims.gaps().stream()
         .filter(gap -> isNeedless(gap, ruleSet))
         .limit(1)

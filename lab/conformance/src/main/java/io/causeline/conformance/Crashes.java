@@ -1,144 +1,100 @@
 package io.causeline.conformance;
 
 import io.causeline.engine.Engine;
-import io.causeline.report.Findings;
-import io.causeline.report.NodeState;
-import io.causeline.wire.BatchHeader;
+import io.causeline.engine.host.Checkpoint;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Twice, the engine that acts dies, and its last findings with it. Its heir either stood by, on a
- * copy of its own or on a snapshot, or is new and replays the run from a checkpoint.
+ * Twice, monitors die and start again from chains of checkpoints. In a hand-over one dies, and
+ * nothing is lost. In a crash all die, with their last findings unstored, and some checkpoints are
+ * lost too.
  */
 final class Crashes {
-  static final int COUNT = 2;
+  private static final int COUNT = 2;
   private static final long UNSTORED_MICROS_MAX = 700_000;
 
-  /** The first acts. */
-  private final List<Engine> engines;
-
-  private final Supplier<Engine> newEngine;
+  private final Engine engine;
+  private final int monitors;
   private final Ledger ledger;
   private final Dice dice;
   private final long runEnd;
-  private final List<Turn> turns = new ArrayList<>();
-  private List<byte[]> checkpoint = List.of();
-  private int turnsBeforeCheckpoint;
+  private final boolean lossy;
+
+  /** By partition: a whole checkpoint and those after it. */
+  private final List<List<byte[]>> chains = new ArrayList<>();
+
+  private int left;
   private long unstoredFrom;
   private long diesAt;
 
-  Crashes(List<Engine> engines, Supplier<Engine> newEngine, Ledger ledger, Dice dice, long runEnd) {
-    this.engines = engines;
-    this.newEngine = newEngine;
+  Crashes(Engine engine, int monitors, Ledger ledger, Set<Twist> twists, Dice dice, long runEnd) {
+    this.engine = engine;
+    this.monitors = monitors;
     this.ledger = ledger;
     this.dice = dice;
     this.runEnd = runEnd;
+    lossy = twists.contains(Twist.CRASHES);
+    left = lossy || twists.contains(Twist.HAND_OVER) ? COUNT : 0;
     planDeath(RandomRun.START_MICROS);
-  }
-
-  private void planDeath(long after) {
-    diesAt =
-        engines.size() > 1
-            ? dice.between(after, Math.max(after, runEnd) + 500_000)
-            : Long.MAX_VALUE;
-    unstoredFrom = diesAt - dice.between(0, UNSTORED_MICROS_MAX);
   }
 
   long diesAt() {
     return diesAt;
   }
 
-  void take(Turn turn, List<NodeState> roster) {
-    if (turn.now() >= diesAt) {
-      engines.remove(0);
-      inherit(roster, turn.now());
-      planDeath(turn.now());
+  void strikeIfDue(long now) {
+    if (now < diesAt) {
+      return;
     }
-    turns.add(turn);
-    Findings findings = turn.take(engines.get(0), roster, ledger);
-    boolean stored = turn.now() < unstoredFrom;
-    if (stored) {
-      ledger.store(findings, turn.now());
-    }
-    if (stored && engines.size() > 1 && dice.percent(5)) {
-      checkpoint = snapshots(engines.get(0));
-      turnsBeforeCheckpoint = turns.size();
-    }
-    for (Engine standby : engines.subList(1, engines.size())) {
-      ledger.standBy(standby);
-      ledger.store(turn.take(standby, roster, ledger), turn.now());
-      if (dice.percent(stored ? 2 : 20)) {
-        adopt(standby, snapshots(dice.pick(engines)));
+    int chosen = dice.below(monitors);
+    IntPredicate dies = monitor -> lossy || monitor == chosen;
+    IntStream.range(0, monitors).filter(dies).forEach(engine::restart);
+    boolean losesCheckpoints = lossy && dice.percent(40);
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      List<byte[]> chain = chains.get(partition);
+      if (losesCheckpoints && dice.percent(30)) {
+        chain.subList(dice.below(chain.size() + 1), chain.size()).clear();
+      }
+      if (dies.test(partition % monitors)
+          && !engine.adopt(partition, List.copyOf(chain), ledger.checkedThrough[partition])) {
+        ledger.faults.add("checkpoint refused: that of partition " + partition);
       }
     }
+    left--;
+    planDeath(now);
   }
 
-  private void inherit(List<NodeState> roster, long now) {
-    if (!checkpoint.isEmpty() && dice.percent(40)) {
-      engines.set(0, restarted(roster, now));
-    } else {
-      ledger.standBy(engines.get(0));
-      IntStream.range(0, Keys.PARTITIONS).forEach(engines.get(0)::act);
+  /** Whether the findings of a turn at this time reach the ledger. */
+  boolean stores(long now) {
+    return now < unstoredFrom;
+  }
+
+  /** Call it once a turn's findings are stored, since a checkpoint lacks what has been judged. */
+  void maybeCheckpoint() {
+    if (left == 0 || !(chains.isEmpty() || dice.percent(5))) {
+      return;
     }
-  }
-
-  /** Its replay may begin too late for the checkpoint, and it may have lost that too. */
-  private Engine restarted(List<NodeState> roster, long now) {
-    long from =
-        dice.percent(50)
-            ? 0
-            : dice.between(
-                Agents.JOINED_AT, Math.max(Agents.JOINED_AT, ledger.allCheckedThrough()));
-    List<Turn> replay = turnsFrom(from);
-    int adoptsAt = (int) dice.between(turnsBeforeCheckpoint, turns.size());
-    Engine heir = newEngine.get();
-    heir.roster(roster, 0);
-    heir.startsAfter(from);
-    replay.subList(0, adoptsAt).forEach(turn -> turn.take(heir, roster, ledger));
+    boolean whole = chains.isEmpty() || dice.percent(20);
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      heir.adopt(
-          partition,
-          dice.percent(80) ? checkpoint.get(partition) : null,
-          ledger.checkedThrough[partition]);
-      heir.act(partition);
+      if (chains.size() == partition) {
+        chains.add(new ArrayList<>());
+      }
+      List<byte[]> chain = chains.get(partition);
+      Checkpoint checkpoint = engine.checkpoint(partition, whole || chain.isEmpty());
+      if (checkpoint.whole()) {
+        chain.clear();
+      }
+      chain.add(checkpoint.bytes());
     }
-    for (Turn turn : replay.subList(adoptsAt, replay.size())) {
-      ledger.store(turn.take(heir, roster, ledger), now);
-    }
-    return heir;
   }
 
-  /** Each node's batches begin with the epoch that holds the time. */
-  private List<Turn> turnsFrom(long time) {
-    Map<Integer, Long> firstBatch = new HashMap<>();
-    turns.stream()
-        .flatMap(turn -> turn.batches().stream().map(BatchHeader::read))
-        .filter(header -> header.startsEpoch() && header.latestEarlier() <= time)
-        .forEach(header -> firstBatch.put(header.node(), header.number()));
-    Predicate<byte[]> wanted =
-        batch -> {
-          BatchHeader header = BatchHeader.read(batch);
-          return header.number() >= firstBatch.getOrDefault(header.node(), 0L);
-        };
-    return turns.stream()
-        .map(turn -> new Turn(turn.now(), turn.batches().stream().filter(wanted).toList()))
-        .toList();
-  }
-
-  private static List<byte[]> snapshots(Engine engine) {
-    return IntStream.range(0, Keys.PARTITIONS).mapToObj(engine::export).toList();
-  }
-
-  private void adopt(Engine engine, List<byte[]> snapshots) {
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      engine.adopt(partition, snapshots.get(partition), ledger.checkedThrough[partition]);
-    }
+  private void planDeath(long after) {
+    diesAt = left == 0 ? Long.MAX_VALUE : dice.between(after, Math.max(after, runEnd) + 500_000);
+    unstoredFrom = diesAt - (lossy ? dice.between(0, UNSTORED_MICROS_MAX) : 0);
   }
 }

@@ -5,14 +5,18 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.verifier.Sighting;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Stores findings as the real ledger does, and notes when a watcher would see each. */
@@ -24,12 +28,17 @@ final class Ledger {
   final Map<String, Gap> gaps = new LinkedHashMap<>();
   final List<Sighting> sightings = new ArrayList<>();
   final long[] checkedThrough = new long[Keys.PARTITIONS];
-  OpenSince openSince = OpenSince.UNKNOWN;
+  final Map<String, RuleCounts> counts = new HashMap<>();
+  private OpenSince openSince = OpenSince.UNKNOWN;
 
-  void standBy(Engine engine) {
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      engine.standBy(partition, checkedThrough[partition]);
-    }
+  /** Tells the engine what has been stored. */
+  void inform(Engine engine) {
+    Set<String> openLosses =
+        gaps.values().stream()
+            .filter(gap -> gap.isOfDeclaredLoss() && gap.to() == null)
+            .map(Gap::id)
+            .collect(Collectors.toSet());
+    engine.stored(openSince, Map.copyOf(counts), openLosses);
   }
 
   long allCheckedThrough() {
@@ -52,6 +61,7 @@ final class Ledger {
     findings
         .checkedThrough()
         .forEach((p, time) -> checkedThrough[p] = Math.max(checkedThrough[p], time));
+    findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
     openSince = openSince.mergedWith(findings.openSince());
   }
 

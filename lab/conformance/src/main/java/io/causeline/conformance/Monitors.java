@@ -1,10 +1,11 @@
 package io.causeline.conformance;
 
 import io.causeline.conformance.Agents.Arrival;
-import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.Engine;
+import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
@@ -12,7 +13,6 @@ import io.causeline.report.Times;
 import io.causeline.rules.RuleSet;
 import io.causeline.verifier.Claims;
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,13 +20,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
-/** Drives the real engine in simulated time. */
+/** Drives the real engine, as one to five monitors, in simulated time. */
 final class Monitors {
   private static final long SILENT_AFTER_MICROS = 5_000_000;
   private static final long BACK_WITHIN_MICROS = 2_000_000;
   private static final long IDLE_STRIDE_MICROS = 2_000_000;
+  private static final long RETRYING_STRIDE_MICROS = 200_000;
 
   /** Longer than the time for which a report grows. The longest window is added to it. */
   private static final long RUN_OUT_MICROS = 20_000_000;
@@ -36,25 +37,25 @@ final class Monitors {
   private final Agents agents;
   private final Set<Twist> twists;
   private final Dice dice;
-
-  /** The first acts. A second reads every batch, and waits for the hand-over. */
-  private final List<Engine> engines = new ArrayList<>();
-
-  private final EngineConfig config = new EngineConfig(64 << 20);
-  private final @Nullable Crashes crashes;
+  private final int monitors;
+  private final Engine engine;
+  private final Network network;
+  private final Crashes crashes;
   private final List<InstalledRule> rules = new ArrayList<>();
   private final long rulesEndAt;
   private List<InstalledRule> installed = List.of();
   private List<EndedRule> ended = List.of();
   private final Map<String, Instant> installedAt = new HashMap<>();
-  private final boolean standsBy;
+
   private final long longestWindow;
   private final long[] watermarks;
   private List<NodeState> roster = new ArrayList<>();
   private long now = Agents.JOINED_AT;
-  private final long handOverAt;
-  private long shedFrom;
-  private long shedUntil;
+
+  /** In between the monitors take no turn, as if overloaded. Then some skip to the present. */
+  private final long stalledFrom;
+
+  private long stalledUntil;
 
   Monitors(
       RuleSet ruleSet, Agents agents, int nodes, Set<Twist> twists, Dice dice, long tickMicros) {
@@ -62,59 +63,49 @@ final class Monitors {
     this.twists = twists;
     this.dice = dice;
     longestWindow = RandomRules.WINDOW_TICKS_MAX * tickMicros;
-    // A flood of reports is overload, which only a twist may bring.
-    config.chainEventsPerSecond = Integer.MAX_VALUE;
-    if (twists.contains(Twist.SMALL_BUDGET)) {
-      config.searchBudget = dice.pick(2, 8, 30);
-      config.chainEventsPerSecond = 20 * config.searchBudget;
-    }
-    if (twists.contains(Twist.SHORT_STEP_LOG) || twists.contains(Twist.EXPIRED_IDS)) {
-      config.stepLogMicros = tickMicros * dice.pick(10, 50);
-    }
+    monitors = dice.pick(1, 2, 3, 3, 5);
+    engine = new Engine(config(tickMicros), monitors);
+    network = new Network(twists, dice, agents.end);
+    engine.useNetwork(network);
+    crashes = new Crashes(engine, monitors, ledger, twists, dice, agents.end);
     for (var rule : ruleSet.rules()) {
       installedAt.put(rule.name(), Times.instant(agents.rulesInstalledAt));
       rules.add(
           new InstalledRule(rule, rules.size() + 1, Agents.PLAN_VERSION, agents.rulesInstalledAt));
-    }
-    engines.add(new Engine(config));
-    engines.get(0).actForAll();
-    if (twists.contains(Twist.HAND_OVER)) {
-      engines.add(new Engine(config));
-    }
-    standsBy = engines.size() > 1 && dice.percent(50);
-    if (standsBy) {
-      engines.get(1).actForAll();
     }
     for (int node = 1; node <= nodes; node++) {
       roster.add(new NodeState(node, "n" + node, Agents.JOINED_AT, Status.LIVE, 0));
     }
     watermarks = new long[nodes];
     Arrays.fill(watermarks, Agents.JOINED_AT);
-    handOverAt = dice.between(RandomRun.START_MICROS, agents.end + 500_000);
-    shedFrom = twists.contains(Twist.SHEDDING) ? dice.between(now, agents.end) : Long.MAX_VALUE;
-    shedUntil = Long.MAX_VALUE;
+    stalledFrom =
+        twists.contains(Twist.SHEDDING) ? dice.between(now + 1, agents.end) : Long.MAX_VALUE;
+    stalledUntil =
+        stalledFrom == Long.MAX_VALUE ? stalledFrom : stalledFrom + dice.between(1, 1_000_000);
     rulesEndAt =
         twists.contains(Twist.REMOVED_RULES)
             ? dice.between(Math.max(agents.rulesInstalledAt, RandomRun.START_MICROS), agents.end)
             : Long.MAX_VALUE;
-    crashes = twists.contains(Twist.CRASHES) ? crashes() : null;
   }
 
-  private Crashes crashes() {
-    while (engines.size() <= Crashes.COUNT) {
-      engines.add(new Engine(config));
-      engines.get(engines.size() - 1).actForAll();
+  private EngineConfig config(long tickMicros) {
+    var config = new EngineConfig(twists.contains(Twist.EXPIRED_IDS) ? 1 << 10 : 64 << 20);
+    config.slicesAhead = 1 + dice.below(4);
+    // A flood of reports is overload, which only a twist may bring.
+    config.chainEventsPerSecond = Integer.MAX_VALUE;
+    if (twists.contains(Twist.SMALL_BUDGET)) {
+      config.searchBudget = dice.pick(2, 8, 30);
+      config.chainEventsPerSecond = 20 * config.searchBudget;
     }
-    return new Crashes(engines, () -> withRules(new Engine(config)), ledger, dice, agents.end);
-  }
-
-  private Engine withRules(Engine engine) {
-    engine.install(installed, ended);
-    return engine;
+    if (twists.contains(Twist.SHORT_SEARCH) || twists.contains(Twist.EXPIRED_IDS)) {
+      config.searchMicros = tickMicros * dice.pick(10, 50);
+    }
+    return config;
   }
 
   Claims run() {
     List<byte[]> waiting = new ArrayList<>();
+    turn(waiting);
     long lastTurn = now;
     for (Arrival arrival : agents.arrivals) {
       while (nextIdleTurn() < arrival.at()) {
@@ -156,10 +147,13 @@ final class Monitors {
         installedAt);
   }
 
-  /** A stride past a crash would keep its heir waiting for no reason of the engine's. */
+  /**
+   * A stride past a crash or a delivery would keep the monitors waiting for no reason of theirs.
+   */
   private long nextIdleTurn() {
-    long crash = crashes == null ? Long.MAX_VALUE : crashes.diesAt();
-    return Math.min(now + IDLE_STRIDE_MICROS, Math.max(now, crash));
+    long stride = network.mayHaveLost() ? RETRYING_STRIDE_MICROS : IDLE_STRIDE_MICROS;
+    long due = Math.min(Math.min(crashes.diesAt(), network.nextDue()), stalledUntil);
+    return Math.min(now + stride, Math.max(now + 1, due));
   }
 
   private void setStatus(int id, Status status, long since) {
@@ -181,20 +175,24 @@ final class Monitors {
       setStatus(roster.size(), Status.GONE, agents.removedAt);
     }
     changeRules();
-    var turn = new Turn(now, List.copyOf(batches));
+    engine.roster(roster, now);
+    engine.ingest(List.copyOf(batches));
     batches.clear();
-    if (crashes == null) {
-      takeOrHandOver(turn);
-    } else {
-      crashes.take(turn, roster);
+    ledger.inform(engine);
+    network.advanceTo(now);
+    crashes.strikeIfDue(now);
+    if (now >= stalledUntil) {
+      IntStream.range(0, monitors)
+          .filter(monitor -> monitor == 0 || dice.percent(50))
+          .forEach(monitor -> engine.skip(monitor, now));
+      stalledUntil = Long.MAX_VALUE;
+    } else if (now >= stalledFrom && stalledUntil != Long.MAX_VALUE) {
+      return;
     }
-    if (now >= shedFrom) {
-      shed(true);
-      shedFrom = Long.MAX_VALUE;
-      shedUntil = now + dice.between(1, 500_000);
-    } else if (now >= shedUntil) {
-      shed(false);
-      shedUntil = Long.MAX_VALUE;
+    Findings findings = engine.advance();
+    if (crashes.stores(now)) {
+      ledger.store(findings, now);
+      crashes.maybeCheckpoint();
     }
   }
 
@@ -203,43 +201,17 @@ final class Monitors {
         && installed.isEmpty()
         && ended.isEmpty()) {
       installed = rules;
-      engines.forEach(this::withRules);
+      engine.install(installed, ended);
     }
     if (now >= rulesEndAt && ended.isEmpty()) {
       installed = List.of();
       ended = rules.stream().map(rule -> new EndedRule(rule, rulesEndAt)).toList();
-      engines.forEach(this::withRules);
+      engine.install(installed, ended);
       // The verifier knows no end of a rule, so later triggers are excused in this way.
       List<String> names = List.copyOf(installedAt.keySet());
       Instant from = Times.instant(rulesEndAt + 1);
       ledger.store(
           new Gap("removed", names, from, null, "removed", null, null, null, List.of()), now);
-    }
-  }
-
-  private void takeOrHandOver(Turn turn) {
-    if (standsBy && engines.size() > 1) {
-      ledger.standBy(engines.get(1));
-    }
-    engines.forEach(each -> ledger.store(turn.take(each, roster, ledger), now));
-    if (engines.size() > 1 && now >= handOverAt && shedUntil == Long.MAX_VALUE) {
-      handOver();
-    }
-  }
-
-  private void handOver() {
-    Engine first = engines.remove(0);
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      if (!standsBy) {
-        engines.get(0).adopt(partition, first.export(partition), ledger.checkedThrough[partition]);
-      }
-      engines.get(0).act(partition);
-    }
-  }
-
-  private void shed(boolean shed) {
-    for (int partition = 0; partition < Keys.PARTITIONS; partition += 2) {
-      engines.get(0).shed(partition, shed);
     }
   }
 }

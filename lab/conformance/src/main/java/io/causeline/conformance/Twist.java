@@ -16,22 +16,23 @@ enum Twist {
   REUSED_NAMES(false),
   /** Conditions divide by zero. */
   FAILING_CONDITIONS(false),
-  /** The run has pauses that outlast the step log. */
+  /** The run has pauses of up to 70 s. */
   LONG_PAUSES(false),
   /** A node's batches are held up until it is declared silent, and then all arrive. */
   SILENT_NODE(false),
-  /** A second engine takes over every partition, from a snapshot or from standing by. */
+  /** One monitor dies, twice, and starts again from its checkpoints. */
   HAND_OVER(false),
   /** Searches and reports soon reach their limits. */
   SMALL_BUDGET(true),
-  SHORT_STEP_LOG(true),
+  /** Searches may go back only a few events. */
+  SHORT_SEARCH(true),
   LOST_STEPS(true),
   LOST_RECORDS(true),
   LOST_BATCHES(true),
   UNREADABLE_FIELDS(true),
   /** A node dies with its last batches unsent. */
   KILLED_NODE(true),
-  /** Some partitions are shed for a while. */
+  /** The monitors stall, and some then put that time aside. */
   SHEDDING(true),
   /** The rules are installed in mid-run, and each node takes them up in its own time. */
   LATE_RULES(true),
@@ -39,7 +40,7 @@ enum Twist {
   FROZEN_NODES(false),
   /** The last node dies in mid-run and is removed, and its entities start afresh elsewhere. */
   REMOVED_NODE(true),
-  /** The engine that acts dies with findings unstored, and so does its heir. */
+  /** All monitors die, twice, with findings unstored and some checkpoints lost. */
   CRASHES(true),
   /** The rules are removed in mid-run. */
   REMOVED_RULES(true),
@@ -57,11 +58,15 @@ enum Twist {
   HASH_ADDED(true),
   /** A field other than the key is unreadable, on the messages of one key only. */
   ONE_KEY_UNREADABLE(true),
-  /** The step log is so short that records outlive the one that gave their actor's id. */
-  EXPIRED_IDS(true);
+  /** Searches are short, and so little is kept decoded that actors' ids must be fetched again. */
+  EXPIRED_IDS(true),
+  /** Messages between monitors take up to 10 ms, and a few up to 200 ms. */
+  SLOW_NETWORK(false),
+  /** For up to 2 s, many messages between monitors are lost. */
+  LOST_MESSAGES(false);
 
   /** With only these, the engine must still decide every trigger. */
-  static final Set<Twist> HARMLESS = EnumSet.of(WAITS, ODD_VALUES);
+  static final Set<Twist> HARMLESS = EnumSet.of(WAITS, ODD_VALUES, SLOW_NETWORK, HAND_OVER);
 
   /** Whether a chain may rightly lack events because of it. */
   final boolean cutsChains;
@@ -91,6 +96,12 @@ enum Twist {
         twists.add(WRONG_KEY);
       }
     }
+    if (dice.percent(25)) {
+      twists.add(SLOW_NETWORK);
+    }
+    if (dice.percent(8)) {
+      twists.add(LOST_MESSAGES);
+    }
     return twists;
   }
 
@@ -113,7 +124,7 @@ enum Twist {
     if (seed % 31 == 10 || seed % 31 == 25 || seed % 31 == 26) {
       twists.add(CRASHES);
       twists.remove(HAND_OVER);
-      // A loss that only one copy suffers is what makes the copies differ.
+
       if (extras.percent(40)) {
         twists.add(SHEDDING);
       }
