@@ -90,14 +90,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     List<String> faults = new ArrayList<>(outcome.details());
     faults.addAll(monitors.ledger.faults);
     if (Twist.HARMLESS.containsAll(twists)) {
-      for (Outcome.RuleOutcome rule : outcome.rules()) {
-        long counted = monitors.ledger.counts.getOrDefault(rule.name(), RuleCounts.NONE).triggers();
-        if (counted != rule.triggers()) {
-          faults.add(
-              "miscounted: %s has %d triggers, not %d"
-                  .formatted(rule.name(), rule.triggers(), counted));
-        }
-      }
+      faults.addAll(miscounts(ruleSet, outcome, monitors.ledger));
     }
     claims.gaps().stream()
         .filter(gap -> isNeedless(gap, ruleSet))
@@ -106,7 +99,21 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     return new Result(outcome, faults, claims);
   }
 
-  private boolean isNeedless(Gap gap, RuleSet ruleSet) {
+  /** A sequence's last event may count once, however many sets of values it is a trigger for. */
+private static List<String> miscounts(RuleSet ruleSet, Outcome outcome, Ledger ledger) {
+List<String> faults = new ArrayList<>();
+for (int i = 0; i < ruleSet.rules().size(); i++) {
+Rule rule = ruleSet.rules().get(i);
+long real = outcome.rules().get(i).triggers();
+long counted = ledger.counts.getOrDefault(rule.name(), RuleCounts.NONE).triggers();
+if (counted > real || (counted < real && rule.when().size() == 1)) {
+faults.add("miscounted: %s has %d triggers, not %d".formatted(rule.name(), real, counted));
+}
+}
+return faults;
+}
+
+private boolean isNeedless(Gap gap, RuleSet ruleSet) {
     Set<Twist> harmful = EnumSet.complementOf(EnumSet.copyOf(Twist.HARMLESS));
     harmful.retainAll(twists);
     if (harmful.equals(Set.of(Twist.ONE_KEY_UNREADABLE))) {
