@@ -5,12 +5,15 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import org.apache.pekko.Done;
 import org.apache.pekko.actor.AbstractActor.ActorContext;
 import org.apache.pekko.actor.ActorIdentity;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
+import org.apache.pekko.actor.AddressTerminated;
 import org.apache.pekko.actor.Identify;
 import org.apache.pekko.actor.Props;
+import org.apache.pekko.actor.Terminated;
 import org.apache.pekko.actor.typed.javadsl.Adapter;
 import org.apache.pekko.actor.typed.receptionist.Receptionist;
 import org.apache.pekko.actor.typed.receptionist.ServiceKey;
@@ -25,6 +28,7 @@ import org.apache.pekko.cluster.pubsub.DistributedPubSub;
 import org.apache.pekko.cluster.pubsub.DistributedPubSubMediator;
 import org.apache.pekko.cluster.sharding.ClusterSharding;
 import org.apache.pekko.cluster.sharding.ShardRegion;
+import org.apache.pekko.connector.Connector;
 import org.apache.pekko.io.Tcp;
 import org.apache.pekko.io.TcpMessage;
 
@@ -152,6 +156,11 @@ public record AnswersApp(ActorSystem left, ActorSystem right) {
                   mediator,
                   new DistributedPubSubMediator.Subscribe("news", context.getSelf())));
     }
+    ActorRef connector = left.actorOf(Props.create(Connector.class));
+    Asker.Running waiting =
+        Asker.start(left, "connector", "held"::equals, c -> request(c, connector, "held"));
+    Doer.tell(connector, Done.done());
+    waiting.await();
     Asker.ask(left, "identify", ActorIdentity.class, c -> request(c, mediator, new Identify(1)));
     ShardRegion.MessageExtractor extractor =
         new ShardRegion.HashCodeMessageExtractor(1) {
@@ -210,6 +219,12 @@ public record AnswersApp(ActorSystem left, ActorSystem right) {
             ClusterEvent.MemberEvent.class::isInstance,
             context -> subscribe(context, ClusterEvent.MemberLeft.class));
     Cluster leaving = Cluster.get(right);
+    ActorRef far = RemoteScenes.seenFrom(left, right, Doer.sink(right, "far"));
+    Asker.Running watcher =
+        Asker.start(left, "nodeGone", Terminated.class::isInstance, context -> context.watch(far));
+    // This is what the failure detector tells a watcher, after many seconds.
+    Doer.tell(watcher.actor(), new AddressTerminated(leaving.selfAddress()));
+    watcher.await();
     Asker.act(right, "leave", context -> leaving.leave(leaving.selfAddress()));
     subscriber.await();
   }

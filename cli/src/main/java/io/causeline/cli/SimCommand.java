@@ -2,11 +2,16 @@ package io.causeline.cli;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
+import io.causeline.monitor.MonitorAddress;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.rules.RuleException;
 import io.causeline.simulator.Figures;
+import io.causeline.simulator.Fleet;
+import io.causeline.simulator.FleetMember;
 import io.causeline.simulator.Settings;
 import io.causeline.simulator.Simulation;
+import io.causeline.truth.TruthClock;
+import io.causeline.workload.Hardships;
 import io.causeline.workload.Load;
 import io.causeline.workload.RuleFile;
 import io.causeline.workload.Script;
@@ -90,6 +95,17 @@ final class SimCommand implements Callable<Integer> {
       description = "Plant only these, such as ACK_UNHEARD.")
   @Nullable List<Script> bugs;
 
+  @Option(
+      names = "--awkward",
+      description = "Slow hops, long chains, acks that travel with no key, and one very busy node.")
+  boolean awkward;
+
+  @Option(
+      names = "--old-acks",
+      paramLabel = "SECONDS",
+      description = "A third of the releases come at least this long after their ack.")
+  double oldAckSeconds;
+
   @Option(names = "--burst", paramLabel = "X", description = "Multiply the rate for a while.")
   double burst = 1;
 
@@ -141,6 +157,19 @@ final class SimCommand implements Callable<Integer> {
   int process;
 
   @Option(
+      names = "--collector",
+      paramLabel = "HOST:PORT",
+      description =
+          "In place of --peers: the 'verify --simulators' that leads a run on many machines.")
+  @Nullable MonitorAddress collector;
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      description = "With --collector: where the other simulators reach this one.")
+  @Nullable MonitorAddress address;
+
+  @Option(
       names = "--threads",
       paramLabel = "N",
       description = "Threads in each process. Default: one for every 250,000 messages a second.")
@@ -152,6 +181,28 @@ final class SimCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, RuleException {
     String ruleText = rules == null ? RuleFile.REFERENCE.text() : CheckedRules.read(rules).text();
+    if (collector == null && address == null) {
+      return simulate(ruleText, TruthClock.of(truth), Fleet.NONE);
+    } else if (collector == null || address == null || peers != null) {
+      throw Refusal.badInput("give --collector with --address, and without --peers");
+    }
+    try (var member =
+        new FleetMember(
+            collector.toString(),
+            address.toString(),
+            cluster.agentAddresses(),
+            load().peakRate(),
+            truth)) {
+      peers = member.machines();
+      process = peers.indexOf(address.toString());
+      int exit = simulate(ruleText, TruthClock.following(collector.toString()), member);
+      member.finish();
+      return exit;
+    }
+  }
+
+  private int simulate(String ruleText, TruthClock clock, Fleet fleet)
+      throws IOException, InterruptedException, RuleException {
     int processes = peers == null ? 1 : peers.size();
     int needed = (int) Math.ceil(rate * burst / processes / RATE_PER_THREAD);
     int workers = threads != null ? threads : Math.max(1, Math.min(nodes / processes, needed));
@@ -168,15 +219,20 @@ final class SimCommand implements Callable<Integer> {
             workers,
             truth,
             name ->
-                sized(RecorderConfig.of(name, monitors).withCredentials(credentials), processes));
+                sized(RecorderConfig.of(name, monitors).withCredentials(credentials), processes),
+            clock,
+            fleet);
 
     ApiClient client = cluster.client();
     install(client, ruleText);
     Figures figures;
-    try (Watcher unused = process == 0 ? Watcher.start(client, truth) : null) {
+    try (Watcher unused = process == 0 && collector == null ? Watcher.start(client, truth) : null) {
       figures = Simulation.run(settings, host);
     }
-    Map<String, Number> summary = figures.summary(seconds, ruleText);
+    if (figures.shortfall() != null) {
+      System.err.println("THE SIMULATORS DID NOT HOLD THEIR RATE: " + figures.shortfall());
+    }
+    Map<String, Object> summary = figures.summary(ruleText);
     if (json) {
       Out.json(summary);
     } else {
@@ -220,22 +276,35 @@ final class SimCommand implements Callable<Integer> {
     if (pauses != null) {
       pauses.forEach((node, at) -> faults.add(new Settings.Fault(node, at, pauseSeconds)));
     }
+    try {
+      return new Settings(
+          seed,
+          nodes,
+          actors == null ? World.referenceActors(rate) : actors,
+          load(),
+          addresses(workers),
+          faults,
+          removalSeconds);
+    } catch (IllegalArgumentException e) {
+      throw Refusal.badInput(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Load load() {
     var surge =
         new Load.Burst(
             burst,
             burstStart == null ? seconds / 4 : burstStart,
             burstSeconds == null ? Math.min(30, seconds / 2) : burstSeconds);
     try {
-      Load load =
-          new Load(rate, seconds, bugRate, bugs == null ? List.of() : bugs, surge, rampSeconds);
-      return new Settings(
-          seed,
-          nodes,
-          actors == null ? World.referenceActors(rate) : actors,
-          load,
-          addresses(workers),
-          faults,
-          removalSeconds);
+      return new Load(
+          rate,
+          seconds,
+          bugRate,
+          bugs == null ? List.of() : bugs,
+          surge,
+          rampSeconds,
+          new Hardships(awkward, oldAckSeconds));
     } catch (IllegalArgumentException e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }

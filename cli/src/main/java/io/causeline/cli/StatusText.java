@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -16,6 +17,8 @@ import java.util.stream.Collectors;
 final class StatusText {
   /** With more nodes than this, only those that need attention are listed. */
   private static final int NODES_LISTED_MOST = 20;
+
+  private static final int CLOCK_SECONDS_MOST = 5;
 
   private final Status status;
   private final List<String> lines = new ArrayList<>();
@@ -48,6 +51,12 @@ final class StatusText {
     if (status.warning() != null) {
       say("Warning: " + status.warning());
     }
+    long secondsBehind = Duration.between(status.now(), Instant.now()).toSeconds();
+    if (Math.abs(secondsBehind) > CLOCK_SECONDS_MOST) {
+      say(
+          "Warning: cluster time, which dates the reports, is %d s %s this machine's clock. If this clock is right, stop all monitors and start them again"
+              .formatted(Math.abs(secondsBehind), secondsBehind > 0 ? "behind" : "ahead of"));
+    }
     Instant through = status.checkedThrough();
     say(
         through == null
@@ -63,10 +72,14 @@ final class StatusText {
   }
 
   private void monitors() {
-    Table table = new Table("monitor", "state", "role");
+    Table table = new Table("monitor", "state", "role", "release");
     for (Status.Monitor monitor : status.monitors()) {
       String role = monitor.leader() ? "leader" : monitor.voter() ? "voter" : "no vote";
-      table.row(monitor.name(), monitor.up() ? monitor.state() : "DOWN", role);
+      table.row(
+          monitor.name(),
+          monitor.up() ? monitor.state() : "DOWN",
+          role,
+          Text.safe(Objects.requireNonNullElse(monitor.release(), "")));
     }
     lines.add("\nMonitors, as " + Text.safe(status.monitor()) + " sees them\n" + table);
   }

@@ -1,6 +1,7 @@
 package io.causeline.engine;
 
 import io.causeline.engine.log.ActorIndex;
+import io.causeline.engine.log.Appender;
 import io.causeline.engine.log.StepLog;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Fleet;
@@ -9,11 +10,13 @@ import io.causeline.engine.match.Matcher;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
+import io.causeline.report.RuleCounts;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * what watermarks and the roster say. One thread calls it. It starts with no partition.
  */
 public final class Engine {
+  /** A batch with a larger clock error is its node's loss, so that it cannot hold up the others. */
+  public static final int CLOCK_ERROR_MICROS_MAX = Appender.CLOCK_ERROR_MICROS_MAX;
+
   private final StepLog log;
   private final Coverage coverage = new Coverage();
   private final FleetGaps gaps;
@@ -101,6 +107,7 @@ public final class Engine {
     matcher.finishAdoptions();
     fleet.advance();
     gaps.noteBlindTime();
+    gaps.stateLosses();
     Findings findings = matcher.advance();
     expire();
     return findings;
@@ -109,10 +116,12 @@ public final class Engine {
   /**
    * Starts to hold a partition, standing by. The engine brings the snapshot up to date from its own
    * step log; whatever neither of them has is a loss.
+   *
+   * @return false if the snapshot is of another format or damaged, and so counts as lost
    */
-  public void adopt(int partition, byte @Nullable [] snapshot, long checkedThrough) {
+  public boolean adopt(int partition, byte @Nullable [] snapshot, long checkedThrough) {
     ingestion.hasJoined();
-    matcher.adopt(partition, snapshot, checkedThrough);
+    return matcher.adopt(partition, snapshot, checkedThrough);
   }
 
   /** Adopts every partition and acts for it, for an engine that works alone. */
@@ -140,6 +149,18 @@ public final class Engine {
   /** Takes what the ledger has stored of all monitors' findings. It keeps new gaps narrow. */
   public void stored(OpenSince openSince) {
     matcher.stored(openSince);
+  }
+
+  /** Takes the ledger's counts, which name the patterns that matched before this engine began. */
+  public void stored(Map<String, RuleCounts> counts) {
+    matcher.stored(counts);
+  }
+
+  /**
+   * Takes the ledger's open gaps of declared losses, so as to close those that others have left.
+   */
+  public void storedOpenLosses(Set<String> ids) {
+    gaps.stored(ids);
   }
 
   /** Judges everything in a partition that was settled after the last {@link #standBy} time. */

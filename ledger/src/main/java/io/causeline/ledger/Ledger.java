@@ -40,7 +40,9 @@ public interface Ledger extends AutoCloseable {
 
   /**
    * Stores findings. Unlike other writes, it is retried for as long as the ledger is open, so that
-   * no later {@code checkedThrough} overtakes it. The caller bounds how many are outstanding.
+   * no later {@code checkedThrough} overtakes it. The caller bounds how many are outstanding. It is
+   * never refused: a gap takes the place of whatever cannot be stored, and of all reports while the
+   * disks are full.
    */
   CompletableFuture<Void> submit(Findings findings);
 
@@ -73,6 +75,9 @@ public interface Ledger extends AutoCloseable {
 
   /** Stores how far a consumer, such as a webhook, has read. A cursor only moves forward. */
   CompletableFuture<Void> advanceCursor(String consumer, long sequence);
+
+  /** Stores which monitors share the checking. The ledger does not look at the names. */
+  CompletableFuture<Void> assign(List<String> workers);
 
   /** Admits a monitor. It votes once it has been started and has caught up. */
   CompletableFuture<Void> addMonitor(Member monitor);

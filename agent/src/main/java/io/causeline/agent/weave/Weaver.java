@@ -8,11 +8,18 @@ import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.security.ProtectionDomain;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import net.bytebuddy.ByteBuddy;
 import net.bytebuddy.ClassFileVersion;
@@ -23,6 +30,7 @@ import net.bytebuddy.dynamic.VisibilityBridgeStrategy;
 import net.bytebuddy.dynamic.scaffold.MethodGraph;
 import net.bytebuddy.dynamic.scaffold.TypeValidation;
 import net.bytebuddy.implementation.Implementation;
+import net.bytebuddy.jar.asm.Type;
 import net.bytebuddy.pool.TypePool;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +43,18 @@ public final class Weaver implements ClassFileTransformer {
           .with(VisibilityBridgeStrategy.Default.NEVER)
           .with(Implementation.Context.Disabled.Factory.INSTANCE);
 
+  private static final String SYSTEM = "actor/ActorSystemImpl";
+
+  /** The packages that every actor system loads, roughly in the order in which it does. */
+  private static final List<String> CORE =
+      List.of("event/", "scala/", "actor/", "dispatch/", "pattern/", "routing/", "util/");
+
   /** What is done to a class: by its name in the class file. */
   private final Map<String, Target> targets = new HashMap<>();
 
   private record Target(@Nullable UnaryOperator<DynamicType.Builder<?>> graft, List<Site> sites) {}
 
-  private Weaver(List<Site> sites) {
+  public Weaver(List<Site> sites) {
     Grafts.BY_CLASS.keySet().forEach(this::targetsFor);
     for (Site site : sites) {
       for (String type : site.hook().in()) {
@@ -49,19 +63,38 @@ public final class Weaver implements ClassFileTransformer {
     }
   }
 
-  public static void install(List<Site> sites, Instrumentation instrumentation)
-      throws UnmodifiableClassException {
-    Weaver weaver = new Weaver(sites);
-    // Another agent may have loaded it. Its methods can then be hooked, but it can gain no field.
-    boolean loaded =
-        Arrays.stream(instrumentation.getAllLoadedClasses())
-            .anyMatch(type -> type.getName().equals("java.util.concurrent.CompletableFuture"));
-    instrumentation.addTransformer(weaver);
-    Class<?> future = CompletableFuture.class;
-    if (loaded) {
-      instrumentation.addTransformer(weaver.forLoaded(future), true);
-      instrumentation.retransformClasses(future);
+  /**
+   * Hooks the JDK's classes at once, and the others as they load. It must run before anything else
+   * of the agent's uses a future or a pool.
+   */
+  public void install(Instrumentation instrumentation) throws UnmodifiableClassException {
+    instrumentation.redefineModule(
+        Object.class.getModule(),
+        Set.of(Weaver.class.getModule()),
+        Map.of(),
+        Map.of(),
+        Set.of(),
+        Map.of());
+    // Another agent may have loaded these. Their methods can be hooked, but they can gain no field.
+    Set<Class<?>> loaded = new HashSet<>();
+    for (Class<?> type : instrumentation.getAllLoadedClasses()) {
+      if (type.getClassLoader() == null && targets.containsKey(Type.getInternalName(type))) {
+        loaded.add(type);
+      }
     }
+    instrumentation.addTransformer(this);
+    if (!loaded.isEmpty()) {
+      instrumentation.addTransformer(forLoaded(loaded), true);
+      instrumentation.retransformClasses(loaded.toArray(Class<?>[]::new));
+    }
+    // A class that is first loaded while another is being woven would be left as it is.
+    var unused =
+        List.of(
+            CompletableFuture.class,
+            FutureTask.class,
+            ForkJoinPool.class,
+            ForkJoinTask.class,
+            ScheduledThreadPoolExecutor.class);
   }
 
   @Override
@@ -72,10 +105,38 @@ public final class Weaver implements ClassFileTransformer {
       @Nullable ProtectionDomain domain,
       byte[] bytes) {
     Target target = targets.get(name);
-    return target == null || name == null ? null : weave(loader, name, bytes, target);
+    if (target == null || name == null) {
+      return null;
+    } else if (loader != null && name.endsWith(SYSTEM)) {
+      weaveCoreAhead(loader, name.substring(0, name.length() - SYSTEM.length()));
+    }
+    byte[] ready = WeaveAhead.take(loader, name, bytes);
+    return ready != null ? ready : weave(loader, name, bytes, target, Node::unhooked);
   }
 
-  private ClassFileTransformer forLoaded(Class<?> type) {
+  /** A fault is declared only if the class is ever loaded, by weaving it again then. */
+  private void weaveCoreAhead(ClassLoader loader, String root) {
+    List<String> core = new ArrayList<>();
+    for (String part : CORE) {
+      for (String name : targets.keySet()) {
+        if (name.startsWith(part.startsWith("scala/") ? part : root + part)
+            && !name.endsWith(SYSTEM)) {
+          core.add(name);
+        }
+      }
+    }
+    WeaveAhead.start(
+        loader,
+        core,
+        (name, bytes) -> {
+          List<String> faults = new ArrayList<>();
+          Target target = Objects.requireNonNull(targets.get(name));
+          byte[] woven = weave(loader, name, bytes, target, faults::add);
+          return faults.isEmpty() ? woven : null;
+        });
+  }
+
+  private ClassFileTransformer forLoaded(Set<Class<?>> types) {
     return new ClassFileTransformer() {
       @Override
       public byte @Nullable [] transform(
@@ -84,8 +145,10 @@ public final class Weaver implements ClassFileTransformer {
           @Nullable Class<?> redefined,
           @Nullable ProtectionDomain domain,
           byte[] bytes) {
-        Target target = redefined == type ? targets.get(name) : null;
-        return target == null ? null : weave(loader, name, bytes, new Target(null, target.sites()));
+        Target target = types.contains(redefined) ? targets.get(name) : null;
+        return target == null
+            ? null
+            : weave(loader, name, bytes, new Target(null, target.sites()), Node::unhooked);
       }
     };
   }
@@ -102,7 +165,11 @@ public final class Weaver implements ClassFileTransformer {
   }
 
   private static byte @Nullable [] weave(
-      @Nullable ClassLoader loader, String internalName, byte[] bytes, Target target) {
+      @Nullable ClassLoader loader,
+      String internalName,
+      byte[] bytes,
+      Target target,
+      Consumer<String> faults) {
     String name = internalName.replace('/', '.');
     try {
       // Where the loader hides the agent, the rewritten class would fail to link.
@@ -125,12 +192,12 @@ public final class Weaver implements ClassFileTransformer {
             builder = builder.visit(site.witness().on(site));
           }
         } else if (!site.hook().optional()) {
-          Node.blind(name + " has no method " + String.join(" or ", site.hook().method()));
+          faults.accept(name + " has no method " + String.join(" or ", site.hook().method()));
         }
       }
       return builder.make(pool).getBytes();
     } catch (Throwable failure) {
-      Node.unhooked(name + " could not be hooked: " + failure);
+      faults.accept(name + " could not be hooked: " + failure);
       return null;
     }
   }

@@ -13,7 +13,9 @@ import io.causeline.engine.state.KeyedCells;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
+import io.causeline.report.RuleCounts;
 import io.causeline.wire.Keys;
+import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -116,6 +118,7 @@ public final class Matcher {
   /** Notes records that this monitor lacks, though another may have them. */
   public void hole(long from, long to, String node, String reason) {
     coverage.loseEvents(from, to);
+    fleetGaps.noteReason(from, reason);
     Blanket hole = new Blanket(from, to, List.of(), node, reason);
     holes.add(hole);
     if (holes.size() > HOLES_REMEMBERED) {
@@ -184,7 +187,7 @@ public final class Matcher {
   private void stateBlankets(Partition partition) {
     for (Blanket blanket : partition.blankets) {
       if (blanket.mattersUntil() > partition.covered) {
-        gapBook.add(blanket, partition);
+        gapBook.add(blanket, partition, null);
         partition.recentGaps.note(blanket, coverage.frontier());
       }
     }
@@ -196,16 +199,16 @@ public final class Matcher {
         0, coverage.complete() - SLACK - coverage.clocks.skewSince(coverage.complete()));
   }
 
-  public void adopt(int number, byte @Nullable [] snapshot, long checkedThrough) {
+  public boolean adopt(int number, byte @Nullable [] snapshot, long checkedThrough) {
     release(number);
     Partition partition = partitions[number];
     Int2LongMap watermarks;
     try {
       watermarks =
           snapshot == null ? new Int2LongOpenHashMap() : snapshots.read(snapshot, partition);
-    } catch (RuntimeException unreadable) {
-      release(number);
-      throw unreadable;
+    } catch (WireException unreadable) {
+      adopt(number, null, checkedThrough);
+      return false;
     }
     adoptions.add(partition, watermarks);
     partition.held = true;
@@ -216,6 +219,7 @@ public final class Matcher {
         Math.min(watermarks.values().longStream().min().orElse(0), partition.retiredThrough);
     holes.stream().filter(hole -> hole.to() > takenThrough).forEach(partition::cover);
     standBy(number, checkedThrough);
+    return true;
   }
 
   public void release(int number) {
@@ -244,6 +248,17 @@ public final class Matcher {
 
   public void stored(OpenSince openSince) {
     plan.openSince = openSince;
+  }
+
+  public void stored(Map<String, RuleCounts> counts) {
+    for (Check check : plan.checks()) {
+      Slot target = check.target;
+      List<String> matched = counts.getOrDefault(check.rule.name(), RuleCounts.NONE).matched();
+      target.hasMatched =
+          target.hasMatched
+              || target.selector.alternatives().stream()
+                  .anyMatch(pattern -> matched.contains(pattern.text()));
+    }
   }
 
   public boolean ready(int number) {

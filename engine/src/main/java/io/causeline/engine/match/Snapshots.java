@@ -24,7 +24,7 @@ import java.util.List;
  * record that each node had reached, so the taker can carry on from its own step log.
  */
 final class Snapshots {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private final Plan plan;
   private final StepLog log;
@@ -73,7 +73,7 @@ final class Snapshots {
     out.varint(plan.slots().size());
     for (Slot slot : plan.slots()) {
       Intervals losses = new Intervals();
-      losses.addAll(slot.unreadable);
+      losses.addAll(slot.unreadable.times);
       losses.addAll(partition.lossesBySlot.getOrDefault(slot.name, new Intervals()));
       if (slot.check != null && slot.check.blindThrough != 0) {
         losses.add(0, slot.check.blindThrough);

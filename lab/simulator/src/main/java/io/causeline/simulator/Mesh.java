@@ -46,13 +46,14 @@ final class Mesh implements AutoCloseable {
   private final Selector selector = Selector.open();
   private final List<Peer> peers;
   private final List<Link> unflushed = new ArrayList<>();
-  private final Figures peerFigures = new Figures();
+  private final Figures peerFigures;
   private int greeted;
   private int finished;
 
   Mesh(Settings settings, int self, int[] ownMonitorIds, Listener listener) throws IOException {
     this.settings = settings;
     this.self = self;
+    peerFigures = new Figures(settings.load());
     this.ownMonitorIds = ownMonitorIds;
     this.listener = listener;
     peers = settings.workers().stream().map(address -> new Peer()).toList();
@@ -88,6 +89,14 @@ final class Mesh implements AutoCloseable {
     }
   }
 
+  /** Takes a worker for dead, though its link is still open. */
+  void abandon(int worker) throws IOException {
+    Link link = peers.get(worker).link;
+    if (link != null) {
+      drop(link);
+    }
+  }
+
   /** Tells everyone that this worker has nothing left to start, and what it counted. */
   void announceDone(Figures figures) {
     for (Peer peer : peers) {
@@ -101,6 +110,11 @@ final class Mesh implements AutoCloseable {
   /** Whether every other worker is done or dead, and nothing waits to be written. */
   boolean isDone() {
     return finished == peers.size() - 1 && unflushed.isEmpty();
+  }
+
+  /** How long the slowest link has gone without taking all that it was given. */
+  double secondsBehind() {
+    return unflushed.isEmpty() ? 0 : (System.nanoTime() - unflushed.get(0).unsentSince()) / 1e9;
   }
 
   Figures peerFigures() {

@@ -4,6 +4,7 @@ import io.causeline.report.Report;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import io.causeline.truth.EventKind;
+import io.causeline.truth.Surroundings;
 import io.causeline.verifier.Inquiry.Breach;
 import io.causeline.verifier.Matcher.Match;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 
 /** Works out what a true report's chain must hold, and says what it lacks. */
@@ -26,6 +28,9 @@ final class ChainDuties {
 
   /** A report grows by the matching events that turn up this long after it was settled. */
   private static final long GROWTH_MICROS = 10_000_000;
+
+  /** A chain shows this many of the matches that are unordered or late, and may gain as many. */
+  private static final int MATCHES_SHOWN = 3;
 
   private final Report report;
   private final Chain chain;
@@ -49,13 +54,13 @@ final class ChainDuties {
 
   List<String> lacking(Breach breach) {
     Clause clause = inquiry.plan.clause();
-    requireCauses(trigger, run.time(trigger));
+    IntSet causes = requireCauses(trigger, run.time(trigger));
     if (clause.relation() == Relation.CONCURRENT_WITH) {
       requireCauses(breach.partner(), breach.settledAt());
     } else if (breach.certain() && clause.negated()) {
       requireForbiddenPaths(clause, breach.settledAt());
     } else if (breach.certain() && clause.relation().backward()) {
-      requireUnordered();
+      requireUnordered(causes);
     } else if (breach.certain()) {
       requireWayToActor(breach.settledAt());
       requireLate(breach.settledAt());
@@ -63,8 +68,16 @@ final class ChainDuties {
     return lacking;
   }
 
-  /** An aside, and a start that nothing spawned, are passed through but need not be shown. */
-  private void requireCauses(int anchor, long asOf) {
+  /**
+   * An aside, a thread's beginning and a start that nothing spawned need not be shown. Returns the
+   * causes.
+   */
+  private IntSet requireCauses(int anchor, long asOf) {
+    // A report stays complete when it grows by a match whose causes are cut short.
+    boolean claimsAll =
+        report.complete()
+            && report.events().stream()
+                .noneMatch(event -> event.causesCutShort() && chain.event(event.id()) == anchor);
     IntSet linked = chain.leadingTo(anchor);
     var seen = new IntOpenHashSet();
     var pending = IntArrayList.of(anchor);
@@ -72,9 +85,10 @@ final class ChainDuties {
         cause -> {
           boolean optional =
               run.kind(cause) == EventKind.ASIDE
+                  || run.kind(cause) == EventKind.THREAD
                   || (run.kind(cause) == EventKind.START && run.link[cause] == Run.NONE);
           if (!optional && !linked.contains(cause)) {
-            lackUnlessCut(cause, asOf, "a cause of " + desk.fields().describe(anchor));
+            lackUnlessCut(cause, asOf, "a cause of " + desk.fields().describe(anchor), claimsAll);
           } else if (seen.add(cause)) {
             pending.push(cause);
           }
@@ -82,31 +96,124 @@ final class ChainDuties {
     while (!pending.isEmpty()) {
       run.forEachCause(pending.popInt(), visit);
     }
+    return seen;
   }
 
-  private void requireUnordered() {
+  private void requireUnordered(IntSet causesOfTrigger) {
     long from = inquiry.window.earliest + 2 * desk.tolerance();
     long to = run.time(trigger) + GROWTH_MICROS - desk.tolerance();
-    for (int event : matching(from, to)) {
-      if (inquiry.matches(event).stream().anyMatch(match -> inquiry.related(event, match))) {
-        continue;
-      }
-      if (chain.holds(event)) {
-        requireCauses(event, Math.max(run.time(event), run.time(trigger)));
-      } else if (!isFull() && !mayBeLost.test(run.time(event))) {
-        lack(event, "a matching event that is not ordered before the trigger");
+    int[] unordered =
+        Arrays.stream(matching(from, to))
+            .filter(
+                event ->
+                    inquiry.matches(event).stream()
+                        .noneMatch(match -> inquiry.related(event, match)))
+            .toArray();
+    // A match that is not among those shown may still be in the chain, as part of some path.
+    Arrays.stream(unordered)
+        .filter(event -> report.matches().stream().anyMatch(id -> chain.event(id) == event))
+        .forEach(event -> requireCauses(event, Math.max(run.time(event), run.time(trigger))));
+    requireAssumption(unordered, causesOfTrigger);
+    requireNearest(
+        unordered, run.time(trigger), "a matching event that is not ordered before the trigger");
+  }
+
+  /** Something outside the process may have ordered a match before a root that came after it. */
+  private void requireAssumption(int[] unordered, IntSet causesOfTrigger) {
+    if (inquiry.plan.clause().relation() != Relation.PRECEDED_BY
+        || report.assumptions().contains("no outside order")) {
+      return;
+    }
+    long latestRoot =
+        causesOfTrigger
+            .intStream()
+            .filter(
+                cause ->
+                    chain.holds(cause)
+                        && run.isSend(cause)
+                        && run.life(cause) == Run.NONE
+                        && isTimedRoot(cause))
+            .mapToLong(run::time)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    for (int event : unordered) {
+      if (chain.holds(event)
+          && run.time(event) + desk.tolerance() < latestRoot
+          && !mayBeLost.test(run.time(event))
+          && !desk.order().before(event, trigger)) {
+        lack(event, "the assumption that nothing outside ordered a root after");
+        return;
       }
     }
   }
 
+  /** A built-in send has no record, so the monitors do not know its time. */
+  private boolean isTimedRoot(int send) {
+    var causes = new IntArrayList();
+    run.forEachCause(send, causes::add);
+    return !desk.fields().typeOf(send).builtIn()
+        && run.surroundings(send) != Surroundings.STREAM
+        && causes.intStream().allMatch(cause -> run.kind(cause) == EventKind.THREAD);
+  }
+
   private void requireLate(long settledAt) {
-    for (int event : matching(settledAt, settledAt + GROWTH_MICROS - desk.tolerance())) {
-      if (inquiry.window.contains(event) == Answer.NO
-          && !chain.holds(event)
-          && !isFull()
-          && !mayBeLost.test(run.time(event))) {
-        lack(event, "a matching event that came late");
+    int[] late =
+        Arrays.stream(matching(settledAt, settledAt + GROWTH_MICROS - desk.tolerance()))
+            .filter(event -> inquiry.window.contains(event) == Answer.NO)
+            .toArray();
+    requireNearest(late, settledAt, "a matching event that came late");
+  }
+
+  /**
+   * A match may be left out for three that are as near to the trigger. One that came after the
+   * verdict may be left out for any three, since the report takes those that turn up first.
+   */
+  private void requireNearest(int[] matches, long settledAt, String what) {
+    int[] shown =
+        report.matches().stream()
+            .mapToInt(chain::event)
+            .filter(event -> event != Run.NONE)
+            .toArray();
+    for (int event : matches) {
+      if (chain.holds(event) || isFull() || mayBeLost.test(run.time(event))) {
+        continue;
       }
+      boolean afterVerdict = run.time(event) + desk.tolerance() >= settledAt;
+      long reach = afterVerdict ? Long.MAX_VALUE : distance(event) + 2 * desk.tolerance();
+      if (Arrays.stream(shown).filter(other -> distance(other) <= reach).count() < MATCHES_SHOWN) {
+        lack(event, what);
+        return;
+      }
+    }
+  }
+
+  private long distance(int event) {
+    return Math.abs(run.time(event) - run.time(trigger));
+  }
+
+  /**
+   * A pattern that gives no id still says where to look. Under a bare {@code any}, a send must be
+   * followed to a receiver.
+   */
+  private void requireWayToAnyNamed(IntSet reached, long settledAt) {
+    IntPredicate named =
+        life ->
+            life != Run.NONE
+                && inquiry.plan.senders().stream()
+                    .anyMatch(actor -> actor.admits(life, inquiry.trigger.bindings()));
+    boolean ownActor =
+        run.life(trigger) != Run.NONE
+            && inquiry.plan.senders().stream()
+                .anyMatch(
+                    actor ->
+                        !(actor.isBareAny() && run.isSend(trigger))
+                            && actor.admits(run.life(trigger), inquiry.trigger.bindings()));
+    if (ownActor || reached.intStream().anyMatch(event -> named.test(run.life(event)))) {
+      return;
+    }
+    int step = firstStepCaused(named, settledAt - desk.tolerance());
+    if (step != Run.NONE && !mayBeLost.test(run.time(step))) {
+      lackUnlessCut(step, settledAt, "the path from the trigger to the actor");
     }
   }
 
@@ -114,14 +221,7 @@ final class ChainDuties {
     IntSet reached = chain.reachedFrom(trigger);
     StepWindow window = inquiry.window.steps;
     if (window == null) {
-      IntArrayList lives = Window.named(inquiry.plan, inquiry.trigger, desk);
-      boolean arrives =
-          lives.contains(run.life(trigger))
-              || reached.intStream().anyMatch(event -> lives.contains(run.life(event)));
-      int step = arrives ? Run.NONE : firstStepCaused(lives, settledAt - desk.tolerance());
-      if (step != Run.NONE && !mayBeLost.test(run.time(step))) {
-        lackUnlessCut(step, settledAt, "the path from the trigger to the actor");
-      }
+      requireWayToAnyNamed(reached, settledAt);
       return;
     }
     int[] steps = window.steps().intStream().limit(inquiry.plan.clause().withinSteps()).toArray();
@@ -149,9 +249,9 @@ final class ChainDuties {
                 });
   }
 
-  private int firstStepCaused(IntArrayList lives, long until) {
+  private int firstStepCaused(IntPredicate lives, long until) {
     var seen = new IntOpenHashSet();
-    var queue = lives.isEmpty() ? new IntArrayList() : IntArrayList.of(trigger);
+    var queue = IntArrayList.of(trigger);
     IntConsumer visit =
         effect -> {
           if (run.time(effect) < until && seen.add(effect)) {
@@ -160,7 +260,7 @@ final class ChainDuties {
         };
     for (int i = 0; i < queue.size() && i < EVENTS_MAX; i++) {
       int event = queue.getInt(i);
-      if (run.kind(event) == EventKind.RECEIVE && lives.contains(run.life(event))) {
+      if (run.kind(event) == EventKind.RECEIVE && lives.test(run.life(event))) {
         return event;
       }
       run.forEachEffect(event, visit);
@@ -209,13 +309,17 @@ final class ChainDuties {
   }
 
   private void lackUnlessCut(int event, long asOf, String what) {
+    lackUnlessCut(event, asOf, what, report.complete());
+  }
+
+  private void lackUnlessCut(int event, long asOf, String what, boolean claimsAll) {
     // Agents record most sends only as part of their step, so those expire with it.
     int recorded = event;
     while (run.kind(recorded) == EventKind.SEND) {
       recorded--;
     }
     boolean expired = run.time(recorded) < asOf - KEPT_MICROS + desk.tolerance();
-    if (report.complete() || !(expired || isFull() || mayBeLost.test(run.time(event)))) {
+    if (claimsAll || !(expired || isFull() || mayBeLost.test(run.time(event)))) {
       lack(event, what);
     }
   }

@@ -1,6 +1,7 @@
 package io.causeline.verifier;
 
 import io.causeline.truth.MessageType;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -19,14 +20,22 @@ final class Fields {
     this.payloads = payloads;
   }
 
-  /** The number 42 and the text "42" are one value. */
+  /** The number 42, the decimal 42.0 and the text "42" are one value, at any width. */
   static Object normal(Object value) {
     if (value instanceof String text
         && !text.isEmpty()
         && text.charAt(0) <= '9'
-        && WHOLE.matcher(text).matches()
-        && new BigInteger(text).bitLength() < Long.SIZE) {
-      return Long.valueOf(text);
+        && WHOLE.matcher(text).matches()) {
+      return normal(new BigDecimal(text));
+    } else if (value instanceof BigInteger wide) {
+      return normal(new BigDecimal(wide));
+    } else if (value instanceof BigDecimal decimal) {
+      BigDecimal number = decimal.stripTrailingZeros();
+      if (number.scale() > 0) {
+        return number;
+      }
+      BigInteger whole = number.toBigInteger();
+      return whole.bitLength() < Long.SIZE ? (Object) whole.longValue() : new BigDecimal(whole);
     }
     return value;
   }

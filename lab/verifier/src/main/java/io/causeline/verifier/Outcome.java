@@ -9,8 +9,17 @@ import java.util.List;
  * What the log says of the monitors' work.
  *
  * @param violations each is reported, under a gap or missed
+ * @param underGapBesidesStreams see {@code uncheckedBesidesStreams}
  * @param doubtful reports that the log can neither confirm nor refute
- * @param uncheckedShare of all triggers, counted once for each clause, those under a gap
+ * @param unjudged triggers under a timely gap that were too costly to judge; violations among them
+ *     are not counted
+ * @param nearCutLogs violations and reports that the lost end of a log could change; they are not
+ *     counted either
+ * @param unchecked triggers, counted once for each clause, that are under a gap or that checking
+ *     never reached
+ * @param uncheckedBesidesStreams the same, without those of {@code caused by} and {@code cause}
+ *     whose causes reach a stream
+ * @param uncheckedShare of all triggers
  * @param watched false if no watcher ran, so that delays end when reports were acknowledged
  * @param details the first few failures of each kind, in words
  */
@@ -20,6 +29,7 @@ public record Outcome(
     long violations,
     long reported,
     long underGap,
+    long underGapBesidesStreams,
     long missed,
     @JsonProperty("false") long falseReports,
     long falseLinks,
@@ -27,7 +37,11 @@ public record Outcome(
     long late,
     long changed,
     long doubtful,
+    long unjudged,
+    long nearCutLogs,
     long gaps,
+    long unchecked,
+    long uncheckedBesidesStreams,
     double uncheckedShare,
     long delayP99Ms,
     long delayMaxMs,
@@ -37,13 +51,21 @@ public record Outcome(
     List<String> details) {
 
   /** One rule's share. */
-  public record RuleOutcome(String name, long triggers, long violations, long reported) {}
+  public record RuleOutcome(
+      String name, long triggers, long violations, long reported, long unchecked) {}
 
   /** From a late violation's settling to the first word of it, in the log's time. */
   public record LateSpan(Instant settledAt, Instant seenAt) {}
 
+  /** Such a run breaks no promise, but it shows none to be kept either. */
+  @JsonProperty
+  public boolean nothingChecked() {
+    return unchecked == triggers && reported == 0;
+  }
+
   @JsonIgnore
   public boolean passed() {
-    return missed + falseReports + falseLinks + shortChains + late + changed == 0;
+    return !nothingChecked()
+        && missed + falseReports + falseLinks + shortChains + late + changed == 0;
   }
 }

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -98,6 +99,7 @@ final class RunLoader {
     long start = surveys.stream().mapToLong(survey -> survey.start).reduce(end, Math::min);
     long error = surveys.stream().mapToLong(survey -> survey.clockError).max().orElseThrow();
     run = new Run(nodes, nodeFirst, nodeFirstLane[nodes.size()], start, end, error);
+    Arrays.setAll(run.nodeEnd, node -> surveys.get(node).end);
   }
 
   static Loaded load(Truth truth, Progress progress) {
@@ -177,7 +179,11 @@ final class RunLoader {
 
   private void fill(int node, Cursor at, int event, int[] numbers) {
     EventKind kind = at.kind();
-    boolean typed = kind == EventKind.SEND || kind == EventKind.ROOT || kind == EventKind.START;
+    boolean typed =
+        kind == EventKind.SEND
+            || kind == EventKind.ROOT
+            || kind == EventKind.START
+            || kind == EventKind.THREAD;
     run.traits[event] =
         (char) (kind.ordinal() << Run.KIND_SHIFT | (typed ? at.type() : Run.NO_TYPE));
     run.link[event] = Run.NONE;
@@ -185,6 +191,8 @@ final class RunLoader {
       int sender = nodeByNumber.getOrDefault(EventIds.node(at.cause()), Run.NONE);
       if (sender != Run.NONE && EventIds.index(at.cause()) <= surveys.get(sender).events) {
         run.link[event] = numbers[place(sender, at.cause())];
+      } else if (sender != Run.NONE) {
+        run.lastUnlogged.accumulateAndGet(sender, at.micros(), Math::max);
       }
     }
     int firstLane = nodeFirstLane[node];
@@ -192,6 +200,8 @@ final class RunLoader {
     if (kind == EventKind.START) {
       run.laneOwner[lane] = lane;
       run.laneId[lane] = at.value(0);
+    } else if (kind == EventKind.THREAD) {
+      run.laneOwner[lane] = Run.NONE;
     } else if (kind == EventKind.STRAND) {
       run.laneOwner[lane] =
           at.owner() == TruthLog.NO_LANE ? Run.NONE : run.laneOwner[firstLane + at.owner()];
@@ -200,7 +210,7 @@ final class RunLoader {
 
   private boolean beginsLane(int event) {
     return switch (run.kind(event)) {
-      case START, STRAND, ROOT, DEAD_LETTER -> true;
+      case START, STRAND, THREAD, ROOT, DEAD_LETTER -> true;
       default -> false;
     };
   }

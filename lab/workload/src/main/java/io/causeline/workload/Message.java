@@ -52,6 +52,10 @@ public sealed interface Message {
 
   record Arrive(long shipment) implements Message {}
 
+  record AskReady(long shipment) implements Message {}
+
+  record Ready(long shipment) implements Message {}
+
   record PrintLabel(long shipment) implements Message {}
 
   record LabelCopy(long shipment) implements Message {}
@@ -123,6 +127,12 @@ public sealed interface Message {
   record Refund(long shipment, long amount) implements Message {}
 
   record Delivered(long shipment) implements Message {}
+
+  // The awkward load. A token is a shipment's number under a name that no rule knows
+
+  record Nudge(long token) implements Message {}
+
+  record Detour(long token, int left) implements Message {}
 
   // Background traffic, which no rule names and which orders unrelated events by accident
 

@@ -132,18 +132,19 @@ public final class Checker {
   public boolean tick() {
     View view = around.ledger().view();
     boolean ready = view.health().ready() && around.clock().known() && peers.inTouchFor(0);
-    if (run == null && ready) {
-      HeadStart early = headStart;
-      headStart = null;
-      fresh = false;
-      run = new Run(view, early);
-    }
     boolean more = false;
     try {
+      if (run == null && ready) {
+        HeadStart early = headStart;
+        headStart = null;
+        fresh = false;
+        run = new Run(view, early);
+      }
       more = run == null ? getAhead() : drive(run, view, ready);
-    } catch (RuntimeException e) {
-      around.counters().bug(e);
+    } catch (Throwable failure) {
+      // Whatever it was, the engine may have stopped between two steps that belong together.
       abandonAfterFailure();
+      around.counters().bug(failure);
     }
     boolean stale = ready && around.clock().now() - view.rosterTime() > ROSTER_STALE_MICROS;
     outbox.send(around.monotonic().getAsLong(), stale);
@@ -246,7 +247,7 @@ public final class Checker {
   private boolean feed(Run current, List<Peer> live, View view, long now) {
     long limit = Math.min(now, view.rosterTime() + PAST_ROSTER_MICROS);
     long awaited = current.feed.awaited(view.roster());
-    long horizon = current.feed.horizon(view.roster(), live, Math.min(limit, awaited));
+    long horizon = current.feed.horizon(view, live, Math.min(limit, awaited));
     long deadline = around.monotonic().getAsLong() + TICK_MICROS;
     long farEnough = current.feed.position() + ROUND_MICROS_MAX;
     boolean backlogFirst = now - current.feed.position() < BACKLOG_FIRST_LAG_MICROS;
@@ -257,11 +258,7 @@ public final class Checker {
     do {
       List<byte[]> batches =
           current.feed.next(
-              horizon,
-              current.engine.progress(),
-              backlogFirst,
-              view.roster().size(),
-              current.rulesVersion);
+              horizon, current.engine.progress(), backlogFirst, view, current.rulesVersion);
       if (batches.isEmpty()) {
         return false;
       }

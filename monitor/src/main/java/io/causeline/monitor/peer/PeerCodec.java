@@ -7,7 +7,6 @@ import io.causeline.monitor.peer.PeerMessage.Served;
 import io.causeline.monitor.peer.PeerMessage.SnapshotPart;
 import io.causeline.monitor.peer.PeerMessage.SnapshotWanted;
 import io.causeline.monitor.peer.PeerMessage.Timing;
-import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Keys;
@@ -17,15 +16,12 @@ import java.util.Map;
 
 /**
  * Encodes {@link PeerMessage}s as a type and a body, which travel behind a four-byte length. A
- * connection opens with a greeting. A batch's body is the batch itself, so relaying copies nothing.
+ * batch's body is the batch itself, so relaying copies nothing.
  */
 public final class PeerCodec {
-  public static final int FRAME_BYTES_MAX = BatchHeader.BATCH_BYTES_MAX + 1024;
 
-  private static final long MAGIC = 0x43534c4e50454552L;
-  private static final int VERSION = 1;
+  public static final int VERSION = 2;
 
-  private static final int GREETING = 0;
   private static final int HEARTBEAT = 1;
   private static final int BATCH = 2;
   private static final int FETCH = 3;
@@ -37,24 +33,6 @@ public final class PeerCodec {
   public record Encoded(int type, byte[] body) {}
 
   private PeerCodec() {}
-
-  public static Encoded greeting(String sender) {
-    return new Encoded(
-        GREETING, new ByteWriter().int64(MAGIC).varint(VERSION).text(sender).toArray());
-  }
-
-  /** Returns the sender's name. */
-  public static String readGreeting(Encoded first) {
-    ByteReader in = new ByteReader(first.body());
-    if (first.type() != GREETING || in.int64() != MAGIC) {
-      throw new WireException("the peer is not a Causeline monitor");
-    }
-    int version = in.count();
-    if (version != VERSION) {
-      throw new WireException("the peer speaks protocol " + version + ", not " + VERSION);
-    }
-    return in.text();
-  }
 
   public static Encoded encode(PeerMessage message) {
     if (message instanceof Batch batch) {

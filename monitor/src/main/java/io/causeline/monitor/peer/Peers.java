@@ -23,6 +23,7 @@ public final class Peers {
   private final String self;
   private final LongSupplier monotonic;
   private final Map<String, Peer> heard = new ConcurrentHashMap<>();
+
   private volatile List<String> members;
   private volatile int voters;
   private volatile long inTouchSince = NEVER;

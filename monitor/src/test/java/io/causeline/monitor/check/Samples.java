@@ -67,8 +67,11 @@ final class Samples {
         0,
         0,
         0,
+        Set.of(),
         Map.of(),
         List.of(),
+        List.of(),
+        View.Storage.ROOMY,
         new View.Health(null, List.of(), null, null));
   }
 

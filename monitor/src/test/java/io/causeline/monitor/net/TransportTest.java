@@ -10,6 +10,7 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,7 +23,9 @@ class TransportTest {
 
   private final CompletableFuture<Boolean> halted = new CompletableFuture<>();
   private final Counters counters = new Counters(() -> halted.complete(true));
-  private final Transport transport = new Transport(null, Runnable::run, counters);
+  private final Transport transport = new Transport(null, 1, Runnable::run, counters);
+
+  TransportTest() throws IOException {}
 
   @AfterEach
   void stop() {
@@ -37,7 +40,7 @@ class TransportTest {
 
   @Test
   void aScheduledTaskThatRunsOutOfMemoryHaltsTheMonitor() {
-    transport.schedule(0, TransportTest::runOutOfMemory);
+    transport.execute(transport.nextNetworkThread(), 1, TransportTest::runOutOfMemory);
     assertThat(halted).succeedsWithin(EVENTUALLY);
   }
 
