@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class Figures {
   static final String CPU_MICROS = "cpuMicros";
 
-  private final Surroundings around;
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
@@ -25,21 +24,17 @@ final class Figures {
   private final @Nullable RenewedCredentials credentials;
 
   Figures(
-      Surroundings around,
       Path dir,
       @Nullable RenewedCredentials credentials,
       Transport transport) {
     this.transport = transport;
-    this.around = around;
     this.dir = dir.toFile();
     this.credentials = credentials;
   }
 
-  Map<String, Long> counters() {
-    Map<String, Long> figures = around.counters().snapshot();
+  Map<String, Long> read() {
+    Map<String, Long> figures = new HashMap<>();
     figures.put(CPU_MICROS, system.getProcessCpuTime() / 1_000);
-    figures.put("logBytes", around.log().bytes());
-    figures.put("clockErrorMicros", around.clock().error());
     figures.put("diskFreeBytes", dir.getUsableSpace());
     if (credentials != null) {
       figures.put("certificateSecondsLeft", secondsUntil(credentials.expiry()));

@@ -15,10 +15,12 @@ record MemoryPlan(long heapBytes, long machineBytes) {
   private static final Logger LOG = LoggerFactory.getLogger(MemoryPlan.class);
 
   private static final long BATCH_LOG_BYTES_MAX = 512 << 20;
-  private static final long OTHER_HEAP_BYTES = 800 << 20;
 
-  /** What an overloaded monitor holds however short its step log: indexes, snapshots and Raft's. */
-  private static final long OTHER_HEAP_BYTES_LEAST = 128 << 20;
+  /** What a monitor holds whatever its load: Raft's buffers, frames in transit, and the rules. */
+  private static final long FIXED_HEAP_BYTES = 96 << 20;
+
+  /** What a stored piece takes on the heap: its header, and its entries in two indexes. */
+  private static final int PIECE_BYTES = 200;
 
   /** Classes, compiled code, threads, sockets and the ledger's database. */
   private static final long OTHER_NATIVE_BYTES = 400 << 20;
@@ -32,10 +34,19 @@ record MemoryPlan(long heapBytes, long machineBytes) {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
   }
 
-  /** On the heap: a share of a small one, and of a large one all that the rest can spare. */
-  long stepLogBytes() {
-    long share = Math.min(ofHeap(0.4), (heapBytes - OTHER_HEAP_BYTES_LEAST) / 2);
-    return Math.max(Math.max(ofHeap(0.1), share), ofHeap(0.75) - OTHER_HEAP_BYTES);
+  /** On the heap, for slices that are decoded or indexed. */
+  long sliceBytes() {
+    return ofFreeHeap(0.4);
+  }
+
+  /** On the heap, for each of the six queues between stages. Few are ever full at once. */
+  long bufferBytes() {
+    return ofFreeHeap(0.06);
+  }
+
+  /** How many pieces the heap has room to index. */
+  long pieces() {
+    return ofFreeHeap(0.1) / PIECE_BYTES;
   }
 
   /** Off the heap. */
@@ -63,6 +74,10 @@ record MemoryPlan(long heapBytes, long machineBytes) {
 
   private long spareBytes() {
     return machineBytes - ofHeap(1 + COLLECTOR_SHARE) - batchLogBytes() - OTHER_NATIVE_BYTES;
+  }
+
+  private long ofFreeHeap(double share) {
+    return (long) (Math.max(heapBytes / 4, heapBytes - FIXED_HEAP_BYTES) * share);
   }
 
   private long ofHeap(double share) {

@@ -41,17 +41,17 @@ import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
-/** One running monitor: it gives the {@link Exchange} and the {@link Checker} a real machine. */
+/** One running monitor: it gives the {@link Stages} a real machine, network and ledger. */
 public final class Monitor implements AutoCloseable {
   private static final int SEGMENT_BYTES = 8 << 20;
 
   private final MonitorConfig config;
   private final MemoryPlan memory = MemoryPlan.ofThisProcess();
   private final Counters counters = new Counters();
-  private final ClusterClock clock = new ClusterClock(Monitor::monotonic);
+  private final ClusterClock clock = new ClusterClock(RealMachine::monotonicMicros);
   private final Workers workers = new Workers(counters);
   private final ArrayDeque<AutoCloseable> opened = new ArrayDeque<>();
-  private volatile LongSupplier timeBeforeClock = Monitor::wallClock;
+  private volatile LongSupplier timeBeforeClock = RealMachine::wallClockMicros;
 
   private Monitor(MonitorConfig config) {
     this.config = config;
@@ -97,67 +97,37 @@ public final class Monitor implements AutoCloseable {
         new Peers(
             config.self().toString(),
             config.members().stream().map(MonitorAddress::toString).toList(),
-            Monitor::monotonic);
+            RealMachine::monotonicMicros);
     PeerNetwork network =
         new PeerNetwork(
-            transport, peers.self(), PeerCodec.VERSION, workers.pool("names", 2), counters);
-    PeerLinks links =
-        (peer, message) -> {
-          PeerCodec.Encoded frame = PeerCodec.encode(message);
-          network.send(
-              peer,
-              frame.type(),
-              frame.body(),
-              message instanceof PeerMessage.Batch ? Delivery.GATHERED : Delivery.AT_ONCE);
-        };
-    Rulebook rulebook = new Rulebook(workers.pool("rules", 1), counters);
-    DiskSegments disk = new DiskSegments(config.dir().resolve("log"));
-    Surroundings around =
-        new Surroundings(
-            Monitor::monotonic,
-            clock,
-            ledger,
-            new Outages(ledger, clock),
-            rulebook,
-            openLog(disk),
-            peers,
-            links,
-            counters);
-    Checker checker = checker(around);
-    Figures figures = new Figures(around, config.dir(), tls, transport);
-    Executor reader = workers.droppingWhenBehind("log-reader", 256);
-    Exchange exchange =
-        new Exchange(
-            around,
-            checker,
-            new Exchange.Host(transport, reader, Monitor::wallClock, figures::counters));
+            transport, peers.self(), Topic.PROTOCOL_VERSION, workers.pool("names", 2), counters);
+    PeerLinks links = (peer, topic, body) -> network.send(peer, topic.type(), body, delivery(topic));
+    var around =
+        new Surroundings(RealMachine::monotonicMicros, clock, ledger, peers, links, counters);
+    var figures = new Figures(config.dir(), tls, transport);
+    var machine = keep(new RealMachine(config, memory, workers, transport, figures, counters));
+    Stages stages = new Stages(around, machine, limits());
 
     String host = config.bindHost();
-    AgentConnection.listen(transport, host, config.self().agentPort(), exchange.intake());
+    AgentConnection.listen(transport, host, config.self().agentPort(), stages.intake());
     network.listen(
         host,
         config.self().peerPort(),
         (peer, type, body) ->
-            exchange.received(peer, PeerCodec.decode(new PeerCodec.Encoded(type, body))));
+            stages.received(peer, Topic.of(type), body));
     transport.repeat(
         Exchange.TICK_MICROS,
         () -> {
           network.follow(peers.members(), peer -> peers.live(peer) != null);
-          exchange.tick();
+          stages.tick();
         });
-    workers.loop("checker", Checker.TICK_MICROS, checker::tick);
-    LogUpkeep upkeep = new LogUpkeep(around);
-    workers.loop(
-        "log-writer",
-        LogUpkeep.TICK_MICROS,
-        () -> {
-          disk.cache(!checker.strained());
-          return upkeep.tick();
-        });
+    Runnable stopListening = ledger.onChange(view -> stages.ledgerChanged());
+    opened.push(stopListening::run);
+    stages.start();
 
     var http = new InetSocketAddress(host, config.self().httpPort());
     var backend =
-        new MonitorBackend(around, new StatusPage(around, checker, exchange, figures, network));
+        new MonitorBackend(around, new StatusPage(stages, network));
     keep(ApiServer.start(new ApiConfig(http, credentials, config.webhooks()), backend));
   }
 
@@ -188,47 +158,32 @@ public final class Monitor implements AutoCloseable {
                     config.bindHost())));
     // A leader that has not yet learnt the cluster's time must not bring in its own wall clock.
     timeBeforeClock =
-        () -> ledger.view().rosterTime() > 0 ? ledger.view().rosterTime() : wallClock();
+        () -> ledger.view().rosterTime() > 0 ? ledger.view().rosterTime() : RealMachine.wallClockMicros();
     return ledger;
   }
 
-  private BatchLog openLog(DiskSegments disk) throws IOException {
-    return new BatchLog(
-        disk,
-        new BatchLog.Limits(
+  private Stages.Limits limits() {
+    long inMemory = Math.min(memory.batchLogBytes(), config.logBytes());
+    return new Stages.Limits(
+        new PieceStore.Limits(
             SEGMENT_BYTES,
-            Math.max(2L * SEGMENT_BYTES, Math.min(memory.batchLogBytes(), config.logBytes())),
-            config.logBytes()));
+            Math.max(2L * SEGMENT_BYTES, inMemory),
+            config.logBytes(),
+            memory.pieces(),
+            config.logAge().toMillis() * 1_000),
+        memory.bufferBytes());
   }
 
-  private Checker checker(Surroundings around) throws IOException {
-    SpillingState state =
-        keep(
-            new SpillingState(
-                config.dir().resolve("state"), memory.stateBytes(), config.stateBytes(), counters));
-    var engine = new EngineConfig(memory.stepLogBytes());
-    engine.threads = config.threads();
-    engine.executor = workers.pool("engine", config.threads());
-    Executor writer = workers.droppingWhenBehind("checkpoints", 4);
-    return new Checker(
-        around,
-        new DiskCheckpoints(config.dir().resolve("checkpoints"), writer, counters),
-        () -> {
-          engine.stateMemory = state.emptied();
-          return new Engine(engine);
-        });
+  private static Delivery delivery(Topic topic) {
+    return switch (topic) {
+      case HEARTBEAT, PIECES_HELD -> Delivery.AHEAD;
+      case PIECE, FETCHED_PIECE -> Delivery.GATHERED;
+      default -> Delivery.AT_ONCE;
+    };
   }
 
   private <T extends AutoCloseable> T keep(T resource) {
     opened.push(resource);
     return resource;
-  }
-
-  private static long monotonic() {
-    return System.nanoTime() / 1_000;
-  }
-
-  private static long wallClock() {
-    return Times.micros(Instant.now());
   }
 }

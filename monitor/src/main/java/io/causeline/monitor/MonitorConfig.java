@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param credentials the folder with this monitor's certificate; needed off loopback
  * @param webhooks where reports and gaps are posted
  * @param logBytes the most disk that recent batches may take
+ * @param logAge how long they are kept within that size
  * @param stateBytes the most disk that open matches and look-back events may take
  * @param threads how many threads may check at once
  */
@@ -27,10 +28,12 @@ public record MonitorConfig(
     @Nullable Path credentials,
     List<URI> webhooks,
     long logBytes,
+    Duration logAge,
     long stateBytes,
     int threads) {
 
   public static final long DEFAULT_LOG_BYTES = 8L << 30;
+  public static final Duration DEFAULT_LOG_AGE = Duration.ofMinutes(10);
   public static final long DEFAULT_STATE_BYTES = 16L << 30;
 
   private static final long DISK_BYTES_MIN = 16 << 20;
@@ -48,6 +51,9 @@ public record MonitorConfig(
     if (logBytes < DISK_BYTES_MIN || stateBytes < DISK_BYTES_MIN) {
       throw new IllegalArgumentException("the log and the state each need at least 16m of disk");
     }
+    if (logAge.isNegative() || logAge.compareTo(Duration.ofDays(365)) > 0) {
+      throw new IllegalArgumentException("the log's age must be between 0 and 365 days");
+    }
     if (threads < 1) {
       throw new IllegalArgumentException("a monitor needs at least one thread for checking");
     }
@@ -64,6 +70,7 @@ public record MonitorConfig(
         credentials,
         List.of(),
         DEFAULT_LOG_BYTES,
+        DEFAULT_LOG_AGE,
         DEFAULT_STATE_BYTES,
         defaultThreads());
   }

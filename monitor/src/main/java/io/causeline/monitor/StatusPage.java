@@ -35,29 +35,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts together this monitor's view of the cluster, without waiting for anything. */
 final class StatusPage {
-  private static final long BEHIND_MICROS = 2_000_000;
-  private static final long USELESS_LAG_MICROS = 8_000_000;
+  private static final long BEHIND_MICROS = 2_500_000;
   private static final long OVERLOADED_SHOWN_MICROS = 10_000_000;
 
   private final Surroundings around;
   private final Peers peers;
-  private final Checker checker;
-  private final Exchange exchange;
-  private final Figures figures;
+  private final Stages stages;
   private final PeerNetwork network;
 
-  StatusPage(
-      Surroundings around,
-      Checker checker,
-      Exchange exchange,
-      Figures figures,
-      PeerNetwork network) {
+  StatusPage(Stages stages, PeerNetwork network) {
+    this.stages = stages;
     this.network = network;
-    this.around = around;
-    this.peers = around.peers();
-    this.checker = checker;
-    this.exchange = exchange;
-    this.figures = figures;
+    around = stages.around;
+    peers = around.peers();
   }
 
   Status status() {
@@ -66,11 +56,11 @@ final class StatusPage {
     return new Status(
         peers.self(),
         Release.NAME,
-        Map.of("ledger", Format.CURRENT, "monitors", PeerCodec.VERSION, "agents", Frames.VERSION),
+        Map.of("ledger", Format.CURRENT, "monitors", Topic.PROTOCOL_VERSION, "agents", Frames.VERSION),
         Times.instant(now),
         view.clusterId() == 0 ? null : Times.instant(Watchdog.checkedThrough(view)),
         problem(view),
-        view.health().warning() != null ? view.health().warning() : tooFewCopies(now),
+        view.health().warning() != null ? view.health().warning() : tooFewCopies(view),
         view.reports(),
         view.gaps(),
         view.openGaps(),
@@ -92,18 +82,21 @@ final class StatusPage {
     return null;
   }
 
-  /** A monitor votes again well before it has replayed the log and holds its partitions. */
-  private @Nullable String tooFewCopies(long now) {
-    List<Standing> current =
-        Stream.concat(
-                Stream.of(checker.standing()), peers.live().stream().map(Peers.Peer::standing))
-            .filter(standing -> now - standing.position() < USELESS_LAG_MICROS)
-            .toList();
+  /** A monitor votes again before it has copied the checkpoints that it should keep. */
+  private @Nullable String tooFewCopies(View view) {
+    List<Standing> live = new ArrayList<>(List.of(stages.standing()));
+    peers.live().forEach(peer -> live.add(peer.standing()));
     int wanted = Math.min(Standing.COPIES, peers.members().size());
-    long lacking =
-        IntStream.range(0, Keys.PARTITIONS)
-            .filter(at -> current.stream().filter(it -> it.holds(at)).count() < wanted)
-            .count();
+    int lacking = 0;
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      long recent = Slices.of(view.checkedThrough().get(partition) - Keeper.RECENT_MICROS);
+      int copies = 0;
+      for (Standing standing : live) {
+        ChainTip chain = standing.chains().get(partition);
+        copies += chain.exists() && chain.nextSlice() >= recent ? 1 : 0;
+      }
+      lacking += copies < wanted ? 1 : 0;
+    }
     return lacking == 0
         ? null
         : "%d of %d partitions have fewer than %d current copies: %s"
@@ -114,7 +107,7 @@ final class StatusPage {
     String name = installed.name();
     RuleCounts counts = view.counts().getOrDefault(name, RuleCounts.NONE);
     List<String> neverMatched =
-        around.rulebook().current().rules().stream()
+        stages.rulebook.current().rules().rules().stream()
             .map(InstalledRule::rule)
             .filter(rule -> rule.name().equals(name))
             .flatMap(rule -> rule.patterns().stream())
@@ -130,60 +123,65 @@ final class StatusPage {
     boolean leader = name.equals(view.health().leader());
     boolean voter = view.health().voters().contains(name);
     if (name.equals(peers.self())) {
-      Standing own = checker.standing();
-      var all = figures(own, exchange.agents().size(), figures.counters(), now);
+      Standing own = stages.standing();
+      var all = figures(own, stages.details(), now);
       return new Status.Monitor(name, release, true, leader, voter, state(own, now), all);
     }
     Peers.Peer peer = peers.live(name);
     if (peer == null) {
       return new Status.Monitor(name, release, false, leader, voter, "down", Map.of());
     }
-    Heartbeat said = peer.latest();
-    long then = said.timing().time();
-    var all = figures(said.standing(), said.agents().size(), said.counters(), then);
+    long then = peer.latest().times().time();
+    var all = figures(peer.standing(), peer.details(), then);
     return new Status.Monitor(
-        name, release, true, leader, voter, state(said.standing(), then), all);
+        name, release, true, leader, voter, state(peer.standing(), then), all);
   }
 
   private static String state(Standing standing, long now) {
-    if (standing.isStarting()) {
+    Standing.Judging judging = standing.judging();
+    if (!standing.able() && judging.held() == 0) {
       return "starting";
     }
-    if (standing.shed() != 0 || now - standing.skippedTo() < OVERLOADED_SHOWN_MICROS) {
+    if (now - judging.skippedAt() < OVERLOADED_SHOWN_MICROS) {
       return "overloaded";
     }
-    if (now - standing.position() > BEHIND_MICROS || standing.held() == 0) {
-      return "catching up";
+    if (judging.held() == 0 && judging.awaited() == 0) {
+      return "standing by";
     }
-    return standing.acting() == 0 ? "standing by" : "checking";
+    boolean behind = judging.awaited() != 0 || now - judging.frontier() > BEHIND_MICROS;
+    return behind ? "catching up" : "checking";
   }
 
   private static Map<String, Number> figures(
-      Standing standing, int agents, Map<String, Long> counters, long now) {
-    Map<String, Number> all = new TreeMap<>(counters);
+      Standing standing, Heartbeat.Details details, long now) {
+    Map<String, Number> all = new TreeMap<>(details.figures());
     all.remove(Figures.CPU_MICROS);
-    all.put("cpuSecondsTotal", counters.getOrDefault(Figures.CPU_MICROS, 0L) / 1e6);
-    all.put("messagesCheckedTotal", standing.messages());
-    if (!standing.isStarting()) {
-      all.put("lagMs", Math.max(0, now - standing.position()) / 1_000);
+    all.put("cpuSecondsTotal", details.figures().getOrDefault(Figures.CPU_MICROS, 0L) / 1e6);
+    if (standing.judging().frontier() > 0) {
+      all.put("lagMs", Math.max(0, now - standing.judging().frontier()) / 1_000);
     }
-    all.put("stepLogSeconds", standing.stepLogMicros() / 1_000_000);
-    all.put("nodesConnected", agents);
-    all.put("partitionsHeld", Long.bitCount(standing.held()));
-    all.put("partitionsActing", Long.bitCount(standing.acting()));
-    all.put("partitionsShed", Long.bitCount(standing.shed()));
+    all.put("loadPercent", standing.loadPercent());
+    all.put("nodesConnected", details.agents().size());
+    all.put("partitionsOwned", Long.bitCount(standing.judging().held()));
+    all.put("partitionsStored", standing.chains().stream().filter(ChainTip::exists).count());
     return all;
   }
 
   private List<Status.Node> nodes(View view) {
+    Map<String, Heartbeat.Details> said = new LinkedHashMap<>();
+    peers.live().forEach(peer -> said.put(peer.name(), peer.details()));
+    said.put(peers.self(), stages.details());
     Map<Integer, String> intakes = new HashMap<>();
-    for (Peers.Peer peer : peers.live()) {
-      peer.latest().agents().forEach(node -> intakes.put(node, peer.name()));
-    }
-    exchange.agents().forEach(node -> intakes.put(node, peers.self()));
+    Map<Integer, String> problems = new HashMap<>();
+    said.forEach(
+        (monitor, details) -> {
+          details.agents().keySet().forEach(node -> intakes.put(node, monitor));
+          problems.putAll(details.agents());
+        });
+    problems.values().removeIf(String::isEmpty);
     List<Status.Node> nodes = new ArrayList<>();
     for (NodeState node : view.roster()) {
-      NodeLog log = around.log().find(node.id());
+      long heard = NodeMarks.hasEnded(node) ? 0 : stages.marks.of(node.id()).watermark();
       boolean live = node.status() == NodeState.Status.LIVE;
       nodes.add(
           new Status.Node(
@@ -192,8 +190,8 @@ final class StatusPage {
               node.status().name().toLowerCase(Locale.ROOT),
               Times.instant(live ? node.joinedAt() : node.since()),
               intakes.get(node.id()),
-              log == null || log.watermark() == 0 ? null : Times.instant(log.watermark()),
-              exchange.problem(node.id())));
+              heard == 0 ? null : Times.instant(heard),
+              problems.get(node.id())));
     }
     return nodes;
   }

@@ -45,29 +45,76 @@ final class Workers implements AutoCloseable {
     return pools.get(pools.size() - 1);
   }
 
-  /** Runs a task once each period, and again at once for as long as it returns true. */
-  void loop(String name, long periodMicros, BooleanSupplier task) {
-    Thread thread =
-        factory(name)
-            .newThread(
-                () -> {
-                  while (!closed) {
-                    long due = System.nanoTime() + periodMicros * 1_000;
-                    if (!guarded(task)) {
-                      LockSupport.parkNanos(due - System.nanoTime());
-                    }
-                  }
-                });
-    loops.add(thread);
-    thread.start();
+  /** Starts every task at once. */
+  Executor growingPool(String name) {
+    pools.add(Executors.newCachedThreadPool(factory(name)));
+    return pools.get(pools.size() - 1);
   }
 
-  private boolean guarded(BooleanSupplier task) {
-    try {
-      return task.getAsBoolean();
-    } catch (RuntimeException | Error e) {
-      counters.bug(e);
-      return false;
+  Machine.Loop loop(String name) {
+    return new Turns(name);
+  }
+
+  private final class Turns implements Machine.Loop {
+    /** Wakings that come sooner than this share a turn, and so do the messages that it sends. */
+    private static final long WAKE_NANOS_MIN = 4_000_000;
+
+    private static final long AFTER_FAILURE_MICROS = 100_000;
+
+    private final String name;
+    private final BusyTime busy = new BusyTime();
+    private final AtomicBoolean woken = new AtomicBoolean();
+    private volatile @Nullable Thread thread;
+
+    Turns(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public void start(LongSupplier turn) {
+      Thread started = factory(name).newThread(() -> run(turn));
+      thread = started;
+      loops.add(started);
+      started.start();
+    }
+
+    @Override
+    public void wake() {
+      if (!woken.get() && !woken.getAndSet(true)) {
+        LockSupport.unpark(thread);
+      }
+    }
+
+    @Override
+    public long busyMicros() {
+      return busy.micros();
+    }
+
+    private void run(LongSupplier turn) {
+      while (!closed) {
+        long began = System.nanoTime();
+        woken.set(false);
+        long due = began + guarded(turn) * 1_000;
+        while (!closed) {
+          long left = (woken.get() ? Math.min(due, began + WAKE_NANOS_MIN) : due) - System.nanoTime();
+          if (left <= 0) {
+            break;
+          }
+          LockSupport.parkNanos(left);
+        }
+      }
+    }
+
+    private long guarded(LongSupplier turn) {
+      busy.begin();
+      try {
+        return turn.getAsLong();
+      } catch (RuntimeException | Error e) {
+        counters.bug(e);
+        return AFTER_FAILURE_MICROS;
+      } finally {
+        busy.end();
+      }
     }
   }
 

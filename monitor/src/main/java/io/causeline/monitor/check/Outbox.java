@@ -1,84 +1,63 @@
 package io.causeline.monitor.check;
 
-import io.causeline.ledger.Ledger;
-import io.causeline.report.Findings;
-import io.causeline.report.Gap;
-import io.causeline.report.OpenSince;
-import io.causeline.report.Report;
-import io.causeline.report.RuleCounts;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-
 /**
  * Takes findings to the ledger, a few writes at a time, and merges those that come meanwhile. No
- * violation goes unsaid: when too much is waiting, the checker stops feeding the engine.
- *
- * <p>Reports go at once. Gaps go in parts, one at a time, so that thousands of them never stand
- * between a report and the disk. Progress follows the gaps that it vouches for.
+ * violation goes unsaid: when too much is waiting, the engine takes no more slices.
  */
 final class Outbox {
+  /** Reports and gaps wait at most this long for company. */
+  private static final long FINDINGS_MICROS = Slices.MICROS;
+
   /** Progress alone is worth a write this often. */
-  private static final long ROUTINE_MICROS = 250_000;
+  private static final long PROGRESS_MICROS = 500_000;
 
-  private static final int WRITES_MAX = 8;
-  private static final long STUCK_MICROS = 2_000_000;
+  private static final long IDLE_PROGRESS_MICROS = 1_500_000;
 
-  /** A chain event weighs 1. It takes about a kilobyte of heap, and 10 microseconds to store. */
-  private static final int WEIGHT_MAX = 60_000;
+  private static final int WRITES_MAX = 4;
 
-  private static final int PART_WEIGHT = 2_500;
-  private static final int GAP_WEIGHT = 4;
-  private static final int KEYS_PER_WEIGHT = 10;
+  /** Roughly the heap that a chain's event, a gap and a gap's key take. */
+  private static final int EVENT_BYTES = 1_000;
+
+  private static final int GAP_BYTES = 4_000;
+  private static final int KEY_BYTES = 100;
+
+  /** More than this takes the ledger over half a second to store. */
+  private static final long WAITING_BYTES_MAX = 60_000L * EVENT_BYTES;
 
   private final Ledger ledger;
+  private final long bytesMax;
   private final Map<String, Report> reports = new LinkedHashMap<>();
   private final Map<String, Gap> gaps = new LinkedHashMap<>();
   private final List<String> cleared = new ArrayList<>();
   private final Map<Integer, Long> checkedThrough = new HashMap<>();
   private final Map<String, RuleCounts> counts = new HashMap<>();
-
   private OpenSince openSince = OpenSince.UNKNOWN;
-  private final Queue<Findings> parts = new ArrayDeque<>();
   private final Queue<Write> writes = new ArrayDeque<>();
-  private final Flood flood = new Flood();
-
-  /** Of all that is not yet stored. */
-  private long weight;
-
+  private long unsentBytes;
+  private long sentBytes;
+  private long writesStored;
   private long writtenAt = Long.MIN_VALUE / 2;
-  private long partedAt = Long.MIN_VALUE / 2;
+  private boolean hurried;
 
-  private record Write(CompletableFuture<Void> done, long startedAt, long weight, boolean hasGaps) {
+  private record Write(CompletableFuture<Void> done, long startedAt, long bytes) {
     boolean isStored() {
       return done.isDone() && !done.isCompletedExceptionally();
     }
   }
 
-  Outbox(Ledger ledger) {
+  Outbox(Ledger ledger, long bytesMax) {
     this.ledger = ledger;
+    this.bytesMax = Math.min(WAITING_BYTES_MAX, bytesMax);
   }
 
-  /** {@code now} is on the monotonic clock. */
-  void add(Findings findings, long now) {
+  void add(Findings findings) {
     for (Report report : findings.reports()) {
-      if (flood.admits(report, now)) {
-        weight -= weight(reports.get(report.id()));
-        weight += weight(reports.merge(report.id(), report, Report::grownBy));
-      } else {
-        add(Flood.instead(report));
-      }
+      unsentBytes -= bytes(reports.get(report.id()));
+      unsentBytes += bytes(reports.merge(report.id(), report, Report::grownBy));
     }
     for (Gap gap : findings.gaps()) {
-      add(
-          gap.withSuspects(
-              gap.suspects().stream().filter(it -> flood.admitsSuspect(it, now)).toList()));
+      unsentBytes -= bytes(gaps.get(gap.id()));
+      unsentBytes += bytes(gaps.merge(gap.id(), gap, Gap::mergedWith));
     }
     cleared.addAll(findings.cleared());
     openSince = openSince.mergedWith(findings.openSince());
@@ -86,110 +65,85 @@ final class Outbox {
     findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
   }
 
-  boolean full() {
-    return weight > WEIGHT_MAX;
+  /** The number of the write with which everything that has been added is stored. */
+  long writeOfAllSoFar() {
+    return writesStored + writes.size() + (isEmpty() ? 0 : 1);
   }
 
-  boolean stuck(long now) {
-    return !writes.isEmpty() && now - writes.element().startedAt() > STUCK_MICROS;
+  boolean hasStored(long write) {
+    return writesStored >= write;
   }
 
-  /**
-   * Starts a write if one is due.
-   *
-   * @param now on the monotonic clock
-   * @param evenIfEmpty any write moves the roster's time on, which the engines wait for
-   */
-  void send(long now, boolean evenIfEmpty) {
+  /** Makes the next write due at once. */
+  void hurry() {
+    hurried = true;
+  }
+
+  boolean isFull() {
+    return unsentBytes + sentBytes > bytesMax;
+  }
+
+  boolean isStuck(long now) {
+    return !writes.isEmpty() && now - writes.element().startedAt() > Timing.AGENT_RESENDS;
+  }
+
+  /** Starts a write if one is due. {@code now} is on the monotonic clock. */
+  void send(long now, boolean idle) {
     // The ledger stores a gap for what it cannot store, so a write fails only when it is closed.
     while (!writes.isEmpty() && writes.element().isStored()) {
-      weight -= writes.remove().weight();
+      sentBytes -= writes.remove().bytes();
+      writesStored++;
     }
-    if (writes.size() >= WRITES_MAX
-        || writes.stream().anyMatch(it -> it.done().isCompletedExceptionally())) {
+    boolean urgent = !reports.isEmpty() || !gaps.isEmpty();
+    long period = urgent ? FINDINGS_MICROS : idle ? IDLE_PROGRESS_MICROS : PROGRESS_MICROS;
+    if (isEmpty()
+        || (now - writtenAt < period && !hurried)
+        || writes.size() >= WRITES_MAX
+        || writes.stream().anyMatch(write -> write.done().isCompletedExceptionally())) {
       return;
     }
-    Findings part = nextPart(now);
-    if (part == null && reports.isEmpty() && !(evenIfEmpty && now - writtenAt >= ROUTINE_MICROS)) {
-      return;
-    }
-    part = part == null ? onlyGaps(List.of()) : part;
-    Findings all =
+    writes.add(new Write(ledger.submit(takeAll()), now, unsentBytes));
+    sentBytes += unsentBytes;
+    unsentBytes = 0;
+    writtenAt = now;
+    hurried = false;
+  }
+
+  private boolean isEmpty() {
+    return reports.isEmpty()
+        && gaps.isEmpty()
+        && cleared.isEmpty()
+        && checkedThrough.isEmpty()
+        && counts.isEmpty();
+  }
+
+  private Findings takeAll() {
+    var all =
         new Findings(
             List.copyOf(reports.values()),
-            part.gaps(),
-            part.cleared(),
-            part.checkedThrough(),
-            part.counts(),
-            part.openSince());
-    reports.clear();
-    long sent =
-        all.reports().stream().mapToLong(Outbox::weight).sum()
-            + all.gaps().stream().mapToLong(Outbox::weight).sum();
-    writes.add(new Write(ledger.submit(all), now, sent, !all.gaps().isEmpty()));
-    writtenAt = now;
-  }
-
-  private @Nullable Findings nextPart(long now) {
-    if (writes.stream().anyMatch(Write::hasGaps)) {
-      return null;
-    }
-    boolean routine =
-        now - partedAt >= ROUTINE_MICROS
-            && (!checkedThrough.isEmpty() || !counts.isEmpty() || !cleared.isEmpty());
-    if (parts.isEmpty() && (routine || !gaps.isEmpty())) {
-      cutIntoParts();
-      partedAt = now;
-    }
-    return parts.poll();
-  }
-
-  /** Gaps that come later wait for these parts to go, so that they cannot starve the last. */
-  private void cutIntoParts() {
-    List<Gap> part = new ArrayList<>();
-    long partWeight = 0;
-    for (Gap gap : gaps.values()) {
-      if (partWeight >= PART_WEIGHT) {
-        parts.add(onlyGaps(part));
-        part = new ArrayList<>();
-        partWeight = 0;
-      }
-      part.add(gap);
-      partWeight += weight(gap);
-    }
-    parts.add(
-        new Findings(
-            List.of(),
-            part,
+            List.copyOf(gaps.values()),
             List.copyOf(cleared),
             Map.copyOf(checkedThrough),
             Map.copyOf(counts),
-            openSince));
-    openSince = OpenSince.UNKNOWN;
+            openSince);
+    reports.clear();
     gaps.clear();
     cleared.clear();
     checkedThrough.clear();
     counts.clear();
+    openSince = OpenSince.UNKNOWN;
+    return all;
   }
 
-  private void add(Gap gap) {
-    weight -= weight(gaps.get(gap.id()));
-    weight += weight(gaps.merge(gap.id(), gap, Gap::mergedWith));
+  private static long bytes(@Nullable Report report) {
+    return report == null ? 0 : (long) report.events().size() * EVENT_BYTES;
   }
 
-  private static Findings onlyGaps(List<Gap> gaps) {
-    return new Findings(List.of(), gaps, List.of(), Map.of(), Map.of());
-  }
-
-  private static long weight(@Nullable Report report) {
-    return report == null ? 0 : report.events().size();
-  }
-
-  private static long weight(@Nullable Gap gap) {
+  private static long bytes(@Nullable Gap gap) {
     return gap == null
         ? 0
-        : GAP_WEIGHT
-            + (gap.keys() == null ? 0 : gap.keys().size() / KEYS_PER_WEIGHT)
-            + gap.suspects().stream().mapToLong(Outbox::weight).sum();
+        : GAP_BYTES
+            + (gap.keys() == null ? 0 : (long) gap.keys().size() * KEY_BYTES)
+            + gap.suspects().stream().mapToLong(Outbox::bytes).sum();
   }
 }

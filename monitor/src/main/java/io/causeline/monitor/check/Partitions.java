@@ -1,229 +1,151 @@
 package io.causeline.monitor.check;
 
-import io.causeline.engine.Engine;
-import io.causeline.ledger.View;
-import io.causeline.monitor.peer.Counters;
-import io.causeline.monitor.peer.Counters.Count;
-import io.causeline.monitor.peer.PeerMessage;
-import io.causeline.monitor.peer.PeerMessage.SnapshotPart;
-import io.causeline.monitor.peer.PeerMessage.SnapshotWanted;
-import io.causeline.monitor.peer.Standing;
-import io.causeline.wire.Keys;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-
-/** Carries out, on one engine, what {@link Holdings}, {@link Takeover} and {@link Overload} say. */
+/** Keeps the engine holding the partitions that are this monitor's, and takes their checkpoints. */
 final class Partitions {
+  private static final long CHECKPOINT_MICROS = Timing.PROMISE / 2;
+  private static final long IDLE_CHECKPOINT_MICROS = 60_000_000;
 
-  /** If room is short though the disk works, a fresh copy soon forgets too. */
-  private static final long RENEW_MICROS = 60_000_000;
+  /** Changes smaller than this in all are not worth a new chain, whose file must be synced. */
+  private static final long CHANGE_BYTES_MIN = 64 << 10;
 
-  private static final long CURRENT_MICROS = 500_000;
-
-  private final String self;
-  private final Engine engine;
+  private final Keeper keeper;
+  private final Outbox outbox;
   private final Counters counters;
-  private final Checkpoints checkpoints;
-  private final Checkpointer checkpointer;
-  private final Holdings holdings;
-  private final Takeover takeover;
-  private final Transfers transfers;
-  private Placement placement;
-  private long held;
-  private long acting;
-  private long shed;
+  private final long bytesMax;
+  private final List<Partition> all =
+      IntStream.range(0, Keys.PARTITIONS).mapToObj(Partition::new).toList();
+  private long unwrittenBytes;
 
-  /** Those that it has acted for since it adopted them: what was judged in them, it has said. */
-  private long acted;
+  private static final class Partition {
+    final int number;
+    final ArrayDeque<Unwritten> unwritten = new ArrayDeque<>();
+    @Nullable CompletableFuture<List<byte[]>> restored;
+    long dueAt;
+    boolean needsWhole;
+    long wholeBytes;
+    long changeBytes;
 
-  private final long[] renewedAt = new long[Keys.PARTITIONS];
-
-  Partitions(Surroundings around, Engine engine, Checkpoints checkpoints) {
-    self = around.peers().self();
-    this.engine = engine;
-    counters = around.counters();
-    this.checkpoints = checkpoints;
-    checkpointer = new Checkpointer(engine, checkpoints);
-    holdings = new Holdings(self);
-    takeover = new Takeover(self);
-    transfers = new Transfers(around.links());
-    placement = new Placement(around.peers().members());
-  }
-
-  long held() {
-    return held;
-  }
-
-  /** Those that it could act for with no needless gap. */
-  long ready(View view, long skippedTo, long actingElsewhere) {
-    long ready = acting;
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      // What it has skipped, the one that acts may yet check.
-      boolean premature =
-          Standing.has(actingElsewhere, partition)
-              && view.checkedThrough().get(partition) < skippedTo;
-      boolean allSaid = Standing.has(acted, partition) || engine.ready(partition);
-      ready |= allSaid && !premature ? 1L << partition : 0;
+    Partition(int number) {
+      this.number = number;
     }
-    return ready;
   }
 
-  long acting() {
-    return acting;
-  }
+  /** A checkpoint that waits for the findings before it to be stored, and then for the disk. */
+  private static final class Unwritten {
+    final Checkpoint checkpoint;
+    final long write;
+    @Nullable CompletableFuture<Boolean> saved;
 
-  long shed() {
-    return shed;
-  }
-
-  /**
-   * Adopts, releases, takes over and hands back.
-   *
-   * @param live the standing of each live monitor, this one included
-   */
-  void arrange(
-      List<String> members,
-      Standing own,
-      Map<String, Standing> live,
-      Holdings.Situation situation,
-      View view,
-      long now) {
-    if (!members.equals(placement.members())) {
-      placement = new Placement(members);
+    Unwritten(Checkpoint checkpoint, long write) {
+      this.checkpoint = checkpoint;
+      this.write = write;
     }
-    transfers.expire(now);
-    if (!own.able()) {
-      Arrays.fill(renewedAt, 0);
-    }
-    long afforded = afforded(situation.capacity());
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      long checked = view.checkedThrough().get(partition);
-      boolean wanted = Standing.has(afforded, partition) && !isSpoilt(partition, own, now);
-      Holdings.Move move =
-          holdings.decide(partition, placement, own, live, situation, wanted, checked, now);
-      switch (move.kind()) {
-        case FETCH -> transfers.fetch(move.peer(), partition, now);
-        case RESTORE_CHECKPOINT -> restore(partition, view);
-        case START_FROM_LOG -> adopt(partition, null, view);
-        case RELEASE -> {
-          renewedAt[partition] = engine.forgot(partition) ? now : renewedAt[partition];
-          engine.release(partition);
-          held &= ~(1L << partition);
-          acted &= held;
-          shed &= held;
+  }
+
+  Partitions(Keeper keeper, Outbox outbox, Counters counters, long bytesMax) {
+    this.keeper = keeper;
+    this.outbox = outbox;
+    this.counters = counters;
+    this.bytesMax = bytesMax;
+  }
+
+  void arrange(KeyOwner engine, Assignment assignment, Situation situation, boolean restoring) {
+    for (Partition partition : all) {
+      boolean owned = assignment.owns(partition.number);
+      if (owned && !engine.holds(partition.number)) {
+        adopt(engine, partition, situation, restoring);
+      } else if (!owned && engine.holds(partition.number)) {
+        // With a last checkpoint, the next owner has next to nothing to take again.
+        if (unwrittenBytes < bytesMax) {
+          take(engine, partition);
+          outbox.hurry();
         }
-        case NONE -> {
-          if (own.holds(partition)) {
-            List<String> order = placement.order(partition);
-            setActing(
-                partition,
-                takeover.acts(partition, order, own, live, situation.justPaused(), checked, now),
-                checked);
-          }
-        }
-      }
-    }
-    shed(situation.shedding() ? acting & ~afforded(situation.capacity()) : 0);
-  }
-
-  /** A copy that had no room is dropped, and fetched again, once the disk works. */
-  private boolean isSpoilt(int partition, Standing own, long now) {
-    return engine.forgot(partition) && own.able() && now - renewedAt[partition] > RENEW_MICROS;
-  }
-
-  /**
-   * The partitions that it has time for: first those that it acts for, then those that it is next
-   * in line for. The order is steady, so that the same keys are checked whole throughout.
-   */
-  private long afforded(int capacity) {
-    if (capacity >= Keys.PARTITIONS) {
-      return -1L;
-    }
-    long afforded = 0;
-    for (long group : new long[] {acting, ~acting}) {
-      for (int rank = 0; rank < placement.members().size(); rank++) {
-        for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-          if (Standing.has(group, partition)
-              && Long.bitCount(afforded) < capacity
-              && placement.order(partition).get(rank).equals(self)) {
-            afforded |= 1L << partition;
-          }
-        }
-      }
-    }
-    return afforded;
-  }
-
-  /** Tells the partitions that stand by how far others have checked them. */
-  void standBy(View view) {
-    engine.stored(view.openSince());
-    engine.stored(view.counts());
-    engine.storedOpenLosses(view.openLosses());
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      if (Standing.has(held & ~acting, partition)) {
-        engine.standBy(partition, view.checkedThrough().get(partition));
+        engine.release(partition.number);
+      } else if (!owned && partition.restored != null) {
+        partition.restored.cancel(false);
+        partition.restored = null;
       }
     }
   }
 
-  void checkpoint(View view, long position, long now) {
-    long optional = now - position < CURRENT_MICROS ? held & ~shed : 0;
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      optional &= engine.forgot(partition) ? ~(1L << partition) : -1L;
-    }
-    checkpointer.tick(acting & ~shed, optional, view, position, now);
-  }
-
-  void received(String peer, PeerMessage message, View view, long now) {
-    if (message instanceof SnapshotPart part) {
-      byte[] snapshot = transfers.received(peer, part, now);
-      if (snapshot != null && !Standing.has(held, part.partition())) {
-        adopt(part.partition(), snapshot, view);
+  /** Takes the checkpoints that are due. */
+  void checkpoint(KeyOwner engine, long now, boolean idle) {
+    long period = idle ? IDLE_CHECKPOINT_MICROS : CHECKPOINT_MICROS;
+    for (Partition partition : all) {
+      // Each partition has its own moment in the period, so that they do not all come at once.
+      long phase = period * partition.number / Keys.PARTITIONS;
+      long next = now + period - Math.floorMod(now - phase, period);
+      if (now >= partition.dueAt
+          && partition.unwritten.isEmpty()
+          && unwrittenBytes < bytesMax
+          && engine.holds(partition.number)) {
+        take(engine, partition);
+        partition.dueAt = next;
       }
-    } else if (message instanceof SnapshotWanted wanted && wanted.offset() > 0) {
-      transfers.sendPart(peer, wanted, now);
-    } else if (message instanceof SnapshotWanted wanted && Standing.has(held, wanted.partition())) {
-      transfers.offer(peer, wanted, engine.export(wanted.partition()), now);
+      partition.dueAt = Math.min(partition.dueAt, next);
     }
   }
 
-  private void restore(int partition, View view) {
-    byte[] snapshot = checkpoints.load(view.clusterId(), partition);
-    if (snapshot != null) {
-      adopt(partition, snapshot, view);
-    }
-  }
-
-  private void adopt(int partition, byte @Nullable [] snapshot, View view) {
-    if (!engine.adopt(partition, snapshot, view.checkedThrough().get(partition))) {
-      counters.warn(
-          Count.DISK_ERRORS,
-          "a copy of partition " + partition + " is of another release or damaged, and is dropped");
-    }
-    held |= 1L << partition;
-  }
-
-  private void setActing(int partition, boolean acts, long checkedThrough) {
-    if (acts == Standing.has(acting, partition)) {
-      return;
-    }
-    acting ^= 1L << partition;
-    acted |= acting;
-    engine.standBy(partition, checkedThrough);
-    if (acts) {
-      engine.act(partition);
-    }
-  }
-
-  private void shed(long partitions) {
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      boolean sheds = Standing.has(partitions, partition);
-      if (sheds != Standing.has(shed, partition)) {
-        shed ^= 1L << partition;
-        engine.shed(partition, sheds);
+  /** Hands on the checkpoints whose findings are stored. */
+  void saveStored() {
+    for (Partition partition : all) {
+      Unwritten first = partition.unwritten.peek();
+      if (first != null && first.saved == null && outbox.hasStored(first.write)) {
+        first.saved = keeper.save(first.checkpoint);
+      }
+      if (first != null && first.saved != null && first.saved.isDone()) {
+        partition.unwritten.remove();
+        unwrittenBytes -= first.checkpoint.bytes().length;
+        partition.needsWhole |= !first.saved.join();
       }
     }
+  }
+
+  long held(KeyOwner engine) {
+    return bits(it -> engine.holds(it.number) || !it.unwritten.isEmpty());
+  }
+
+  long awaited() {
+    return bits(it -> it.restored != null);
+  }
+
+  private void adopt(KeyOwner engine, Partition partition, Situation situation, boolean restoring) {
+    if (partition.restored == null) {
+      partition.restored =
+          restoring ? keeper.restore(partition.number) : CompletableFuture.completedFuture(List.of());
+    }
+    if (partition.restored.isDone()) {
+      List<byte[]> checkpoints = partition.restored.join();
+      partition.restored = null;
+      if (!engine.adopt(partition.number, checkpoints, situation)) {
+        counters.warn(
+            Counters.Count.DISK_ERRORS,
+            "cannot read the checkpoint of partition " + partition.number);
+      }
+      partition.needsWhole = true;
+      // While the restored chain still serves, catching up comes before a new one.
+      partition.dueAt = checkpoints.isEmpty() ? 0 : situation.now() + CHECKPOINT_MICROS;
+    }
+  }
+
+  private void take(KeyOwner engine, Partition partition) {
+    boolean whole =
+        partition.needsWhole
+            || partition.changeBytes > Math.max(CHANGE_BYTES_MIN, 2 * partition.wholeBytes);
+    Checkpoint checkpoint = engine.checkpoint(partition.number, whole);
+    int bytes = checkpoint.bytes().length;
+    partition.needsWhole = false;
+    partition.wholeBytes = checkpoint.whole() ? bytes : partition.wholeBytes;
+    partition.changeBytes = checkpoint.whole() ? 0 : partition.changeBytes + bytes;
+    partition.unwritten.add(new Unwritten(checkpoint, outbox.writeOfAllSoFar()));
+    unwrittenBytes += bytes;
+  }
+
+  private long bits(Predicate<Partition> test) {
+    long bits = 0;
+    for (Partition partition : all) {
+      bits |= test.test(partition) ? 1L << partition.number : 0;
+    }
+    return bits;
   }
 }

@@ -28,17 +28,18 @@ public final class Rulebook {
   private final Counters counters;
   private int followed;
   private volatile Edition current =
-      new Edition(0, List.of(), List.of(), CapturePlan.EMPTY.encode());
+      new Edition(RuleEdition.NONE, CapturePlan.EMPTY.encode());
 
   /**
    * One version of the rules.
    *
-   * @param rules those that are switched on
-   * @param ended those that went before everything up to their end had been checked
    * @param plan what agents must capture for them, encoded
    */
-  public record Edition(
-      int version, List<InstalledRule> rules, List<EndedRule> ended, byte[] plan) {}
+  public record Edition(RuleEdition rules, byte[] plan) {
+    public int version() {
+      return rules.version();
+    }
+  }
 
   /** {@code compiler} must run its tasks in order. */
   public Rulebook(Executor compiler, Counters counters) {
@@ -66,7 +67,8 @@ public final class Rulebook {
       Set<String> off =
           stored.rules().stream().filter(rule -> !rule.on()).map(Installed::name).collect(toSet());
       byte[] plan = compiled.without(off).capturePlan(stored.version()).encode();
-      current = new Edition(stored.version(), switchedOn(compiled, stored), ended(view), plan);
+      var rules = new RuleEdition(stored.version(), switchedOn(compiled, stored), ended(view));
+      current = new Edition(rules, plan);
     } catch (RuleException e) {
       // Another release accepted the file. This monitor checks nothing until there is a new one.
       counters.bug(e);

@@ -6,6 +6,9 @@ import io.causeline.wire.protocol.Frame;
 public interface AgentLink {
   void send(Frame frame);
 
+  /** Stops reading from the agent, or reads on. What has been read already still arrives. */
+  void setPaused(boolean paused);
+
   /** Closes the connection after what has been sent. */
   void close();
 }

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the agents that are connected to this monitor. One thread runs it. */
-public final class Intake implements Repair.Spools {
+public final class Intake implements FetchServer.Spools {
 
   private static final long ACK_MICROS = 350_000;
   private static final int NAME_LENGTH_MAX = 256;
@@ -35,9 +35,14 @@ public final class Intake implements Repair.Spools {
   /** A watermark this far in the future would make the monitors vouch for time yet to come. */
   private static final long AHEAD_MICROS_MAX = 5_000_000;
 
+  /** No replay goes further back than this, and an older slice is not worth a long resend. */
+  private static final long RESEND_MICROS_MAX = 2 * Timing.PROMISE;
+
   private final Surroundings around;
   private final Executor thread;
-  private final BiConsumer<BatchHeader, byte[]> accepted;
+  private final Rulebook rulebook;
+  private final Relay relay;
+  private final NodeMarks marks;
   private final Map<AgentLink, Session> sessions = new LinkedHashMap<>();
   private final Map<Integer, Session> byNode = new LinkedHashMap<>();
 
@@ -47,9 +52,9 @@ public final class Intake implements Repair.Spools {
     final AgentLink link;
     final String name;
     int node;
-    long expected;
-    long oldest;
-    long resendFrom = -1;
+    @Nullable SpoolCursor cursor;
+    boolean paused;
+    Notice.@Nullable Loss latestLoss;
     long acked = -1;
     long ackAt = Long.MIN_VALUE;
     int planVersion = -1;
@@ -67,10 +72,13 @@ public final class Intake implements Repair.Spools {
     }
   }
 
-  Intake(Surroundings around, Executor thread, BiConsumer<BatchHeader, byte[]> accepted) {
+  public Intake(
+      Surroundings around, Executor thread, Rulebook rulebook, Relay relay, NodeMarks marks) {
     this.around = around;
     this.thread = thread;
-    this.accepted = accepted;
+    this.rulebook = rulebook;
+    this.relay = relay;
+    this.marks = marks;
   }
 
   public void received(AgentLink link, Frame frame) {
@@ -84,7 +92,7 @@ public final class Intake implements Repair.Spools {
       take(session, batch.bytes());
     } else if (frame instanceof Frame.Goodbye goodbye && session != null && session.node != 0) {
       session.goodbye = goodbye;
-      acknowledge(session, around.peers().live());
+      acknowledge(session);
     } else {
       reject(link, "did not expect " + frame.getClass().getSimpleName());
     }
@@ -104,21 +112,29 @@ public final class Intake implements Repair.Spools {
   }
 
   /** Whether this monitor knows enough to take agents. */
-  boolean hasStarted(View view) {
-    started |= view.clusterId() != 0 && around.clock().known() && hasCompiled(view);
+  public boolean hasStarted() {
     return started;
   }
 
   private boolean hasCompiled(View view) {
-    return around.rulebook().current().version() >= view.rules().version();
+    return rulebook.current().version() >= view.rules().version();
   }
 
-  List<Integer> nodes() {
-    return List.copyOf(byNode.keySet());
+  /** The nodes that are connected, each with what it has lately failed to record, or no text. */
+  public Map<Integer, String> agents() {
+    long shownFrom = around.clock().now() - Timing.PROMISE;
+    Map<Integer, String> agents = new TreeMap<>();
+    byNode.forEach(
+        (node, session) -> {
+          Notice.Loss loss = session.latestLoss;
+          agents.put(node, loss == null || loss.to() < shownFrom ? "" : loss.reason());
+        });
+    return agents;
   }
 
   /** Sends the acknowledgements and plans that have become due. */
-  void tick(View view) {
+  public void tick(View view, boolean storing) {
+    started |= storing && around.clock().known() && hasCompiled(view);
     for (Session session : List.copyOf(sessions.values())) {
       Runnable welcome = session.postponed;
       session.postponed = null;
@@ -126,15 +142,21 @@ public final class Intake implements Repair.Spools {
         welcome.run();
       }
     }
-    List<Peer> live = around.peers().live();
     boolean inTouch = around.peers().inTouchFor(0);
+    if (!inTouch) {
+      relay.abandon();
+    }
     for (Session session : List.copyOf(byNode.values())) {
       if (!inTouch) {
         refuse(session.link, Reason.UNAVAILABLE, "this monitor has lost touch with the others");
         continue;
       }
+      if (session.paused && !relay.isFull()) {
+        session.paused = false;
+        session.link.setPaused(false);
+      }
       sendPlan(session, view);
-      acknowledge(session, live);
+      acknowledge(session);
       NodeState state = view.node(session.node);
       if (session.goodbye == null && state != null && state.status() == Status.GONE) {
         refuse(session.link, Reason.UNKNOWN_NODE, "this node was declared gone");
@@ -143,18 +165,29 @@ public final class Intake implements Repair.Spools {
   }
 
   @Override
-  public void resend(int node, long from) {
-    Session session = byNode.get(node);
-    if (session != null) {
-      session.resendFrom = from;
-      session.link.send(new Frame.Resend(from));
-    }
+  public boolean isConnected(int node) {
+    return byNode.containsKey(node);
   }
 
   @Override
-  public long oldest(int node) {
-    Session session = byNode.get(node);
-    return session == null ? 0 : session.oldest;
+  public boolean request(int node, long slice, LongSupplier notBefore) {
+    Session session = Objects.requireNonNull(byNode.get(node));
+    SpoolCursor cursor = Objects.requireNonNull(session.cursor);
+    long now = around.monotonic().getAsLong();
+    long end = Slices.lastMicro(slice);
+    SpoolCursor.Prospect prospect = cursor.prospect(slice, now);
+    if (prospect == SpoolCursor.Prospect.COMING || relay.hasUnconfirmed(node, end)) {
+      return true;
+    }
+    if (prospect == SpoolCursor.Prospect.LOST
+        || end < around.ledger().view().overallCheckedThrough() - RESEND_MICROS_MAX) {
+      return false;
+    }
+    long from = notBefore.getAsLong();
+    cursor.asked(slice, from, now);
+    session.link.send(new Frame.Resend(from));
+    around.counters().add(Count.RESENDS);
+    return true;
   }
 
   private void greet(AgentLink link, Frame.Hello hello) {
@@ -163,7 +196,7 @@ public final class Intake implements Repair.Spools {
       reject(link, "a node's name must have 1 to " + NAME_LENGTH_MAX + " characters");
       return;
     }
-    if (!hasStarted(view) || !around.peers().inTouchFor(0)) {
+    if (!started || !around.peers().inTouchFor(0)) {
       refuse(link, Reason.UNAVAILABLE, "this monitor is starting, or hears too few others");
       return;
     }
@@ -217,19 +250,16 @@ public final class Intake implements Repair.Spools {
       return;
     }
     session.node = node.id();
-    session.oldest = hello.oldestBatch();
     Session earlier = byNode.put(node.id(), session);
     if (earlier != null) {
       refuse(earlier.link, Reason.UNAVAILABLE, "the node has connected again");
     }
-    // What a peer has is fetched from the peer, so that fresh batches do not queue behind it.
-    session.expected =
-        Math.max(
-            around.log().node(node.id()).next(), Peers.furthest(around.peers().live(), node.id()));
+    NodeMarks.Mark mark = marks.of(node.id());
+    session.cursor = new SpoolCursor(mark);
     List<String> monitors = view.members().stream().map(Member::agentAddress).toList();
     session.link.send(
         new Frame.Welcome(
-            view.clusterId(), node.id(), node.joinedAt(), session.expected, monitors));
+            view.clusterId(), node.id(), node.joinedAt(), mark.nextBatch(), monitors));
     sendPlan(session, view);
   }
 
@@ -249,20 +279,23 @@ public final class Intake implements Repair.Spools {
       reject(session.link, "a batch is dated after the cluster's time");
       return;
     }
-    if (header.number() != session.expected) {
-      // An agent that starts later than it was asked to has nothing earlier.
-      boolean rewound = header.number() < session.expected;
-      if (!rewound || (session.resendFrom >= 0 && header.number() > session.resendFrom)) {
-        session.oldest = Math.max(session.oldest, header.number());
+    for (Notice notice : header.notices()) {
+      if (notice instanceof Notice.Gone gone) {
+        marks.merge(new NodeMarks.Mark(gone.node(), 0, 0, false, gone.clock()));
+      } else if (notice instanceof Notice.Loss loss) {
+        session.latestLoss = loss;
       }
-      session.resendFrom = -1;
     }
-    session.expected = header.number() + 1;
-    accepted.accept(header, batch);
+    Objects.requireNonNull(session.cursor).received(header);
+    relay.add(header, batch);
+    if (relay.isFull()) {
+      session.paused = true;
+      session.link.setPaused(true);
+    }
   }
 
   private void sendPlan(Session session, View view) {
-    Rulebook.Edition rules = around.rulebook().current();
+    Rulebook.Edition rules = rulebook.current();
     boolean off = view.fleetOff() || view.nodesOff().contains(session.name);
     if (rules.version() != session.planVersion || off != session.off) {
       session.planVersion = rules.version();
@@ -281,32 +314,20 @@ public final class Intake implements Repair.Spools {
         .orElse(0);
   }
 
-  private void acknowledge(Session session, List<Peer> live) {
-    long stored = stored(session.node, live);
+  private void acknowledge(Session session) {
+    NodeMarks.Mark mark = marks.of(session.node);
+    long stored = mark.nextBatch() - 1;
     long now = around.monotonic().getAsLong();
     // An agent that is exiting waits for its last acknowledgement. Others only need signs of life.
-    boolean due = now >= session.ackAt || around.log().node(session.node).finished();
+    boolean due = now >= session.ackAt || mark.exited();
     if (stored > session.acked && due) {
       session.ackAt = now + ACK_MICROS;
       session.acked = stored;
       session.link.send(new Frame.Ack(stored));
     }
-    if (session.goodbye != null && stored >= session.expected - 1) {
+    if (session.goodbye != null && !relay.hasUnconfirmed(session.node, Long.MAX_VALUE)) {
       end(session, session.goodbye);
     }
-  }
-
-  /** The last batch that enough monitors have settled, or -1. */
-  private long stored(int node, List<Peer> live) {
-    NodeLog own = around.log().node(node);
-    long[] nexts = new long[live.size() + 1];
-    for (int i = 0; i < live.size(); i++) {
-      nexts[i] = live.get(i).nextBatch(node);
-    }
-    nexts[live.size()] = own.next();
-    Arrays.sort(nexts);
-    int copies = Math.min(Standing.COPIES, around.peers().majority());
-    return nexts.length < copies ? -1 : nexts[nexts.length - copies] - 1;
   }
 
   private void end(Session session, Frame.Goodbye goodbye) {

@@ -50,6 +50,11 @@ public final class AgentConnection implements AgentLink, FrameListener {
   }
 
   @Override
+  public void setPaused(boolean paused) {
+    channel.config().setAutoRead(!paused);
+  }
+
+  @Override
   public void close() {
     if (!ended) {
       transport.closeAfterWrites(channel);

@@ -23,7 +23,7 @@ public final class Counters {
     BAD_CONNECTIONS("badConnectionsTotal"),
     RELAYS_DROPPED("relaysDroppedTotal"),
     BATCHES_SERVED("batchesServedTotal"),
-    HOLES("holesTotal"),
+    RESENDS("resendsAskedTotal"),
     DISK_ERRORS("diskErrorsTotal"),
     SKIPS("skipsTotal"),
     ENGINE_RESTARTS("engineRestartsTotal"),

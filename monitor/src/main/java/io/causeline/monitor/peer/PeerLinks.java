@@ -4,6 +4,9 @@ package io.causeline.monitor.peer;
 @FunctionalInterface
 public interface PeerLinks {
 
-  /** Keeps the order of one thread's messages, but drops some if the peer is down or slow. */
-  void send(String peer, PeerMessage message);
+  /**
+   * Keeps the order of one thread's messages but for heartbeats and confirmations, and drops some if the peer is down
+   * or slow. The body must not change afterwards.
+   */
+  void send(String peer, Topic topic, byte[] body);
 }

@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * ends, and so does a backlog of old heartbeats. One thread updates it, and any may read.
  */
 public final class Peers {
-  public static final long LIVE_MICROS = 1_200_000;
-
+  private static final long LIVE_MICROS = Timing.MONITOR_SILENT;
   private static final long PAUSE_MICROS = 400_000;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -35,13 +34,13 @@ public final class Peers {
    *
    * @param confirmedAt when this monitor sent the latest heartbeat that the peer has echoed
    */
-  public record Peer(String name, Heartbeat latest, long heardAt, long confirmedAt) {
+  public record Peer(String name, Heartbeat latest, Heartbeat.Details details, long heardAt, long confirmedAt) {
     public Standing standing() {
       return latest.standing();
     }
 
-    public long nextBatch(int node) {
-      return latest.nextBatches().getOrDefault(node, 0L);
+    public ChainTip chain(int partition) {
+      return standing().chains().get(partition);
     }
   }
 
@@ -100,24 +99,27 @@ public final class Peers {
   /** Takes a heartbeat. Returns the round trip that it shows, or -1. */
   public long heard(String name, Heartbeat heartbeat) {
     long now = monotonic.getAsLong();
-    Timing timing = heartbeat.timing();
-    boolean echoes = timing.echo() != Timing.NO_ECHO && timing.echo() <= now;
+    Heartbeat.Times timing = heartbeat.times();
+    boolean echoes = timing.echo() != Heartbeat.Times.NO_ECHO && timing.echo() <= now;
     long confirmedAt = echoes ? timing.echo() - timing.heldFor() : NEVER;
-    heard.put(name, new Peer(name, heartbeat, now, confirmedAt));
+    Peer before = heard.get(name);
+    Heartbeat.Details details = before == null ? Heartbeat.Details.NONE : before.details();
+    details = Objects.requireNonNullElse(heartbeat.details(), details);
+    heard.put(name, new Peer(name, heartbeat, details, now, confirmedAt));
     return now - confirmedAt <= LIVE_MICROS ? now - timing.echo() : -1;
   }
 
-  /** The timing for a heartbeat that goes to a peer now. */
-  public Timing timingFor(String name, ClusterClock clock, long wallClock) {
+  /** The times for a heartbeat that goes to a peer now. */
+  public Heartbeat.Times timesFor(String name, ClusterClock clock, long wallClock) {
     long now = monotonic.getAsLong();
     long time = clock.known() ? clock.now() : 0;
     Peer peer = heard.get(name);
     if (peer == null) {
-      return new Timing(now, Timing.NO_ECHO, 0, time, clock.error(), wallClock);
+      return new Heartbeat.Times(now, Heartbeat.Times.NO_ECHO, 0, time, clock.error(), wallClock);
     }
     long heldFor = now - peer.heardAt();
-    long echo = peer.latest().timing().sentAt() + heldFor;
-    return new Timing(now, echo, heldFor, time, clock.error(), wallClock);
+    long echo = peer.latest().times().sentAt() + heldFor;
+    return new Heartbeat.Times(now, echo, heldFor, time, clock.error(), wallClock);
   }
 
   /** The median of the members' wall clocks, so that a wrong one cannot drag the cluster's time. */
@@ -126,7 +128,7 @@ public final class Peers {
     List<Long> readings = new ArrayList<>(List.of(own));
     for (Peer peer : heard.values()) {
       if (members.contains(peer.name())) {
-        readings.add(peer.latest().timing().wallClock() + now - peer.heardAt());
+        readings.add(peer.latest().times().wallClock() + now - peer.heardAt());
       }
     }
     readings.sort(null);
@@ -150,12 +152,16 @@ public final class Peers {
     return peer != null && monotonic.getAsLong() - peer.confirmedAt() <= LIVE_MICROS ? peer : null;
   }
 
-  /** The most that any of these peers has settled of a node's batches. */
-  public static long furthest(List<Peer> peers, int node) {
-    long furthest = 0;
-    for (Peer peer : peers) {
-      furthest = Math.max(furthest, peer.nextBatch(node));
+  /** The members that have been dead here for long enough that the others know it too, if so. */
+  public List<String> longUnheard() {
+    long now = monotonic.getAsLong();
+    List<String> unheard = new ArrayList<>();
+    for (String name : inTouchFor(LIVE_MICROS) ? members : List.<String>of()) {
+      Peer peer = heard.get(name);
+      if (!name.equals(self) && (peer == null || now - peer.confirmedAt() > 2 * LIVE_MICROS)) {
+        unheard.add(name);
+      }
     }
-    return furthest;
+    return unheard;
   }
 }

@@ -1,60 +1,72 @@
 package io.causeline.monitor.peer;
 
 /**
- * How far a monitor's checking has come. Times are microseconds of cluster time, and a set of
- * partitions has one bit for each.
+ * How one monitor stands. Times are microseconds of cluster time, and a set of partitions has one
+ * bit for each.
  *
- * @param position the time up to which the engine has been fed; 0 before it starts
- * @param progress the time through which the engine could vouch
- * @param able whether its findings are reaching the ledger
- * @param ready the held partitions that it could act for with no gap
- * @param skippedTo where it last skipped to under overload
- * @param checkpoints for each partition, the time of the checkpoint on its disk, or 0
- * @param stepLogMicros how far back its engine can search
- * @param messages how many it has checked since the process began
+ * @param storing whether it takes pieces
+ * @param able whether it is in touch with the ledger and its peers, and its findings get stored
+ * @param diskFails whether it has lately failed to write a checkpoint
+ * @param loadPercent how busy the busier half of its engine is, unless that is catching up
+ * @param unheard the members that it has not heard for a while
+ * @param chains its checkpoints, by partition
  */
 public record Standing(
-    long position,
-    long progress,
+    boolean storing,
     boolean able,
-    long held,
-    long ready,
-    long acting,
-    long shed,
-    long skippedTo,
-    long[] checkpoints,
-    long stepLogMicros,
-    long messages) {
+    boolean diskFails,
+    int loadPercent,
+    List<String> unheard,
+    Judging judging,
+    List<ChainTip> chains) {
 
-  /** How many monitors hold each partition, and each acknowledged batch. */
+  /** How many monitors hold each piece and each checkpoint. */
   public static final int COPIES = 3;
 
-  private static final long CURRENT_MICROS = 1_500_000;
+  public static final Standing STARTING =
+      new Standing(false, false, false, 0, List.of(), Judging.NONE, ChainTip.NONE_OF_ANY);
 
-  /** Before the engine starts. */
-  public static Standing starting(long position, long[] checkpoints, long messages) {
-    return new Standing(position, 0, false, 0, 0, 0, 0, 0, checkpoints, 0, messages);
+  /**
+   * How far a monitor has come with its partitions.
+   *
+   * @param held those that it judges, or whose last checkpoint it has yet to write
+   * @param awaited those that are its own, and that it has yet to restore
+   * @param frontier the earliest time that they have reached; 0 if it has none
+   * @param needsFrom the earliest time of a slice that it may still ask for; 0 if it has none
+   * @param skippedAt when it last put time aside
+   */
+  public record Judging(long held, long awaited, long frontier, long needsFrom, long skippedAt) {
+    public static final Judging NONE = new Judging(0, 0, 0, 0, 0);
+
+    public boolean holds(int partition) {
+      return (held & 1L << partition) != 0;
+    }
   }
 
-  /** Whether it keeps up, and so could take on another's work. */
-  public boolean isCurrent(long now) {
-    return able && now - position < CURRENT_MICROS;
+  void write(ByteWriter out) {
+    out.int8((storing ? 1 : 0) | (able ? 2 : 0) | (diskFails ? 4 : 0));
+    out.varint(loadPercent).texts(unheard);
+    out.int64(judging.held).int64(judging.awaited);
+    out.int64(judging.frontier).int64(judging.needsFrom).int64(judging.skippedAt);
+    chains.forEach(chain -> chain.write(out));
   }
 
-  /** It has no engine at work yet, though its position may be that of a head start. */
-  public boolean isStarting() {
-    return progress == 0 && stepLogMicros == 0;
-  }
-
-  public boolean holds(int partition) {
-    return has(held, partition);
-  }
-
-  public boolean acts(int partition) {
-    return has(acting, partition);
-  }
-
-  public static boolean has(long partitions, int partition) {
-    return (partitions & 1L << partition) != 0;
+  static Standing read(ByteReader in) {
+    int flags = in.int8();
+    int loadPercent = in.count();
+    List<String> unheard = in.texts();
+    var judging = new Judging(in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
+    List<ChainTip> chains = new ArrayList<>(Keys.PARTITIONS);
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      chains.add(ChainTip.read(in));
+    }
+    return new Standing(
+        (flags & 1) != 0,
+        (flags & 2) != 0,
+        (flags & 4) != 0,
+        loadPercent,
+        unheard,
+        judging,
+        chains);
   }
 }

@@ -1,0 +1,181 @@
+package io.causeline.monitor;
+
+/**
+ * The regular work of the thread on which messages arrive: heartbeats, the time, acknowledgements
+ * and the leader's duties. It never waits for the disk or the engine, so a monitor that lags in
+ * checking is still a good intake.
+ */
+public final class Exchange {
+  public static final long TICK_MICROS = 100_000;
+
+  private static final int TICKS_PER_DETAILS = 10;
+
+  /** A batch on this disk may be on no other, so after a restart agents go back by so many. */
+  private static final int BATCHES_IN_DOUBT = 30;
+
+  private final Stages stages;
+  private final Machine machine;
+  private final Surroundings around;
+  private final Peers peers;
+  private final ClusterClock clock;
+  private final Staffing staffing;
+  private final Silence silence;
+  private final Watchdog watchdog;
+  private final Outages outages;
+  private long ticks;
+  private boolean storing;
+  private volatile Standing standing = Standing.STARTING;
+  private volatile Map<Integer, String> agents = Map.of();
+
+  Exchange(Stages stages, Machine machine) {
+    this.stages = stages;
+    this.machine = machine;
+    around = stages.around;
+    peers = around.peers();
+    clock = around.clock();
+    staffing = new Staffing(around.ledger());
+    silence = new Silence(around.ledger(), stages.marks, peers);
+    watchdog = new Watchdog(around.ledger());
+    outages = new Outages(around.ledger(), clock);
+  }
+
+  /** Any thread may ask, as for the details. */
+  Standing standing() {
+    return standing;
+  }
+
+  Heartbeat.Details details() {
+    Map<String, Long> figures = around.counters().snapshot();
+    figures.putAll(machine.figures());
+    figures.put("messagesCheckedTotal", stages.slices.messages());
+    figures.put("logBytes", stages.store.bytes());
+    figures.put("logSeconds", stages.store.retentionMicros() / 1_000_000);
+    figures.put("stateBytes", stages.keys.stateBytes());
+    figures.put("partitionsCheckedLate", (long) stages.keys.partitionsCheckedLate());
+    figures.put("clockErrorMicros", clock.error());
+    return new Heartbeat.Details(agents, figures);
+  }
+
+  void tick() {
+    View view = around.ledger().view();
+    if (!view.members().isEmpty()) {
+      List<String> members = view.members().stream().map(Member::name).toList();
+      List<String> voters = view.health().voters();
+      peers.setMembers(members, voters.isEmpty() ? members.size() : voters.size());
+    }
+    peers.tick();
+    boolean leads = peers.self().equals(view.health().leader());
+    if (!storing && stages.store.isOpen() && stages.keeper.isLoaded()) {
+      storing = true;
+      markStoredBatches(view);
+    }
+    keepTime(view, leads);
+    stages.rulebook.follow(view);
+    standing = stand(view);
+    Map<String, Standing> live = new HashMap<>(Map.of(peers.self(), standing));
+    peers.live().forEach(peer -> live.put(peer.name(), peer.standing()));
+    // After a pause every peer looks dead, until its heartbeats have been read.
+    if (!peers.justPaused()) {
+      stages.reassign(view, live);
+    }
+    stages.relay.tick();
+    stages.intake.tick(view, storing);
+    lead(view, live, leads && view.health().ready() && clock.known());
+    sendHeartbeats(view);
+  }
+
+  void heard(String peer, Heartbeat heartbeat) {
+    long roundTrip = peers.heard(peer, heartbeat);
+    Heartbeat.Times times = heartbeat.times();
+    boolean toFollow = !clock.known() || peer.equals(around.ledger().view().health().leader());
+    if (roundTrip >= 0 && times.time() != 0 && toFollow) {
+      clock.measure(times.time(), times.error(), roundTrip);
+    }
+    heartbeat.marks().forEach(stages.marks::merge);
+  }
+
+  private Standing stand(View view) {
+    boolean able =
+        storing
+            && view.health().ready()
+            && clock.known()
+            && peers.inTouchFor(0)
+            && stages.intake.hasStarted()
+            && !stages.keys.isStuck();
+    return new Standing(
+        storing,
+        able,
+        stages.keeper.diskFails(),
+        stages.loadPercent(),
+        peers.longUnheard(),
+        stages.keys.judging(),
+        stages.keeper.tips());
+  }
+
+  private void lead(View view, Map<String, Standing> live, boolean leads) {
+    long monotonic = machine.monotonic();
+    if (!stages.intake.hasStarted() || !peers.inTouchFor(0)) {
+      silence.couldNotListen(monotonic);
+    }
+    if (!peers.justPaused()) {
+      staffing.tick(view, live, leads && peers.inTouchFor(0), monotonic);
+    }
+    long sinceOutage = outages.microsSinceLast();
+    if (leads) {
+      silence.judge(view, clock.now(), monotonic);
+      watchdog.watch(view, stages.rulebook.current().rules(), clock.now(), sinceOutage);
+    }
+  }
+
+  /** After a restart of all monitors, this is all that tells the agents where to go on. */
+  private void markStoredBatches(View view) {
+    for (NodeState node : view.roster()) {
+      BatchHeader newest = stages.store.index().newest(node.id());
+      if (newest != null) {
+        long next = Math.max(0, newest.number() - BATCHES_IN_DOUBT);
+        long watermark = Math.max(0, newest.watermark());
+        stages.marks.merge(new NodeMarks.Mark(node.id(), next, watermark, false, 0));
+      }
+    }
+  }
+
+  private void keepTime(View view, boolean leads) {
+    clock.lead(leads);
+    if (!leads || !peers.inTouchFor(0) || !storing) {
+      return;
+    }
+    if (!clock.known()) {
+      // No live peer knows the time, or its heartbeat would have set it here.
+      long newest = view.rosterTime();
+      for (NodeMarks.Mark mark : stages.marks.ofRunningNodes(view)) {
+        newest = Math.max(newest, mark.watermark());
+      }
+      clock.startAt(Math.max(peers.medianWallClock(machine.wallClock()), newest));
+    } else if (clock.now() + clock.error() + TICK_MICROS < view.rosterTime()) {
+      clock.startAt(view.rosterTime());
+    }
+  }
+
+  private void sendHeartbeats(View view) {
+    ticks++;
+    if (ticks % 2 != 0 && Surroundings.isIdle(view) && standing.able()) {
+      return;
+    }
+    // A peer that is starting needs every node's mark before it welcomes an agent.
+    boolean detailed =
+        ticks % TICKS_PER_DETAILS == 0
+            || peers.live().stream().anyMatch(peer -> !peer.standing().able());
+    agents = stages.intake.agents();
+    List<NodeMarks.Mark> marks =
+        detailed
+            ? stages.marks.ofRunningNodes(view)
+            : agents.keySet().stream().map(stages.marks::of).toList();
+    ByteWriter common = Heartbeat.common(standing, marks, detailed ? details() : null);
+    for (String member : peers.members()) {
+      if (!member.equals(peers.self())) {
+        Heartbeat.Times times = peers.timesFor(member, clock, machine.wallClock());
+        around.links().send(member, Topic.HEARTBEAT, Heartbeat.encode(times, common));
+      }
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.causeline.monitor;
+
+/** The threads, clocks and disks that a monitor's stages run on. A simulation has its own. */
+public interface Machine {
+
+  /** Microseconds from any origin. */
+  long monotonic();
+
+  /** Microseconds since 1970. */
+  long wallClock();
+
+  /** The one thread on which all messages arrive. */
+  Executor exchangeThread();
+
+  /** One thread that may wait for the disk, and that drops tasks when it is behind. */
+  Executor readerThread();
+
+  /** One thread that runs every task, in order. */
+  Executor compilerThread();
+
+  /** Makes a thread that takes turns once it is started. */
+  Loop loop(String name);
+
+  SegmentFiles segmentFiles();
+
+  ChainFiles chainFiles();
+
+  /** The settings for a new half of the engine. The last key owner's state memory is taken back. */
+  EngineConfig engineConfig(boolean forKeys);
+
+  /** The time that linking has taken so far, divided by the threads that it may use. */
+  long linkingMicros();
+
+  /** This process's own figures, for the status page. */
+  Map<String, Long> figures();
+
+  /** A thread that takes turns. */
+  interface Loop {
+    /** {@code turn} returns the microseconds until the next is due. */
+    void start(LongSupplier turn);
+
+    /** Has the next turn come within a few milliseconds. Any thread may call it. */
+    void wake();
+
+    /** The time that its turns have taken so far, the present one included. */
+    long busyMicros();
+  }
+}

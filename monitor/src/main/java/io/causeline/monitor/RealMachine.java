@@ -1,0 +1,127 @@
+package io.causeline.monitor;
+
+/** This process's threads, clocks and disk. */
+final class RealMachine implements Machine, AutoCloseable {
+  private final MonitorConfig config;
+  private final MemoryPlan memory;
+  private final Workers workers;
+  private final Executor exchange;
+  private final Executor reader;
+  private final Executor compiler;
+  private final Executor engine;
+  private final Figures figures;
+  private final DiskSegments segments;
+  private final DiskChains chains;
+  private final SpillingState state;
+  private final BusyTime linking = new BusyTime();
+
+  RealMachine(
+      MonitorConfig config,
+      MemoryPlan memory,
+      Workers workers,
+      Executor exchange,
+      Figures figures,
+      Counters counters)
+      throws IOException {
+    this.config = config;
+    this.memory = memory;
+    this.workers = workers;
+    this.exchange = exchange;
+    this.figures = figures;
+    reader = workers.droppingWhenBehind("log-reader", 256);
+    compiler = workers.pool("rules", 1);
+    engine = workers.growingPool("engine");
+    segments = new DiskSegments(config.dir().resolve("log"));
+    chains = new DiskChains(config.dir().resolve("checkpoints"));
+    state =
+        new SpillingState(
+            config.dir().resolve("state"), memory.stateBytes(), config.stateBytes(), counters);
+  }
+
+  static long monotonicMicros() {
+    return System.nanoTime() / 1_000;
+  }
+
+  static long wallClockMicros() {
+    return Times.micros(Instant.now());
+  }
+
+  @Override
+  public long monotonic() {
+    return monotonicMicros();
+  }
+
+  @Override
+  public long wallClock() {
+    return wallClockMicros();
+  }
+
+  @Override
+  public Executor exchangeThread() {
+    return exchange;
+  }
+
+  @Override
+  public Executor readerThread() {
+    return reader;
+  }
+
+  @Override
+  public Executor compilerThread() {
+    return compiler;
+  }
+
+  @Override
+  public Loop loop(String name) {
+    return workers.loop(name);
+  }
+
+  @Override
+  public SegmentFiles segmentFiles() {
+    return segments;
+  }
+
+  @Override
+  public ChainFiles chainFiles() {
+    return chains;
+  }
+
+  @Override
+  public EngineConfig engineConfig(boolean forKeys) {
+    var settings = new EngineConfig(memory.sliceBytes());
+    settings.skipsWhenLate = true;
+    settings.threads = config.threads();
+    settings.executor = forKeys ? engine : this::link;
+    if (forKeys) {
+      settings.stateMemory = state.emptied();
+    }
+    return settings;
+  }
+
+  @Override
+  public long linkingMicros() {
+    return linking.micros() / config.threads();
+  }
+
+  @Override
+  public Map<String, Long> figures() {
+    return figures.read();
+  }
+
+  @Override
+  public void close() throws IOException {
+    state.close();
+  }
+
+  private void link(Runnable task) {
+    engine.execute(
+        () -> {
+          linking.begin();
+          try {
+            task.run();
+          } finally {
+            linking.end();
+          }
+        });
+  }
+}

@@ -1,0 +1,203 @@
+package io.causeline.monitor;
+
+/** Joins a monitor's stages, and routes the messages of other monitors to them. */
+public final class Stages {
+  private static final long STORE_TICK_MICROS = 200_000;
+
+  final Surroundings around;
+  final NodeMarks marks = new NodeMarks();
+  final Rulebook rulebook;
+  final PieceStore store;
+  final Relay relay;
+  final Intake intake;
+  final SliceStage slices;
+  final KeyStage keys;
+  final Keeper keeper;
+
+  private final Machine machine;
+  private final Exchange exchange;
+  private final Fetcher fetcher;
+  private final FetchServer fetchServer;
+  private final Machine.Loop sliceLoop;
+  private final Machine.Loop keyLoop;
+  private final Machine.Loop keeperLoop;
+  private final LoadMeter load = new LoadMeter();
+  private final long searchMicros;
+  private volatile Assignment assignment;
+
+  /**
+   * How much the stages may hold.
+   *
+   * @param bufferBytes for each of the queues between stages
+   */
+  public record Limits(PieceStore.Limits store, long bufferBytes) {}
+
+  /** Nothing runs until {@link #start}. {@code outside} need only reach the other monitors. */
+  public Stages(Surroundings outside, Machine machine, Limits limits) {
+    this.machine = machine;
+    around =
+        new Surroundings(
+            outside.monotonic(),
+            outside.clock(),
+            outside.ledger(),
+            outside.peers(),
+            (peer, topic, body) -> send(outside, peer, topic, body),
+            outside.counters());
+    assignment = Assignment.initial(around.peers().self(), around.peers().members());
+    Supplier<Assignment> assigned = () -> assignment;
+    long bytes = limits.bufferBytes();
+    sliceLoop = machine.loop("slices");
+    keyLoop = machine.loop("keys");
+    keeperLoop = machine.loop("checkpoints");
+    searchMicros = machine.engineConfig(false).searchMicros;
+    rulebook = new Rulebook(machine.compilerThread(), around.counters());
+    store = new PieceStore(machine.segmentFiles(), limits.store(), around.counters());
+    relay = new Relay(around, assigned, marks, this::hold, bytes);
+    intake = new Intake(around, machine.exchangeThread(), rulebook, relay, marks);
+    fetcher = new Fetcher(around, store, assigned);
+    fetchServer = new FetchServer(around, store, intake, machine.readerThread());
+    keeper = new Keeper(around, machine.chainFiles(), assigned, keeperLoop::wake, bytes);
+    Post post = new EnginePost();
+    slices = new SliceStage(around, rulebook, assigned, () -> newSliceOwner(post), bytes);
+    keys =
+        new KeyStage(
+            around,
+            rulebook,
+            assigned,
+            () -> new KeyOwner(machine.engineConfig(true), post),
+            keeper,
+            bytes);
+    exchange = new Exchange(this, machine);
+  }
+
+  /** Starts every stage but the exchange, whose thread must call {@link #tick}. */
+  public void start() {
+    sliceLoop.start(slices::tick);
+    keyLoop.start(keys::tick);
+    keeperLoop.start(keeper::tick);
+    machine.loop("store").start(this::keepStore);
+    machine.loop("pulse").start(new Pulse(around)::tick);
+  }
+
+  /** Call it every {@link Exchange#TICK_MICROS}, on the exchange thread. */
+  public void tick() {
+    exchange.tick();
+  }
+
+  /** Says that the ledger's view has changed. Any thread may call it. */
+  public void ledgerChanged() {
+    sliceLoop.wake();
+  }
+
+  public Intake intake() {
+    return intake;
+  }
+
+  /** Any thread may ask. */
+  public Standing standing() {
+    return exchange.standing();
+  }
+
+  /** How many messages this process has linked. Any thread may ask. */
+  public long messages() {
+    return slices.messages();
+  }
+
+  /** Call it on the exchange thread. It throws {@link WireException} if the body is malformed. */
+  public void received(String peer, Topic topic, byte[] body) {
+    switch (topic) {
+      case HEARTBEAT -> exchange.heard(peer, Heartbeat.decode(body));
+      case PIECE -> relay.received(peer, body);
+      case PIECES_HELD -> relay.confirmed(peer, body);
+      case FETCH -> fetchServer.serve(peer, Fetch.decode(body));
+      case FETCHED_PIECE -> hold(BatchHeader.read(body), body);
+      case FETCH_ANSWERED -> fetcher.answered(peer, body);
+      case FOR_SLICE_OWNER -> {
+        slices.receive(peer, body);
+        sliceLoop.wake();
+      }
+      case FOR_KEY_OWNER -> {
+        keys.receive(peer, body);
+        keyLoop.wake();
+      }
+      case CHAIN_PART_WANTED -> keeper.partWanted(peer, body);
+      case CHAIN_PART -> keeper.partReceived(body);
+    }
+  }
+
+  Heartbeat.Details details() {
+    return exchange.details();
+  }
+
+  void reassign(View view, Map<String, Standing> live) {
+    Assignment before = assignment;
+    assignment = before.next(around.peers().members(), view.workers(), live);
+    if (!assignment.equals(before)) {
+      keyLoop.wake();
+    }
+  }
+
+  int loadPercent() {
+    return load.percent(
+        machine.monotonic(),
+        sliceLoop.busyMicros() + machine.linkingMicros(),
+        keyLoop.busyMicros(),
+        keys.judging().frontier());
+  }
+
+  private void send(Surroundings outside, String peer, Topic topic, byte[] body) {
+    if (!peer.equals(outside.peers().self())) {
+      outside.links().send(peer, topic, body);
+    } else if (topic == Topic.FOR_SLICE_OWNER || topic == Topic.FOR_KEY_OWNER) {
+      // These two only queue the message, so they need no change of thread.
+      received(peer, topic, body);
+    } else {
+      machine.exchangeThread().execute(() -> received(peer, topic, body));
+    }
+  }
+
+  private boolean hold(BatchHeader header, byte[] batch) {
+    boolean held = store.add(header, batch);
+    // The ledger's next change wakes the loop for a slice whose end it has not yet passed.
+    if (Slices.lastMicro(header.slice()) <= around.ledger().view().rosterTime()
+        && assignment.ofSlice(header.slice()).equals(around.peers().self())) {
+      sliceLoop.wake();
+    }
+    return held;
+  }
+
+  private SliceOwner newSliceOwner(Post post) {
+    SliceOwner owner = new SliceOwner(machine.engineConfig(false), fetcher, post);
+    owner.onLinked(sliceLoop::wake);
+    return owner;
+  }
+
+  private long keepStore() {
+    View view = around.ledger().view();
+    if (view.clusterId() == 0) {
+      return STORE_TICK_MICROS / 4;
+    }
+    long needed = earlier(view.overallCheckedThrough(), keys.judging());
+    for (Peers.Peer peer : around.peers().live()) {
+      needed = earlier(needed, peer.standing().judging());
+    }
+    boolean more = store.upkeep(view.clusterId(), view.rosterTime(), needed - searchMicros);
+    return more ? 0 : STORE_TICK_MICROS;
+  }
+
+  private static long earlier(long time, Standing.Judging judging) {
+    return judging.needsFrom() > 0 ? Math.min(time, judging.needsFrom()) : time;
+  }
+
+  private final class EnginePost implements Post {
+    @Override
+    public void toSliceOwner(String monitor, byte[] message) {
+      around.links().send(monitor, Topic.FOR_SLICE_OWNER, message);
+    }
+
+    @Override
+    public void toKeyOwner(String monitor, byte[] message) {
+      around.links().send(monitor, Topic.FOR_KEY_OWNER, message);
+    }
+  }
+}

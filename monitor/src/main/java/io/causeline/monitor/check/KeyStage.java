@@ -1,0 +1,133 @@
+package io.causeline.monitor.check;
+
+/**
+ * Runs the half of the engine that judges keys, and takes its findings to the ledger. One thread
+ * calls {@link #tick}.
+ *
+ * <p>There is one way to recover, whether from another monitor's death, a restart or a failure of
+ * the engine: restore the partition's latest checkpoint, and take the slices since then again.
+ */
+public final class KeyStage {
+  /** After so many failures in a row the checkpoints are suspect, and are left out under a gap. */
+  private static final int FAILURES_WITH_CHECKPOINTS = 3;
+
+  private static final long FAILURES_REMEMBERED_MICROS = 60_000_000;
+
+  private final Surroundings around;
+  private final Supplier<Assignment> assignment;
+  private final Situations situations;
+  private final Supplier<KeyOwner> owners;
+  private final Mailbox mailbox;
+  private final Outbox outbox;
+  private final Partitions partitions;
+  private @Nullable KeyOwner owner;
+  private int failures;
+  private long failedAt;
+  private long skipsCounted;
+  private long skippedAt;
+  private volatile Standing.Judging judging = Standing.Judging.NONE;
+  private volatile boolean stuck;
+  private volatile long stateBytes;
+  private volatile int checkedLate;
+
+  /** {@code bufferBytes} bounds its unread messages, and likewise its unwritten checkpoints. */
+  public KeyStage(
+      Surroundings around,
+      Rulebook rulebook,
+      Supplier<Assignment> assignment,
+      Supplier<KeyOwner> owners,
+      Keeper keeper,
+      long bufferBytes) {
+    this.around = around;
+    this.assignment = assignment;
+    this.owners = owners;
+    situations = new Situations(around, rulebook, assignment);
+    mailbox = new Mailbox(bufferBytes);
+    outbox = new Outbox(around.ledger(), bufferBytes);
+    partitions = new Partitions(keeper, outbox, around.counters(), bufferBytes);
+  }
+
+  /** Any thread may call it, as it may the five that follow. */
+  public void receive(String from, byte[] message) {
+    mailbox.add(from, message);
+  }
+
+  public Standing.Judging judging() {
+    return judging;
+  }
+
+  /** Whether its findings are not getting stored. */
+  public boolean isStuck() {
+    return stuck;
+  }
+
+  public long stateBytes() {
+    return stateBytes;
+  }
+
+  public int partitionsCheckedLate() {
+    return checkedLate;
+  }
+
+  /** Takes one turn, and returns the microseconds until the next is due. */
+  public long tick() {
+    View view = around.ledger().view();
+    Situation situation = situations.now();
+    boolean idle = Surroundings.isIdle(view);
+    boolean more = false;
+    // Out of touch, it would go on with partitions that have moved, and flag what others check.
+    if (situation != null && around.isCurrent(view) && situation.now() >= failedAt + Timing.RETRY) {
+      try {
+        owner = owner != null ? owner : owners.get();
+        more = turn(owner, view, situation, idle);
+      } catch (Throwable failure) {
+        // Whatever it was, the engine may have stopped between two steps that belong together.
+        abandon(situation.now());
+        around.counters().bug(failure);
+      }
+    } else {
+      mailbox.drainTo((from, message) -> {});
+    }
+    long now = around.monotonic().getAsLong();
+    outbox.send(now, idle);
+    stuck = outbox.isStuck(now);
+    partitions.saveStored();
+    return more ? 0 : situations.microsToNextTurn();
+  }
+
+  private boolean turn(KeyOwner engine, View view, Situation situation, boolean idle) {
+    long now = situation.now();
+    failures = now - failedAt > FAILURES_REMEMBERED_MICROS ? 0 : failures;
+    Assignment assigned = assignment.get();
+    if (assigned.isOf(view)) {
+      partitions.arrange(engine, assigned, situation, failures < FAILURES_WITH_CHECKPOINTS);
+      mailbox.drainTo(engine::receive);
+      engine.storeIsBehind(outbox.isFull());
+      outbox.add(engine.tick(situation));
+      partitions.checkpoint(engine, now, idle);
+    }
+    for (; skipsCounted < engine.skips(); skipsCounted++) {
+      skippedAt = now;
+      around.counters().warn(Counters.Count.SKIPS, "checking is too late, and puts time aside");
+    }
+    judging =
+        new Standing.Judging(
+            partitions.held(engine),
+            partitions.awaited(),
+            engine.frontier(),
+            engine.needsFrom(),
+            skippedAt);
+    stateBytes = engine.stateBytes();
+    checkedLate = engine.partitionsCheckedLate();
+    return assigned.isOf(view) && engine.hasWork();
+  }
+
+  private void abandon(long now) {
+    owner = null;
+    skipsCounted = 0;
+    failures++;
+    failedAt = now;
+    judging = Standing.Judging.NONE;
+    around.counters().add(Counters.Count.ENGINE_RESTARTS);
+  }
+}

@@ -1,0 +1,31 @@
+package io.causeline.monitor.check;
+
+/**
+ * Holds messages for one half of the engine until its next turn, within a limit. The engine asks
+ * again for whatever is dropped. Any thread may add, and one takes.
+ */
+final class Mailbox {
+  private final long bytesMax;
+  private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
+  private final AtomicLong bytes = new AtomicLong();
+
+  private record Letter(String from, byte[] message) {}
+
+  Mailbox(long bytesMax) {
+    this.bytesMax = bytesMax;
+  }
+
+  void add(String from, byte[] message) {
+    if (bytes.get() < bytesMax) {
+      bytes.addAndGet(message.length);
+      letters.add(new Letter(from, message));
+    }
+  }
+
+  void drainTo(BiConsumer<String, byte[]> receiver) {
+    for (Letter letter = letters.poll(); letter != null; letter = letters.poll()) {
+      bytes.addAndGet(-letter.message.length);
+      receiver.accept(letter.from, letter.message);
+    }
+  }
+}

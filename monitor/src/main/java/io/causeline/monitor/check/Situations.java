@@ -1,0 +1,48 @@
+package io.causeline.monitor.check;
+
+/** Tells one half of the engine what is known of the cluster. One thread uses it. */
+final class Situations {
+  /** The longest wait between two turns of the engine. */
+  private static final long BUSY_TURN_MICROS = 50_000;
+
+  private static final long IDLE_TURN_MICROS = 250_000;
+
+  private final Surroundings around;
+  private final Rulebook rulebook;
+  private final Supplier<Assignment> assignment;
+  private long rosterTime;
+
+  Situations(Surroundings around, Rulebook rulebook, Supplier<Assignment> assignment) {
+    this.around = around;
+    this.rulebook = rulebook;
+    this.assignment = assignment;
+  }
+
+  /** Null until the time and the rules are known. */
+  @Nullable Situation now() {
+    // The rules are read first, so that they are never later than the view.
+    RuleEdition rules = rulebook.current().rules();
+    View view = around.ledger().view();
+    if (view.clusterId() != 0 && rules.version() == view.rules().version()) {
+      // The roster's time must not pass a change of the rules that is still being compiled.
+      rosterTime = view.rosterTime();
+    }
+    if (rosterTime == 0 || !around.clock().known()) {
+      return null;
+    }
+    return new Situation(
+        around.clock().now(),
+        rosterTime,
+        view.roster(),
+        rules,
+        view.checkedThrough(),
+        view.openSince(),
+        view.counts(),
+        view.openLosses(),
+        assignment.get());
+  }
+
+  long microsToNextTurn() {
+    return Surroundings.isIdle(around.ledger().view()) ? IDLE_TURN_MICROS : BUSY_TURN_MICROS;
+  }
+}

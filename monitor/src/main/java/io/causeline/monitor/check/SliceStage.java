@@ -1,0 +1,56 @@
+package io.causeline.monitor.check;
+
+/** Runs the half of the engine that links slices. One thread calls {@link #tick}. */
+public final class SliceStage {
+  private final Surroundings around;
+  private final Situations situations;
+  private final Supplier<SliceOwner> owners;
+  private final Mailbox mailbox;
+  private @Nullable SliceOwner owner;
+  private long earlierMessages;
+  private volatile long messages;
+
+  public SliceStage(
+      Surroundings around,
+      Rulebook rulebook,
+      Supplier<Assignment> assignment,
+      Supplier<SliceOwner> owners,
+      long mailBytes) {
+    this.around = around;
+    this.owners = owners;
+    situations = new Situations(around, rulebook, assignment);
+    mailbox = new Mailbox(mailBytes);
+  }
+
+  /** Any thread may call it. */
+  public void receive(String from, byte[] message) {
+    mailbox.add(from, message);
+  }
+
+  /** How many messages this process has linked. Any thread may ask. */
+  public long messages() {
+    return messages;
+  }
+
+  /** Takes one turn, and returns the microseconds until the next is due. */
+  public long tick() {
+    Situation situation = situations.now();
+    if (situation == null) {
+      return situations.microsToNextTurn();
+    }
+    try {
+      owner = owner != null ? owner : owners.get();
+      mailbox.drainTo(owner::receive);
+      boolean more = owner.tick(situation);
+      messages = earlierMessages + owner.messages();
+      return more ? 0 : situations.microsToNextTurn();
+    } catch (Throwable failure) {
+      // Whatever it was, the engine may have stopped between two steps that belong together.
+      owner = null;
+      earlierMessages = messages;
+      around.counters().add(Counters.Count.ENGINE_RESTARTS);
+      around.counters().bug(failure);
+      return situations.microsToNextTurn();
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.causeline.monitor.checkpoint;
+
+/** The disk under the chains, with one file for each partition. Any call may be slow or fail. */
+public interface ChainFiles {
+
+  /** Empty if there is no file. */
+  byte[] readAll(int partition) throws IOException;
+
+  byte[] read(int partition, int offset, int length) throws IOException;
+
+  /** Writes at the end of what is intact. A power loss may take it back. */
+  void append(int partition, int offset, byte[] bytes) throws IOException;
+
+  /** Puts a new file in the old one's place. A power loss leaves one of them whole. */
+  void replace(int partition, byte[] bytes) throws IOException;
+
+  void delete(int partition) throws IOException;
+}

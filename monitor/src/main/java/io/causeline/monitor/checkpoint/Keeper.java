@@ -1,0 +1,282 @@
+package io.causeline.monitor.checkpoint;
+
+/**
+ * Writes this monitor's checkpoints, copies those that it is a backup of, and restores partitions.
+ * It has a thread of its own, so that a slow disk stalls no checking. That thread calls {@link
+ * #tick}, and any thread may call the rest.
+ */
+public final class Keeper {
+  private static final long TICK_MICROS = 500_000;
+  private static final long RESTORING_TICK_MICROS = 50_000;
+
+  /** How long a new owner waits for the last checkpoint of the old one. */
+  private static final long HANDOVER_MICROS = Timing.RETRY * 3 / 2;
+
+  /** How long it waits for a missing member, if no live one has a recent chain. */
+  private static final long MEMBERS_AWAITED_MICROS = Timing.AGENT_RESENDS;
+
+  /** An owner writes checkpoints more often than this, even with no node running. */
+  public static final long RECENT_MICROS = 90_000_000;
+
+  private static final int MESSAGES_WAITING_MAX = 1_000;
+
+  private final Surroundings around;
+  private final ChainFiles files;
+  private final Supplier<Assignment> assignment;
+  private final Runnable wake;
+  private final long pullBytesMax;
+  private final Queue<Consumer<Chains>> tasks = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, Pull> pulls = new TreeMap<>();
+  private final Map<Integer, Restore> restores = new TreeMap<>();
+
+  /** By partition, the chain that the engine's next changes continue; 0 if it is broken. */
+  private final long[] ownChains = new long[Keys.PARTITIONS];
+
+  /** Chains that a peer has failed to send intact, and until when they are passed over. */
+  private final Map<Source, Long> failed = new HashMap<>();
+
+  private volatile @Nullable Chains loaded;
+
+  private record Restore(CompletableFuture<List<byte[]>> result, long begunAt) {}
+
+  private record Source(String peer, ChainTip tip) {}
+
+  /** {@code wake} has the next tick come soon. */
+  public Keeper(
+      Surroundings around,
+      ChainFiles files,
+      Supplier<Assignment> assignment,
+      Runnable wake,
+      long pullBytesMax) {
+    this.around = around;
+    this.files = files;
+    this.assignment = assignment;
+    this.wake = wake;
+    this.pullBytesMax = pullBytesMax;
+  }
+
+  /** Whether it has read its disk, so that {@link #tips} tells all. */
+  public boolean isLoaded() {
+    return loaded != null;
+  }
+
+  public List<ChainTip> tips() {
+    Chains chains = loaded;
+    return chains == null ? ChainTip.NONE_OF_ANY : chains.tips();
+  }
+
+  public boolean diskFails() {
+    Chains chains = loaded;
+    return chains != null && chains.fails();
+  }
+
+  /** Gives false if the checkpoint was not kept, and then only a whole one can follow it. */
+  public CompletableFuture<Boolean> save(Checkpoint checkpoint) {
+    var saved = new CompletableFuture<Boolean>();
+    post(chains -> saved.complete(write(chains, checkpoint)));
+    return saved;
+  }
+
+  /** Gives the latest usable chain that a live monitor has, or none. It may be cancelled. */
+  public CompletableFuture<List<byte[]>> restore(int partition) {
+    var restore = new Restore(new CompletableFuture<>(), around.monotonic().getAsLong());
+    post(chains -> restores.put(partition, restore));
+    return restore.result;
+  }
+
+  public void partWanted(String peer, byte[] request) {
+    if (tasks.size() < MESSAGES_WAITING_MAX) {
+      post(chains -> around.links().send(peer, Topic.CHAIN_PART, Pull.answer(request, chains)));
+    }
+  }
+
+  public void partReceived(byte[] answer) {
+    ByteReader in = new ByteReader(answer);
+    int partition = Pull.readPartition(in);
+    post(
+        chains -> {
+          Pull pull = pulls.get(partition);
+          if (pull != null && !pull.isComplete()) {
+            pull.received(in);
+          }
+        });
+  }
+
+  /** Takes one turn, and returns the microseconds until the next is due. */
+  public long tick() {
+    View view = around.ledger().view();
+    if (view.clusterId() == 0) {
+      return RESTORING_TICK_MICROS;
+    }
+    Chains chains = loaded;
+    if (chains == null) {
+      chains = new Chains(files, around, view.clusterId());
+      loaded = chains;
+    }
+    for (Consumer<Chains> task = tasks.poll(); task != null; task = tasks.poll()) {
+      task.accept(chains);
+    }
+    long now = around.monotonic().getAsLong();
+    failed.values().removeIf(until -> now > until);
+    restores.values().removeIf(restore -> restore.result.isDone());
+    List<Peers.Peer> live = around.peers().live();
+    for (var restore : restores.entrySet()) {
+      restore(chains, restore.getKey(), restore.getValue(), live, view);
+    }
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      if (!restores.containsKey(partition)) {
+        backUp(chains, partition, live);
+      }
+    }
+    return restores.isEmpty() && pulls.isEmpty() ? TICK_MICROS : RESTORING_TICK_MICROS;
+  }
+
+  private void post(Consumer<Chains> task) {
+    tasks.add(task);
+    wake.run();
+  }
+
+  private boolean write(Chains chains, Checkpoint checkpoint) {
+    int partition = checkpoint.partition();
+    ChainTip before = checkpoint.whole() ? ChainTip.NONE : chains.tip(partition);
+    // The name's hash tells apart the chains that two monitors begin at the same moment.
+    long fresh = around.clock().now() << 10 | (around.peers().self().hashCode() & 1023);
+    long id = checkpoint.whole() ? fresh : ownChains[partition];
+    byte[] bytes = Link.encode(chains.cluster(), id, before.length(), checkpoint);
+    var tip = new ChainTip(id, before.length() + bytes.length, checkpoint.nextSlice());
+    boolean written =
+        (checkpoint.whole() || (id != 0 && id == before.id()))
+            && chains.write(partition, tip, bytes);
+    ownChains[partition] = written ? id : 0;
+    return written;
+  }
+
+  private void backUp(Chains chains, int partition, List<Peers.Peer> live) {
+    Assignment assigned = assignment.get();
+    boolean keeps = assigned.keepers(partition).contains(around.peers().self());
+    if (assigned.owns(partition) || !keeps) {
+      pulls.remove(partition);
+      ChainTip own = chains.tip(partition);
+      if (!keeps && !assigned.owns(partition) && own.exists() && isSpare(partition, own, live)) {
+        chains.delete(partition);
+      }
+      return;
+    }
+    // A monitor that has just taken over needs the network more.
+    Pull pull = pull(chains, partition, live, restores.isEmpty());
+    if (pull != null && pull.isComplete()) {
+      pulls.remove(partition);
+      if (intactLinks(chains, pull) != null && pull.target.isLaterThan(chains.tip(partition))) {
+        chains.write(partition, pull.target, pull.bytes);
+      }
+    }
+  }
+
+  private static boolean isSpare(int partition, ChainTip own, List<Peers.Peer> live) {
+    return live.stream().filter(peer -> peer.chain(partition).isLaterThan(own)).count()
+        >= Standing.COPIES;
+  }
+
+  private void restore(
+      Chains chains, int partition, Restore restore, List<Peers.Peer> live, View view) {
+    long waited = around.monotonic().getAsLong() - restore.begunAt;
+    boolean handingOver = live.stream().anyMatch(it -> it.standing().judging().holds(partition));
+    if (!around.isCurrent(view) || (handingOver && waited < HANDOVER_MICROS)) {
+      return;
+    }
+    Pull pull = pull(chains, partition, live, true);
+    boolean hasLatest = latest(chains, partition, live) == null;
+    if (pull == null ? !hasLatest : !pull.isComplete()) {
+      return;
+    }
+    long checkedThrough = view.checkedThrough().get(partition);
+    ChainTip tip = pull == null ? chains.tip(partition) : pull.target;
+    long heard = live.stream().filter(peer -> peer.standing().storing()).count() + 1;
+    boolean recent = checkedThrough - Slices.firstMicro(tip.nextSlice()) < RECENT_MICROS;
+    if (!recent
+        && !view.roster().isEmpty()
+        && heard < around.peers().members().size()
+        && waited < MEMBERS_AWAITED_MICROS) {
+      return;
+    }
+    List<Link> links = gather(chains, partition, pull);
+    // A chain that stays ahead of the ledger vouches for findings that a recovery has lost.
+    if (links == null
+        || (waited < MEMBERS_AWAITED_MICROS
+            && links.stream().anyMatch(link -> link.checkedThrough() > checkedThrough))) {
+      return;
+    }
+    pulls.remove(partition);
+    restore.result.complete(
+        links.stream()
+            .takeWhile(link -> link.checkedThrough() <= checkedThrough)
+            .map(Link::bytes)
+            .toList());
+  }
+
+  /** Null if a part turns out to be damaged, so that another copy must be found. */
+  private @Nullable List<Link> gather(Chains chains, int partition, @Nullable Pull pull) {
+    List<Link> links = new ArrayList<>();
+    ChainTip wanted = pull == null ? chains.tip(partition) : pull.before;
+    if (wanted.exists()) {
+      links.addAll(chains.links(partition));
+    }
+    List<Link> pulled = pull == null ? List.of() : intactLinks(chains, pull);
+    if (pulled == null || (wanted.exists() && !wanted.equals(chains.tip(partition)))) {
+      pulls.remove(partition);
+      return null;
+    }
+    links.addAll(pulled);
+    return links;
+  }
+
+  /** Starts or advances the pull of a later chain than this monitor's. Null if there is none. */
+  private @Nullable Pull pull(
+      Chains chains, int partition, List<Peers.Peer> live, boolean mayStart) {
+    Pull pull = pulls.get(partition);
+    Source source = pull == null && mayStart ? latest(chains, partition, live) : null;
+    if (source != null && pullBytes() < pullBytesMax) {
+      pull = new Pull(partition, source.peer, chains.tip(partition), source.tip);
+      pulls.put(partition, pull);
+    }
+    if (pull != null && !pull.isComplete() && !pull.advance(around)) {
+      pulls.remove(partition);
+      return null;
+    }
+    return pull;
+  }
+
+  private long pullBytes() {
+    return pulls.values().stream().mapToLong(pull -> pull.bytes.length).sum();
+  }
+
+  private @Nullable Source latest(Chains chains, int partition, List<Peers.Peer> live) {
+    ChainTip own = chains.tip(partition);
+    Source best = null;
+    for (Peers.Peer peer : live) {
+      var source = new Source(peer.name(), peer.chain(partition));
+      boolean extendsOwn = source.tip.id() != own.id() || source.tip.length() > own.length();
+      if (source.tip.isLaterThan(best == null ? own : best.tip)
+          && extendsOwn
+          && !failed.containsKey(source)) {
+        best = source;
+      }
+    }
+    return best;
+  }
+
+  private @Nullable List<Link> intactLinks(Chains chains, Pull pull) {
+    List<Link> links = Link.decode(chains.cluster(), pull.before, pull.bytes);
+    if (!links.isEmpty() && links.get(links.size() - 1).tip().equals(pull.target)) {
+      return links;
+    }
+    long until = around.monotonic().getAsLong() + RECENT_MICROS;
+    failed.put(new Source(pull.source, pull.target), until);
+    around
+        .counters()
+        .warn(
+            Counters.Count.DISK_ERRORS,
+            pull.source + " has a damaged checkpoint of partition " + pull.partition);
+    return null;
+  }
+}

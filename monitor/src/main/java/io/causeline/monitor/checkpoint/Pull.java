@@ -1,0 +1,84 @@
+package io.causeline.monitor.checkpoint;
+
+/**
+ * Brings what this monitor lacks of a peer's chain into memory, a part at a time. A request is the
+ * partition, the chain, an offset and a length. Its answer repeats the first three before the bytes.
+ */
+final class Pull {
+  private static final int PART_BYTES = 2 << 20;
+  private static final long ANSWER_MICROS = Timing.RETRY / 2;
+
+  /** After so many requests with no answer, another source may be better. */
+  private static final int TRIES_MAX = 3;
+
+  final int partition;
+  final String source;
+  final ChainTip before;
+  final ChainTip target;
+  final byte[] bytes;
+  private int filled;
+  private int tries;
+  private long askedAt;
+  private boolean refused;
+
+  Pull(int partition, String source, ChainTip own, ChainTip target) {
+    this.partition = partition;
+    this.source = source;
+    this.target = target;
+    before = own.id() == target.id() ? own : ChainTip.NONE;
+    bytes = new byte[target.length() - before.length()];
+  }
+
+  boolean isComplete() {
+    return filled == bytes.length;
+  }
+
+  /** Asks for the next part if that is due. It returns false if the pull has failed. */
+  boolean advance(Surroundings around) {
+    long now = around.monotonic().getAsLong();
+    if (refused || around.peers().live(source) == null) {
+      return false;
+    }
+    if (tries > 0 && now - askedAt < ANSWER_MICROS * tries) {
+      return true;
+    }
+    if (tries == TRIES_MAX) {
+      return false;
+    }
+    tries++;
+    askedAt = now;
+    ByteWriter out = new ByteWriter().varint(partition).int64(target.id());
+    out.varint(before.length() + filled).varint(Math.min(PART_BYTES, bytes.length - filled));
+    around.links().send(source, Topic.CHAIN_PART_WANTED, out.toArray());
+    return true;
+  }
+
+  /** Takes an answer, from after its partition. */
+  void received(ByteReader in) {
+    if (in.int64() == target.id() && in.count() == before.length() + filled) {
+      int length = Math.min(in.remaining(), bytes.length - filled);
+      System.arraycopy(in.bytes(), in.position(), bytes, filled, length);
+      refused = length == 0;
+      filled += length;
+      tries = 0;
+    }
+  }
+
+  static byte[] answer(byte[] request, Chains chains) {
+    ByteReader in = new ByteReader(request);
+    int partition = readPartition(in);
+    long chain = in.int64();
+    int offset = in.count();
+    byte[] part = chains.part(partition, chain, offset, Math.min(PART_BYTES, in.count()));
+    ByteWriter out = new ByteWriter(part.length + 32).varint(partition).int64(chain).varint(offset);
+    return out.raw(part, 0, part.length).toArray();
+  }
+
+  static int readPartition(ByteReader in) {
+    int partition = in.count();
+    if (partition >= Keys.PARTITIONS) {
+      throw new WireException("there is no partition " + partition);
+    }
+    return partition;
+  }
+}

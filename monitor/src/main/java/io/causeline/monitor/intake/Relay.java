@@ -1,0 +1,149 @@
+package io.causeline.monitor.intake;
+
+/** Takes each batch to its holders, and keeps it until enough of them have confirmed it. */
+public final class Relay {
+  /** Short enough for a second try to be confirmed before the agent moves on. */
+  private static final long CONFIRM_MICROS = Timing.RETRY * 6 / 10;
+
+  /** Roughly what an unconfirmed batch takes beside its bytes. */
+  private static final int OVERHEAD_BYTES = 400;
+
+  private final Surroundings around;
+  private final Supplier<Assignment> assignment;
+  private final NodeMarks marks;
+  private final Holder holder;
+  private final long bytesMax;
+  private final Map<Integer, ArrayDeque<Unconfirmed>> byNode = new HashMap<>();
+  private final Map<Long, Unconfirmed> byKey = new HashMap<>();
+  private final Map<String, ByteWriter> confirmations = new LinkedHashMap<>();
+  private long bytes;
+
+  /** This monitor as a holder of pieces. */
+  public interface Holder {
+    /** Returns false if it cannot take the piece yet. */
+    boolean hold(BatchHeader header, byte[] batch);
+  }
+
+  private static final class Unconfirmed {
+    final BatchHeader header;
+    final byte[] batch;
+    final List<String> sentTo = new ArrayList<>(Standing.COPIES);
+    final List<String> heldBy = new ArrayList<>(Standing.COPIES);
+    int tries;
+    long triedAt;
+
+    Unconfirmed(BatchHeader header, byte[] batch) {
+      this.header = header;
+      this.batch = batch;
+    }
+  }
+
+  public Relay(
+      Surroundings around,
+      Supplier<Assignment> assignment,
+      NodeMarks marks,
+      Holder holder,
+      long bytesMax) {
+    this.around = around;
+    this.assignment = assignment;
+    this.marks = marks;
+    this.holder = holder;
+    this.bytesMax = bytesMax;
+  }
+
+  /** Holds a piece that another intake has sent. It is confirmed with the next tick. */
+  public void received(String intake, byte[] batch) {
+    BatchHeader header = BatchHeader.read(batch);
+    if (holder.hold(header, batch)) {
+      confirmations.computeIfAbsent(intake, unused -> new ByteWriter()).varint(key(header));
+    }
+  }
+
+  public void confirmed(String peer, byte[] keys) {
+    for (ByteReader in = new ByteReader(keys); in.remaining() > 0; ) {
+      Unconfirmed piece = byKey.get(in.varint());
+      if (piece != null && !piece.heldBy.contains(peer)) {
+        piece.heldBy.add(peer);
+      }
+    }
+  }
+
+  /** Confirms what has come, moves the nodes' marks on, and sends again what is overdue. */
+  public void tick() {
+    confirmations.forEach((to, keys) -> around.links().send(to, Topic.PIECES_HELD, keys.toArray()));
+    confirmations.clear();
+    long now = around.monotonic().getAsLong();
+    for (ArrayDeque<Unconfirmed> pieces : byNode.values()) {
+      while (!pieces.isEmpty() && isSafe(pieces.element())) {
+        finish(pieces.remove());
+      }
+      for (Unconfirmed piece : pieces) {
+        if (now - piece.triedAt >= CONFIRM_MICROS * piece.tries && !isSafe(piece)) {
+          send(piece, now);
+        }
+      }
+    }
+    byNode.values().removeIf(ArrayDeque::isEmpty);
+  }
+
+  void add(BatchHeader header, byte[] batch) {
+    Unconfirmed piece = new Unconfirmed(header, batch);
+    if (byKey.putIfAbsent(key(header), piece) == null) {
+      byNode.computeIfAbsent(header.node(), unused -> new ArrayDeque<>()).add(piece);
+      bytes += batch.length + OVERHEAD_BYTES;
+      send(piece, around.monotonic().getAsLong());
+    }
+  }
+
+  boolean isFull() {
+    return bytes > bytesMax;
+  }
+
+  /** Whether a batch of the node that begins by this time is not yet confirmed. */
+  boolean hasUnconfirmed(int node, long time) {
+    ArrayDeque<Unconfirmed> pieces = byNode.get(node);
+    return pieces != null && pieces.stream().anyMatch(piece -> piece.header.since() <= time);
+  }
+
+  /** The agents send their batches again, to a monitor that can pass them on. */
+  void abandon() {
+    byNode.clear();
+    byKey.clear();
+    bytes = 0;
+  }
+
+  /** A holder that has not answered is passed over at first, since it may be dead or behind. */
+  private void send(Unconfirmed piece, long now) {
+    List<String> holders = assignment.get().holders(piece.header.slice());
+    holders.removeAll(piece.heldBy);
+    holders.sort(Comparator.comparing(piece.sentTo::contains));
+    int wanted = piece.header.spansSlices() ? holders.size() : Standing.COPIES - piece.heldBy.size();
+    for (String to : holders.subList(0, Math.max(0, Math.min(wanted, holders.size())))) {
+      piece.sentTo.add(to);
+      if (!to.equals(around.peers().self())) {
+        around.links().send(to, Topic.PIECE, piece.batch);
+      } else if (holder.hold(piece.header, piece.batch)) {
+        piece.heldBy.add(to);
+      }
+    }
+    piece.tries++;
+    piece.triedAt = now;
+  }
+
+  private boolean isSafe(Unconfirmed piece) {
+    return piece.heldBy.size() >= Math.min(Standing.COPIES, around.peers().majority());
+  }
+
+  private void finish(Unconfirmed piece) {
+    BatchHeader header = piece.header;
+    byKey.remove(key(header));
+    bytes -= piece.batch.length + OVERHEAD_BYTES;
+    long watermark = Math.max(0, header.watermark());
+    marks.merge(
+        new NodeMarks.Mark(header.node(), header.number() + 1, watermark, header.last(), 0));
+  }
+
+  private static long key(BatchHeader header) {
+    return Stamp.record(header.node(), header.number());
+  }
+}

@@ -1,0 +1,37 @@
+package io.causeline.monitor.leader;
+
+/**
+ * Keeps the ledger's time fresh. A slice can be sealed only once the ledger has passed its end,
+ * since a node may have joined in it, so the leader writes just after every second slice's end.
+ */
+public final class Pulse {
+  private static final long PERIOD_MICROS = 2 * Slices.MICROS;
+  private static final long IDLE_PERIOD_MICROS = 1_000_000;
+  private static final int WRITES_MAX = 3;
+  private static final Findings NOTHING =
+      new Findings(List.of(), List.of(), List.of(), Map.of(), Map.of());
+
+  private final Surroundings around;
+  private final ArrayDeque<CompletableFuture<Void>> writes = new ArrayDeque<>();
+  private long writtenAt;
+
+  public Pulse(Surroundings around) {
+    this.around = around;
+  }
+
+  /** Takes one turn, and returns the microseconds until the next is due. */
+  public long tick() {
+    View view = around.ledger().view();
+    if (!around.peers().self().equals(view.health().leader()) || !around.clock().known()) {
+      return PERIOD_MICROS;
+    }
+    long now = around.clock().now();
+    long period = Surroundings.isIdle(view) ? IDLE_PERIOD_MICROS : PERIOD_MICROS;
+    writes.removeIf(CompletableFuture::isDone);
+    if (Math.max(writtenAt, view.rosterTime()) < now - now % period && writes.size() < WRITES_MAX) {
+      writtenAt = now;
+      writes.add(around.ledger().submit(NOTHING));
+    }
+    return PERIOD_MICROS - now % PERIOD_MICROS;
+  }
+}

@@ -1,0 +1,88 @@
+package io.causeline.monitor.leader;
+
+/**
+ * Says which nodes are silent, back, exited or gone. A wrong "silent" costs a gap, so a node is
+ * blamed only if this monitor could have heard of it.
+ */
+public final class Silence {
+  private static final long BACK_MICROS = 2 * Timing.RETRY;
+
+  /** The time that agents get to find a monitor, after this one was down, paused or cut off. */
+  private static final long GRACE_MICROS = Timing.AGENT_RESENDS + Timing.RETRY;
+
+  /** A node that runs on for longer than this after leaving its cluster has a life of its own. */
+  private static final long LEAVING_MICROS = 30_000_000;
+
+  private final Ledger ledger;
+  private final NodeMarks marks;
+  private final Peers peers;
+  private final Set<Integer> beingWritten = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Advance> advances = new HashMap<>();
+  private long deafUntil;
+
+  /** How far a node has been heard, and since when. */
+  private record Advance(long watermark, long at) {}
+
+  public Silence(Ledger ledger, NodeMarks marks, Peers peers) {
+    this.ledger = ledger;
+    this.marks = marks;
+    this.peers = peers;
+  }
+
+  /** Says that no node can be blamed for the time up to now, on the monotonic clock. */
+  public void couldNotListen(long monotonic) {
+    deafUntil = monotonic;
+  }
+
+  /** Call it only while this monitor leads. {@code now} is cluster time. */
+  public void judge(View view, long now, long monotonic) {
+    boolean mayBlame = monotonic - deafUntil > GRACE_MICROS && peers.inTouchFor(GRACE_MICROS);
+    long checked = view.overallCheckedThrough();
+    for (NodeState node : view.roster()) {
+      if (NodeMarks.hasEnded(node)) {
+        advances.remove(node.id());
+      } else if (!beingWritten.contains(node.id())) {
+        judge(node, marks.of(node.id()), mayBlame, checked, now);
+      }
+    }
+  }
+
+  private void judge(
+      NodeState node, NodeMarks.Mark mark, boolean mayBlame, long checked, long now) {
+    long heard = Math.max(mark.watermark(), node.joinedAt());
+    Advance advance = advances.get(node.id());
+    if (advance == null || advance.watermark() != heard) {
+      advance = new Advance(heard, now);
+      advances.put(node.id(), advance);
+    }
+    if (mark.exited()) {
+      declare(node, NodeState.Status.EXITED, mark.watermark());
+    } else if (node.status() == NodeState.Status.SILENT && now - heard < BACK_MICROS) {
+      declare(node, NodeState.Status.LIVE, heard);
+    } else if (now - heard > Timing.AGENT_RESENDS && mayBlame) {
+      boolean silent = now - heard > Timing.NODE_SILENT;
+      boolean arriving = now - advance.at() < BACK_MICROS;
+      long removed = mark.removedAt();
+      // A node that its cluster has removed, unheard since, gets only the time to change monitors.
+      if (!arriving && (removed > heard || (silent && heard < removed + LEAVING_MICROS))) {
+        declare(node, NodeState.Status.GONE, removed > heard ? removed : now);
+      } else if (silent
+          && node.status() == NodeState.Status.LIVE
+          // After an outage, which no silence can undo, a node gets the time to send its backlog.
+          && !(arriving && now - checked > Timing.OVERDUE)) {
+        // The node was waited for until now, so it was heard through what has been checked.
+        long since = mark.watermark() > 0 ? heard : Math.max(heard, checked);
+        declare(node, NodeState.Status.SILENT, since);
+      }
+    }
+  }
+
+  private void declare(NodeState node, NodeState.Status status, long since) {
+    beingWritten.add(node.id());
+    // A write that fails is made again by a later round, if it is still called for.
+    var unused =
+        ledger
+            .setNodeStatus(node.id(), status, since)
+            .whenComplete((done, failure) -> beingWritten.remove(node.id()));
+  }
+}

@@ -1,0 +1,114 @@
+package io.causeline.monitor.leader;
+
+/**
+ * Decides which monitors share the checking. Every verdict waits for every worker, so one that is
+ * dead, cut off or much slower than the rest is taken out at once. One that returns is put back
+ * only after it has been fit for a while, since each change moves partitions.
+ */
+public final class Staffing {
+  private static final long CALM_MICROS = 3_000_000;
+
+  /** A monitor that was too slow stays out for this long, and twice as long each further time. */
+  private static final long REST_MICROS = 5_000_000;
+
+  private static final long REST_MICROS_MAX = 600_000_000;
+
+  /** A worker that is this busy is too slow, if the median worker is at most half as busy. */
+  private static final int SATURATED_PERCENT = 90;
+
+  private final Ledger ledger;
+  private final Map<String, Long> fitSince = new HashMap<>();
+  private final Map<String, Rest> rests = new HashMap<>();
+  private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
+
+  private record Rest(long micros, long until) {}
+
+  public Staffing(Ledger ledger) {
+    this.ledger = ledger;
+  }
+
+  /**
+   * Every monitor calls it, so that a new leader knows who has been fit.
+   *
+   * @param live the members that are live, this one among them
+   * @param now on the monotonic clock
+   */
+  public void tick(View view, Map<String, Standing> live, boolean leads, long now) {
+    List<String> workers = choose(view.workers(), live, Surroundings.isIdle(view), now);
+    if (leads && !workers.isEmpty() && !workers.equals(view.workers()) && write.isDone()) {
+      write = ledger.assign(workers);
+    }
+  }
+
+  List<String> choose(List<String> workers, Map<String, Standing> live, boolean idle, long now) {
+    Map<String, Standing> fit = new TreeMap<>(live);
+    fit.values().removeIf(standing -> !standing.able());
+    if (2 * fit.values().stream().filter(Standing::diskFails).count() < fit.size()) {
+      fit.values().removeIf(Standing::diskFails);
+    }
+    restSlowOnes(workers, fit, now);
+    removeBadlyLinked(workers, fit);
+    fitSince.keySet().retainAll(fit.keySet());
+    fit.keySet().forEach(name -> fitSince.putIfAbsent(name, now));
+    List<String> chosen = new ArrayList<>(fit.keySet());
+    chosen.removeIf(
+        name -> !workers.contains(name) && !idle && !hasBeenCalm(name, now));
+    // With most of the workers gone, as after a restart of all, waiting would cost more.
+    return 2 * chosen.size() > fit.size() ? chosen : List.copyOf(fit.keySet());
+  }
+
+  private boolean hasBeenCalm(String name, long now) {
+    Rest rest = rests.get(name);
+    return now - fitSince.getOrDefault(name, now) >= CALM_MICROS
+        && (rest == null || now >= rest.until);
+  }
+
+  private void restSlowOnes(List<String> workers, Map<String, Standing> fit, long now) {
+    rests.values().removeIf(rest -> now - rest.until > Math.max(60_000_000, rest.micros));
+    int[] loads =
+        workers.stream()
+            .map(fit::get)
+            .filter(Objects::nonNull)
+            .mapToInt(Standing::loadPercent)
+            .sorted()
+            .toArray();
+    if (loads.length < Standing.COPIES || 2 * loads[loads.length / 2] > SATURATED_PERCENT) {
+      return;
+    }
+    for (String name : workers) {
+      Standing standing = fit.get(name);
+      if (standing != null && standing.loadPercent() >= SATURATED_PERCENT) {
+        fit.remove(name);
+        Rest last = rests.get(name);
+        if (last == null || now >= last.until) {
+          long micros = last == null ? REST_MICROS : Math.min(REST_MICROS_MAX, 2 * last.micros);
+          rests.put(name, new Rest(micros, now + micros));
+        }
+      }
+    }
+  }
+
+  /** Workers ask each other questions, so each must reach all the others. */
+  private static void removeBadlyLinked(List<String> workers, Map<String, Standing> fit) {
+    while (true) {
+      Map<String, Integer> badLinks = new TreeMap<>();
+      fit.forEach(
+          (name, standing) -> {
+            for (String other : standing.unheard()) {
+              if (fit.containsKey(other)) {
+                badLinks.merge(name, 1, Integer::sum);
+                badLinks.merge(other, 1, Integer::sum);
+              }
+            }
+          });
+      if (badLinks.isEmpty()) {
+        return;
+      }
+      fit.remove(
+          Collections.max(
+              badLinks.keySet(),
+              Comparator.<String, Boolean>comparing(name -> !workers.contains(name))
+                  .thenComparing(name -> badLinks.getOrDefault(name, 0))));
+    }
+  }
+}

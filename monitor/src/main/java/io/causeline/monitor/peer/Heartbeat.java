@@ -1,0 +1,77 @@
+package io.causeline.monitor.peer;
+
+/**
+ * What a monitor tells every other several times a second.
+ *
+ * @param marks those of its own agents, and with {@code details} those of all running nodes
+ * @param details sent about once a second
+ */
+public record Heartbeat(
+    Times times, Standing standing, List<NodeMarks.Mark> marks, @Nullable Details details) {
+
+  /**
+   * Shows that a link works both ways, and measures the sender's clock.
+   *
+   * @param sentAt on the sender's monotonic clock
+   * @param echo the latest {@code sentAt} that the sender had from the receiver, plus the time for
+   *     which it has had it; {@link #NO_ECHO} if there is none
+   * @param heldFor that time
+   * @param time cluster time, or 0 if the sender does not know it
+   * @param wallClock the sender's, for a cluster in which no monitor knows the time
+   */
+  public record Times(long sentAt, long echo, long heldFor, long time, long error, long wallClock) {
+    public static final long NO_ECHO = Long.MIN_VALUE;
+  }
+
+  /**
+   * What only status pages need.
+   *
+   * @param agents the nodes that are connected to the sender, each with what it has lately failed
+   *     to record, or an empty text
+   */
+  public record Details(Map<Integer, String> agents, Map<String, Long> figures) {
+    public static final Details NONE = new Details(Map.of(), Map.of());
+  }
+
+  /** Encodes the part that is the same for every peer. */
+  public static ByteWriter common(
+      Standing standing, List<NodeMarks.Mark> marks, @Nullable Details details) {
+    ByteWriter out = new ByteWriter(2048);
+    standing.write(out);
+    out.varint(marks.size());
+    marks.forEach(mark -> mark.write(out));
+    if (details != null) {
+      out.varint(details.agents.size());
+      details.agents.forEach((node, problem) -> out.varint(node).text(problem));
+      out.varint(details.figures.size());
+      details.figures.forEach((name, value) -> out.text(name).signed(value));
+    }
+    return out;
+  }
+
+  public static byte[] encode(Times times, ByteWriter common) {
+    ByteWriter out = new ByteWriter(common.size() + 6 * Long.BYTES);
+    out.int64(times.sentAt).int64(times.echo).int64(times.heldFor);
+    return out.int64(times.time).int64(times.error).int64(times.wallClock).raw(common).toArray();
+  }
+
+  public static Heartbeat decode(byte[] body) {
+    ByteReader in = new ByteReader(body);
+    return new Heartbeat(
+        new Times(in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64()),
+        Standing.read(in),
+        in.list(NodeMarks.Mark::read),
+        in.remaining() == 0 ? null : readDetails(in));
+  }
+
+  private static Details readDetails(ByteReader in) {
+    Details details = new Details(new HashMap<>(), new HashMap<>());
+    for (int left = in.count(); left > 0; left--) {
+      details.agents.put(in.count(), in.text());
+    }
+    for (int left = in.count(); left > 0; left--) {
+      details.figures.put(in.text(), in.signed());
+    }
+    return details;
+  }
+}

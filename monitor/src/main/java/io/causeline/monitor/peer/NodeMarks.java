@@ -1,0 +1,56 @@
+package io.causeline.monitor.peer;
+
+/**
+ * How far each node's batches are safely held. Marks only move forward and every monitor passes
+ * them on, so they outlive the intake that made them. One thread changes them, and any may read.
+ */
+public final class NodeMarks {
+  private final Map<Integer, Mark> marks = new ConcurrentHashMap<>();
+
+  /**
+   * What is known of one node. Times are microseconds of cluster time, or 0.
+   *
+   * @param nextBatch the first batch that is not confirmed
+   * @param exited its last batch is confirmed
+   * @param removedAt when its own cluster removed it
+   */
+  public record Mark(int node, long nextBatch, long watermark, boolean exited, long removedAt) {
+    void write(ByteWriter out) {
+      out.varint(node).varint(nextBatch).varint(watermark).int8(exited ? 1 : 0).varint(removedAt);
+    }
+
+    static Mark read(ByteReader in) {
+      return new Mark(in.count(), in.varint(), in.varint(), in.int8() != 0, in.varint());
+    }
+
+    private Mark mergedWith(Mark other) {
+      boolean bothRemoved = removedAt != 0 && other.removedAt != 0;
+      return new Mark(
+          node,
+          Math.max(nextBatch, other.nextBatch),
+          Math.max(watermark, other.watermark),
+          exited || other.exited,
+          bothRemoved ? Math.min(removedAt, other.removedAt) : removedAt + other.removedAt);
+    }
+  }
+
+  public Mark of(int node) {
+    Mark mark = marks.get(node);
+    return mark != null ? mark : new Mark(node, 0, 0, false, 0);
+  }
+
+  public void merge(Mark mark) {
+    marks.merge(mark.node, mark, Mark::mergedWith);
+  }
+
+  /** The marks of the nodes that have not ended. It forgets the others. */
+  public List<Mark> ofRunningNodes(View view) {
+    marks.keySet().removeIf(id -> hasEnded(view.node(id)));
+    return List.copyOf(marks.values());
+  }
+
+  public static boolean hasEnded(@Nullable NodeState node) {
+    return node != null
+        && (node.status() == NodeState.Status.EXITED || node.status() == NodeState.Status.GONE);
+  }
+}

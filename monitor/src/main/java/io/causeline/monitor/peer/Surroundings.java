@@ -1,0 +1,38 @@
+package io.causeline.monitor.peer;
+
+/**
+ * What all stages of a monitor share. All their time and messages come through here, so a
+ * simulation can run them unchanged.
+ *
+ * @param monotonic microseconds from any origin
+ */
+public record Surroundings(
+    LongSupplier monotonic,
+    ClusterClock clock,
+    Ledger ledger,
+    Peers peers,
+    PeerLinks links,
+    Counters counters) {
+
+  /** The leader writes at least once a second, so an older view is not the cluster's. */
+  private static final long VIEW_AGE_MICROS_MAX = 2_500_000;
+
+  /** Whether this monitor hears a majority, and the view is the cluster's present one. */
+  public boolean isCurrent(View view) {
+    return view.health().ready()
+        && clock.known()
+        && peers.inTouchFor(0)
+        && clock.now() - view.rosterTime() < VIEW_AGE_MICROS_MAX;
+  }
+
+  /** Whether no node runs or has lately run, so that everything may be done less often. */
+  public static boolean isIdle(View view) {
+    for (NodeState node : view.roster()) {
+      if (node.status() == NodeState.Status.LIVE
+          || view.rosterTime() - node.since() < Timing.PROMISE) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,35 @@
+package io.causeline.monitor.peer;
+
+/** What a message between monitors is about. Any message may be lost. */
+public enum Topic {
+  HEARTBEAT,
+  /** An agent's batch, for a monitor that should hold it and confirm that. */
+  PIECE,
+  /** The nodes and numbers of pieces that the sender now holds. */
+  PIECES_HELD,
+  FETCH,
+  /** A piece that was asked for. */
+  FETCHED_PIECE,
+  /** Ends the answer to a fetch. */
+  FETCH_ANSWERED,
+  FOR_SLICE_OWNER,
+  FOR_KEY_OWNER,
+  CHAIN_PART_WANTED,
+  CHAIN_PART;
+
+  public static final int PROTOCOL_VERSION = 2;
+
+  private static final Topic[] ALL = values();
+
+  /** Its number on the wire, from 1. */
+  public int type() {
+    return List.of(ALL).indexOf(this) + 1;
+  }
+
+  public static Topic of(int type) {
+    if (type < 1 || type > ALL.length) {
+      throw new WireException("unknown message type " + type);
+    }
+    return ALL[type - 1];
+  }
+}

@@ -1,0 +1,115 @@
+package io.causeline.monitor.placement;
+
+/** Which monitor does what, as one monitor sees it at one moment. Any thread may use it. */
+public final class Assignment implements Owners {
+  private final String self;
+  private final PartitionOrder partitions;
+  private final List<String> workers;
+  private final Set<String> live;
+  private final Set<String> storing;
+  private final Set<String> diskFails;
+
+  private Assignment(
+      String self,
+      PartitionOrder partitions,
+      List<String> workers,
+      Set<String> live,
+      Set<String> storing,
+      Set<String> diskFails) {
+    this.self = self;
+    this.partitions = partitions;
+    this.workers = workers;
+    this.live = live;
+    this.storing = storing;
+    this.diskFails = diskFails;
+  }
+
+  /** Before anything is known of the others. */
+  public static Assignment initial(String self, List<String> members) {
+    return new Assignment(
+        self, new PartitionOrder(members), List.of(), Set.of(self), Set.of(), Set.of());
+  }
+
+  /** The assignment among these live monitors, which is this object if nothing has changed. */
+  public Assignment next(List<String> members, List<String> assigned, Map<String, Standing> all) {
+    boolean sameMembers = members.equals(partitions.members());
+    Set<String> nowStoring = names(all, Standing::storing);
+    Set<String> nowFailing = names(all, Standing::diskFails);
+    if (sameMembers
+        && assigned.equals(workers)
+        && all.keySet().equals(live)
+        && nowStoring.equals(storing)
+        && nowFailing.equals(diskFails)) {
+      return this;
+    }
+    PartitionOrder order = sameMembers ? partitions : new PartitionOrder(members);
+    return new Assignment(self, order, assigned, Set.copyOf(all.keySet()), nowStoring, nowFailing);
+  }
+
+  @Override
+  public String ofSlice(long slice) {
+    List<String> members = partitions.members();
+    String first = members.get(Math.floorMod(slice, members.size()));
+    if (links(first)) {
+      return first;
+    }
+    return SliceOrder.of(slice, members).stream().filter(this::links).findFirst().orElse(self);
+  }
+
+  @Override
+  public String ofPartition(int partition) {
+    List<String> order = partitions.order(partition);
+    for (String member : order) {
+      if (workers.contains(member)) {
+        return member;
+      }
+    }
+    return order.get(0);
+  }
+
+  @Override
+  public boolean isLive(String monitor) {
+    return live.contains(monitor);
+  }
+
+  /** The live monitors that take pieces, in the order in which they should hold a slice's. */
+  public List<String> holders(long slice) {
+    List<String> holders = SliceOrder.of(slice, partitions.members());
+    holders.retainAll(storing);
+    String owner = ofSlice(slice);
+    if (holders.remove(owner)) {
+      holders.add(0, owner);
+    }
+    return holders;
+  }
+
+  /** Whether it follows this view's list of workers, and not an earlier one. */
+  public boolean isOf(View view) {
+    return workers.equals(view.workers());
+  }
+
+  /** Whether this monitor should judge a partition. */
+  public boolean owns(int partition) {
+    return workers.contains(self) && ofPartition(partition).equals(self);
+  }
+
+  /** The monitors that should have a partition's checkpoints: its owner, and two backups. */
+  public List<String> keepers(int partition) {
+    String owner = ofPartition(partition);
+    return Stream.concat(Stream.of(owner), partitions.order(partition).stream())
+        .distinct()
+        .filter(member -> storing.contains(member) && !diskFails.contains(member))
+        .limit(Standing.COPIES)
+        .toList();
+  }
+
+  private boolean links(String member) {
+    return storing.contains(member) && workers.contains(member);
+  }
+
+  private static Set<String> names(Map<String, Standing> all, Predicate<Standing> test) {
+    Set<String> names = new HashSet<>(all.keySet());
+    names.removeIf(name -> !test.test(Objects.requireNonNull(all.get(name))));
+    return names;
+  }
+}

@@ -1,0 +1,163 @@
+package io.causeline.monitor.store;
+
+/**
+ * Gets the pieces that a slice lacks: from the other monitors, likeliest first, and then from the
+ * agents' spools. It acts only when the slice's owner calls, so it stops when the slice is sealed.
+ */
+public final class Fetcher implements PieceSource {
+  private static final long ANSWER_MICROS = Timing.RETRY / 2;
+
+  /** Fetches whose answers may be large and are awaited. */
+  private static final int AWAITED_MAX = 16;
+
+  /** How far back to look for a node's last batch before a slice. */
+  private static final int SLICES_SEARCHED = 50;
+
+  private final Surroundings around;
+  private final PieceStore store;
+  private final Supplier<Assignment> assignment;
+  private final Map<Long, Hunt> hunts = new HashMap<>();
+
+  /** The search for one slice's pieces. Times are on the monotonic clock. */
+  private static final class Hunt {
+    final long begunAt;
+    long calledAt;
+    final Map<String, Long> askedAt = new HashMap<>();
+    final Set<String> awaited = new HashSet<>();
+    final Set<String> haveNothing = new HashSet<>();
+    final Set<Integer> beyondSpools = new HashSet<>();
+    @Nullable Long spoolsAskedAt;
+
+    Hunt(long now) {
+      begunAt = now;
+    }
+  }
+
+  public Fetcher(Surroundings around, PieceStore store, Supplier<Assignment> assignment) {
+    this.around = around;
+    this.store = store;
+    this.assignment = assignment;
+  }
+
+  @Override
+  public PieceIndex index() {
+    return store.index();
+  }
+
+  @Override
+  public long retentionMicros() {
+    return store.retentionMicros();
+  }
+
+  @Override
+  public synchronized boolean fetchMissing(long slice, List<NodeState> missing) {
+    if (store.hasExpired(slice)) {
+      return true;
+    }
+    if (store.isLoading(slice) || !around.peers().inTouchFor(0)) {
+      return false;
+    }
+    long now = around.monotonic().getAsLong();
+    hunts.values().removeIf(old -> now - old.calledAt > Timing.AGENT_RESENDS);
+    Hunt hunt = hunts.computeIfAbsent(slice, unused -> new Hunt(now));
+    hunt.calledAt = now;
+    List<String> others = assignment.get().holders(slice);
+    others.remove(around.peers().self());
+    // A monitor that has just started may have pieces on its disk, though it takes none yet.
+    boolean allAsked = others.size() >= around.peers().live().size();
+    others.removeAll(hunt.haveNothing);
+    if (!others.isEmpty()) {
+      askMonitors(slice, missing, hunt, others, now);
+    } else {
+      askSpools(slice, missing, hunt, now);
+    }
+    boolean outOfPatience =
+        now - hunt.begunAt > Timing.NODE_SILENT && around.peers().inTouchFor(Timing.NODE_SILENT);
+    return outOfPatience
+        || (allAsked && others.isEmpty() && missing.stream().allMatch(it -> isGivenUp(it, hunt)));
+  }
+
+  public synchronized void answered(String peer, byte[] body) {
+    Fetch.Answer answer = Fetch.Answer.decode(body);
+    Hunt hunt = hunts.get(answer.slice());
+    if (hunt == null) {
+      return;
+    }
+    hunt.awaited.remove(peer);
+    hunt.beyondSpools.addAll(answer.beyondSpools());
+    if (answer.nothing()) {
+      hunt.haveNothing.add(peer);
+    } else {
+      hunt.haveNothing.remove(peer);
+    }
+  }
+
+  private static boolean isGivenUp(NodeState node, Hunt hunt) {
+    return node.status() != NodeState.Status.LIVE || hunt.beyondSpools.contains(node.id());
+  }
+
+  /** The holders are asked one at a time, since each would send the same pieces. */
+  private void askMonitors(
+      long slice, List<NodeState> missing, Hunt hunt, List<String> others, long now) {
+    hunt.awaited.removeIf(peer -> !isAwaited(hunt, peer, now));
+    if (!hunt.awaited.isEmpty() || awaitedInAll(now) >= AWAITED_MAX) {
+      return;
+    }
+    others.sort(Comparator.comparing(peer -> hunt.askedAt.getOrDefault(peer, Long.MIN_VALUE)));
+    boolean holdersAsked = hunt.haveNothing.size() >= Standing.COPIES - 1;
+    byte[] fetch = request(slice, missing, false).encode();
+    for (String peer : holdersAsked ? others : others.subList(0, 1)) {
+      hunt.askedAt.put(peer, now);
+      hunt.awaited.add(peer);
+      around.links().send(peer, Topic.FETCH, fetch);
+    }
+  }
+
+  /** It asks again and again, which also finds pieces that have since reached another monitor. */
+  private void askSpools(long slice, List<NodeState> missing, Hunt hunt, long now) {
+    if (hunt.spoolsAskedAt == null || now - hunt.spoolsAskedAt >= ANSWER_MICROS) {
+      hunt.spoolsAskedAt = now;
+      byte[] fetch = request(slice, missing, true).encode();
+      assignment.get().holders(slice).forEach(to -> around.links().send(to, Topic.FETCH, fetch));
+    }
+  }
+
+  private boolean isAwaited(Hunt hunt, String peer, long now) {
+    return now - hunt.askedAt.getOrDefault(peer, now) < ANSWER_MICROS;
+  }
+
+  private long awaitedInAll(long now) {
+    return hunts.values().stream()
+        .filter(hunt -> hunt.awaited.stream().anyMatch(peer -> isAwaited(hunt, peer, now)))
+        .count();
+  }
+
+  private Fetch request(long slice, List<NodeState> missing, boolean fromSpools) {
+    Map<Integer, List<Long>> held = new TreeMap<>();
+    missing.forEach(node -> held.put(node.id(), new ArrayList<>()));
+    for (Piece piece : index().of(slice)) {
+      List<Long> numbers = held.get(piece.header().node());
+      if (numbers != null) {
+        numbers.add(piece.header().number());
+      }
+    }
+    Map<Integer, Long> next = fromSpools ? nextBatches(index(), slice, held.keySet()) : Map.of();
+    List<Fetch.Wanted> nodes = new ArrayList<>();
+    held.forEach((node, has) -> nodes.add(new Fetch.Wanted(node, next.getOrDefault(node, 0L), has)));
+    return new Fetch(slice, fromSpools, nodes);
+  }
+
+  /** For each node that has one here, the number after its last batch before a slice. */
+  static Map<Integer, Long> nextBatches(PieceIndex index, long slice, Set<Integer> nodes) {
+    Map<Integer, Long> next = new HashMap<>();
+    for (int back = 1; back <= SLICES_SEARCHED && next.size() < nodes.size(); back++) {
+      for (Piece piece : index.of(slice - back)) {
+        BatchHeader header = piece.header();
+        if (nodes.contains(header.node()) && header.lastSliceCovered() < slice) {
+          next.merge(header.node(), header.number() + 1, Math::max);
+        }
+      }
+    }
+    return next;
+  }
+}

@@ -1,0 +1,133 @@
+package io.causeline.monitor.store;
+
+/**
+ * The pieces that this monitor holds. One thread adds them, one does the upkeep, which a slow disk
+ * may hold up, and any may read.
+ *
+ * <p>What an earlier run left is read newest first, and the store opens after a few segments, so
+ * that a large store does not delay a restart.
+ */
+public final class PieceStore {
+  private static final int SEGMENTS_LOADED_FIRST = 4;
+
+  private final SegmentFiles files;
+  private final Limits limits;
+  private final Counters counters;
+  private final PieceIndex index = new PieceIndex();
+  private volatile @Nullable Segments segments;
+  private @Nullable ByteBuffer loading;
+  private boolean writeFailed;
+  private volatile long unloadedThrough = Long.MIN_VALUE;
+  private volatile long firstKept;
+  private volatile long retentionMicros;
+
+  /**
+   * How large the store may be.
+   *
+   * @param segmentBytes more than the largest batch
+   * @param pieces how many the heap has room to index
+   */
+  public record Limits(
+      int segmentBytes, long memoryBytes, long diskBytes, long pieces, long ageMicros) {}
+
+  public PieceStore(SegmentFiles files, Limits limits, Counters counters) {
+    this.files = files;
+    this.limits = limits;
+    this.counters = counters;
+    retentionMicros = limits.ageMicros();
+  }
+
+  public PieceIndex index() {
+    return index;
+  }
+
+  /** It takes no piece before it knows the cluster, since node ids are only the cluster's own. */
+  public boolean isOpen() {
+    return segments != null;
+  }
+
+  /** Whether pieces of the slice may be on the disk, and not yet in the index. */
+  public boolean isLoading(long slice) {
+    return !isOpen() || slice <= unloadedThrough;
+  }
+
+  public boolean hasExpired(long slice) {
+    return slice < firstKept;
+  }
+
+  /** Returns whether the piece needs no further copy from here: it is held, or too old to be. */
+  public boolean add(BatchHeader header, byte[] batch) {
+    Segments open = segments;
+    long reach = Math.max(header.slice(), Slices.of(header.watermark()));
+    if (open != null && !hasExpired(reach) && !index.has(header)) {
+      open.append(header, batch);
+    }
+    return open != null;
+  }
+
+  public long bytes() {
+    Segments open = segments;
+    return open == null ? 0 : open.bytes();
+  }
+
+  /** How long a piece that comes now will be kept, at the present rate. */
+  public long retentionMicros() {
+    return retentionMicros;
+  }
+
+  /**
+   * Loads, trims and writes. It returns whether there is more to do at once.
+   *
+   * @param neededFrom only the limits of size may drop what is later than this
+   */
+  public boolean upkeep(long cluster, long now, long neededFrom) {
+    try {
+      Segments open = segments;
+      if (open == null) {
+        open = new Segments(files, limits, cluster, index);
+        for (int loaded = 0; loaded < SEGMENTS_LOADED_FIRST; loaded++) {
+          loadNext(open);
+        }
+        segments = open;
+      }
+      loadNext(open);
+      // Trimming comes first, since it is what frees a full disk.
+      trim(open, now, neededFrom);
+      writeFailed = true;
+      open.flush();
+      writeFailed = false;
+    } catch (IOException e) {
+      counters.warn(Counters.Count.DISK_ERRORS, "cannot keep recent batches on disk: " + e);
+    }
+    return loading != null;
+  }
+
+  private void loadNext(Segments from) {
+    if (!from.isLoaded()) {
+      loading = loading != null ? loading : ByteBuffer.allocate(limits.segmentBytes());
+      try {
+        long newest = from.loadNext(loading);
+        unloadedThrough = newest == 0 ? unloadedThrough : Slices.of(newest);
+      } catch (IOException e) {
+        counters.warn(Counters.Count.DISK_ERRORS, "cannot read stored batches: " + e);
+      }
+    }
+    if (from.isLoaded()) {
+      unloadedThrough = Long.MIN_VALUE;
+      loading = null;
+    }
+  }
+
+  private void trim(Segments open, long now, long neededFrom) throws IOException {
+    boolean needsRoom = writeFailed && open.oldest() < neededFrom;
+    long dropped = open.expire(Math.min(neededFrom, now - limits.ageMicros()), needsRoom);
+    if (dropped != 0) {
+      firstKept = Math.max(firstKept, Slices.of(dropped) + 1);
+      index.dropBefore(firstKept);
+    }
+    // The oldest segment may be of a quieter time, or still be open, so a young store says little.
+    double fullness = open.fullness();
+    long reach = fullness < 0.5 ? Long.MAX_VALUE : (long) ((now - open.oldest()) / fullness);
+    retentionMicros = Math.max(0, Math.min(limits.ageMicros(), reach));
+  }
+}

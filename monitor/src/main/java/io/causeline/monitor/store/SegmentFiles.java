@@ -1,0 +1,19 @@
+package io.causeline.monitor.log;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The disk under a {@link PieceStore}. Any call may be slow or fail. */
+public interface SegmentFiles {
+
+  /** The segments that are stored, oldest first. */
+  List<Long> list() throws IOException;
+
+  void write(long segment, int offset, ByteBuffer bytes) throws IOException;
+
+  /** Fills {@code into}, or stops at the segment's end. */
+  void read(long segment, int offset, ByteBuffer into) throws IOException;
+
+  void delete(long segment) throws IOException;
+}

@@ -1,0 +1,289 @@
+package io.causeline.monitor.store;
+
+/**
+ * Batches in the order of their arrival: the newest in a fixed amount of memory, and all of them on
+ * disk as far as the disk keeps up. No lock is held during I/O, so appending never waits for it.
+ *
+ * <p>A segment is a format number and the cluster's id, then for each batch its length, checksum
+ * and bytes.
+ */
+final class Segments {
+  private static final int FORMAT = 0x434c4200 | BatchHeader.FORMAT_VERSION;
+  private static final int HEAD_BYTES = Integer.BYTES + Long.BYTES;
+  private static final int PREFIX_BYTES = 2 * Integer.BYTES;
+
+  /** A segment ends after this much stream time, so that a quiet store expires too. */
+  private static final long SPAN_MICROS = 20_000_000;
+
+  /** A written segment leaves memory at this age, since a takeover replays no more. */
+  private static final long IN_MEMORY_MICROS = Timing.PROMISE;
+
+  private final SegmentFiles files;
+  private final PieceStore.Limits limits;
+  private final long cluster;
+  private final PieceIndex index;
+  private final TreeMap<Long, Segment> all = new TreeMap<>();
+  private final ArrayDeque<Segment> inMemory = new ArrayDeque<>();
+  private final ArrayDeque<Long> unloaded;
+  private long nextId;
+  private long totalBytes;
+  private long totalPieces;
+  private long newestWatermark;
+
+  private static final class Segment {
+    final long id;
+    final List<Stored> pieces = new ArrayList<>();
+    @Nullable ByteBuffer memory;
+    int size;
+    int written;
+    boolean beingWritten;
+    long begunAt;
+    long newestSince;
+
+    Segment(long id) {
+      this.id = id;
+    }
+  }
+
+  private final class Stored implements Piece {
+    private final BatchHeader header;
+    private final Segment segment;
+    private final int offset;
+    private final int length;
+
+    Stored(BatchHeader header, Segment segment, int offset, int length) {
+      this.header = header;
+      this.segment = segment;
+      this.offset = offset;
+      this.length = length;
+    }
+
+    @Override
+    public BatchHeader header() {
+      return header;
+    }
+
+    @Override
+    public byte @Nullable [] bytes() {
+      return read(this);
+    }
+  }
+
+  /** It adds pieces to the index, and takes out those that leave memory unwritten. */
+  Segments(SegmentFiles files, PieceStore.Limits limits, long cluster, PieceIndex index)
+      throws IOException {
+    this.files = files;
+    this.limits = limits;
+    this.cluster = cluster;
+    this.index = index;
+    unloaded = new ArrayDeque<>(files.list());
+    nextId = unloaded.isEmpty() ? 1 : unloaded.getLast() + 1;
+  }
+
+  boolean isLoaded() {
+    return unloaded.isEmpty();
+  }
+
+  /**
+   * Reads the newest segment that an earlier run left and that has not been read, as far as it is
+   * intact. It returns the latest time at which one of its pieces begins, or 0 if it has none. The
+   * thread that writes calls it.
+   */
+  long loadNext(ByteBuffer content) throws IOException {
+    Segment segment = new Segment(unloaded.removeLast());
+    files.read(segment.id, 0, content.clear());
+    segment.size = content.position();
+    segment.written = segment.size;
+    if (content.flip().remaining() < HEAD_BYTES
+        || content.getInt() != FORMAT
+        || content.getLong() != cluster) {
+      files.delete(segment.id);
+      return 0;
+    }
+    while (content.remaining() > PREFIX_BYTES) {
+      int offset = content.position();
+      byte[] batch = intact(content);
+      if (batch == null) {
+        break;
+      }
+      add(new Stored(BatchHeader.read(batch), segment, offset, batch.length));
+    }
+    synchronized (this) {
+      all.put(segment.id, segment);
+      totalBytes += segment.size;
+    }
+    return segment.newestSince;
+  }
+
+  void append(BatchHeader header, byte[] batch) {
+    int checksum = checksum(batch);
+    synchronized (this) {
+      newestWatermark = Math.max(newestWatermark, header.watermark());
+      Segment last = inMemory.peekLast();
+      if (last == null
+          || last.size + PREFIX_BYTES + batch.length > limits.segmentBytes()
+          || newestWatermark - last.begunAt > SPAN_MICROS) {
+        last = open();
+      }
+      Objects.requireNonNull(last.memory)
+          .putInt(last.size, batch.length)
+          .putInt(last.size + Integer.BYTES, checksum)
+          .put(last.size + PREFIX_BYTES, batch);
+      add(new Stored(header, last, last.size, batch.length));
+      last.size += PREFIX_BYTES + batch.length;
+      totalBytes += PREFIX_BYTES + batch.length;
+    }
+  }
+
+  /** Writes what is only in memory. One thread calls it. */
+  void flush() throws IOException {
+    List<Segment> candidates;
+    synchronized (this) {
+      candidates = List.copyOf(inMemory);
+    }
+    for (Segment segment : candidates) {
+      ByteBuffer unwritten;
+      int from;
+      synchronized (this) {
+        from = segment.written;
+        if (segment.memory == null || from == segment.size) {
+          continue;
+        }
+        unwritten = segment.memory.slice(from, segment.size - from);
+        segment.beingWritten = true;
+      }
+      try {
+        files.write(segment.id, from, unwritten);
+      } finally {
+        synchronized (this) {
+          segment.beingWritten = false;
+          segment.written = from + unwritten.position();
+        }
+      }
+    }
+  }
+
+  /**
+   * Drops the oldest segments while they are too many or too old, and one more if the disk needs
+   * room. It returns the latest time at which a dropped piece begins, or 0.
+   */
+  long expire(long keepFrom, boolean needsRoom) throws IOException {
+    List<Long> expired = new ArrayList<>();
+    long dropped = 0;
+    synchronized (this) {
+      while (all.size() > 1) {
+        Segment oldest = all.firstEntry().getValue();
+        boolean tooLarge = totalBytes > limits.diskBytes() || (needsRoom && expired.isEmpty());
+        boolean tooMany = (tooLarge && oldest.memory == null) || totalPieces > limits.pieces();
+        if (!tooMany && oldest.newestSince >= keepFrom) {
+          break;
+        }
+        all.remove(oldest.id);
+        inMemory.remove(oldest);
+        totalBytes -= oldest.size;
+        totalPieces -= oldest.pieces.size();
+        oldest.pieces.clear();
+        oldest.memory = null;
+        dropped = Math.max(dropped, oldest.newestSince);
+        expired.add(oldest.id);
+      }
+    }
+    while (!expired.isEmpty() && !unloaded.isEmpty()) {
+      expired.add(unloaded.remove());
+    }
+    for (long id : expired) {
+      files.delete(id);
+    }
+    return dropped;
+  }
+
+  /** The latest time at which a piece of the oldest segment begins, or 0. */
+  synchronized long oldest() {
+    return all.isEmpty() ? 0 : all.firstEntry().getValue().newestSince;
+  }
+
+  /** How near it is to the nearer of its limits, from 0 to about 1. */
+  synchronized double fullness() {
+    return Math.max(
+        (double) totalBytes / limits.diskBytes(), (double) totalPieces / limits.pieces());
+  }
+
+  synchronized long bytes() {
+    return totalBytes;
+  }
+
+  private synchronized void add(Stored piece) {
+    piece.segment.pieces.add(piece);
+    piece.segment.newestSince = Math.max(piece.segment.newestSince, piece.header.since());
+    totalPieces++;
+    index.add(piece);
+  }
+
+  private byte @Nullable [] read(Stored piece) {
+    byte[] batch = new byte[piece.length];
+    synchronized (this) {
+      if (piece.segment.memory != null) {
+        piece.segment.memory.get(piece.offset + PREFIX_BYTES, batch);
+        return batch;
+      }
+    }
+    ByteBuffer stored = ByteBuffer.allocate(PREFIX_BYTES + piece.length);
+    try {
+      files.read(piece.segment.id, piece.offset, stored);
+    } catch (IOException e) {
+      return null;
+    }
+    return stored.hasRemaining() ? null : intact(stored.flip());
+  }
+
+  private Segment open() {
+    ByteBuffer memory = null;
+    Segment oldest = inMemory.peekFirst();
+    if (oldest != null) {
+      boolean full = (inMemory.size() + 1L) * limits.segmentBytes() > limits.memoryBytes();
+      boolean stale =
+          oldest.written == oldest.size && newestWatermark - oldest.newestSince > IN_MEMORY_MICROS;
+      if (full || stale) {
+        inMemory.removeFirst();
+        memory = oldest.beingWritten ? null : oldest.memory;
+        oldest.memory = null;
+        forgetUnwritten(oldest);
+      }
+    }
+    Segment segment = new Segment(nextId++);
+    segment.memory = memory != null ? memory : ByteBuffer.allocateDirect(limits.segmentBytes());
+    segment.memory.putInt(0, FORMAT).putLong(Integer.BYTES, cluster);
+    segment.size = HEAD_BYTES;
+    segment.begunAt = newestWatermark;
+    totalBytes += segment.size;
+    all.put(segment.id, segment);
+    inMemory.addLast(segment);
+    return segment;
+  }
+
+  /** They are then fetched together, and not one by one as a reader misses each. */
+  private void forgetUnwritten(Segment segment) {
+    for (Stored piece : segment.pieces) {
+      if (piece.offset + PREFIX_BYTES + piece.length > segment.written) {
+        index.forget(piece.header);
+      }
+    }
+  }
+
+  private static byte @Nullable [] intact(ByteBuffer stored) {
+    int length = stored.getInt();
+    int checksum = stored.getInt();
+    if (length < 1 || length > stored.remaining()) {
+      return null;
+    }
+    byte[] batch = new byte[length];
+    stored.get(batch);
+    return checksum(batch) == checksum ? batch : null;
+  }
+
+  private static int checksum(byte[] batch) {
+    CRC32C crc = new CRC32C();
+    crc.update(batch);
+    return (int) crc.getValue();
+  }
+}
