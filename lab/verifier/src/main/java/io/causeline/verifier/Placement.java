@@ -3,11 +3,12 @@ package io.causeline.verifier;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
+import io.causeline.truth.EventKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Lays a report's chain over the log. Event ids are opaque, so each event starts with every logged
@@ -33,6 +35,12 @@ final class Placement {
   private final Set<Link> standing = new LinkedHashSet<>();
   private final List<String> falsehoods = new ArrayList<>();
   private final UnloggedEvents unlogged;
+  private final Report report;
+
+  /**
+   * Of twins, such as two reads by one lane, a chain more likely means the one that it must hold.
+   */
+  private final IntSet causes = new IntOpenHashSet();
 
   private static final class Slot {
     final Event described;
@@ -46,6 +54,7 @@ final class Placement {
 
   Placement(Report report, Descriptions descriptions) {
     this.descriptions = descriptions;
+    this.report = report;
     run = descriptions.desk().run();
     unlogged = new UnloggedEvents(report, descriptions);
     report.events().stream()
@@ -78,6 +87,10 @@ final class Placement {
             Comparator.<Integer>comparingLong(
                     event -> Math.max(tolerance, Math.abs(run.time(event) - time)))
                 .thenComparingLong(event -> -neighboursInLane(slot, run.lane(event)))
+                .thenComparing(
+                    event ->
+                        run.kind(event) == EventKind.WAIT
+                            || (run.kind(event) == EventKind.JOIN && !causes.contains((int) event)))
                 .thenComparingLong(event -> Math.abs(run.time(event) - time)))
         .mapToInt(event -> event)
         .toArray();
@@ -90,6 +103,36 @@ final class Placement {
         .filter(link -> link.kind() == Link.Kind.SAME_ACTOR)
         .filter(link -> slot(link.to()).options.intStream().anyMatch(e -> run.lane(e) == lane))
         .count();
+  }
+
+  /** Two ids are two events, so one that is settled is no option for another. */
+  private void excludeSettled(List<Slot> open) {
+    var settled = new IntOpenHashSet();
+    slots.values().stream()
+        .filter(slot -> slot.options.size() == 1)
+        .forEach(slot -> settled.add(slot.options.getInt(0)));
+    for (Slot slot : open) {
+      IntArrayList free = keep(slot, event -> !settled.contains(event));
+      if (!free.isEmpty() && free.size() < slot.options.size()) {
+        slot.options = free;
+        narrow(slot.links);
+        excludeSettled(open);
+        return;
+      }
+    }
+  }
+
+  private void findCauses() {
+    var pending = new IntArrayList();
+    Stream.concat(Stream.of(report.trigger()), report.matches().stream())
+        .filter(slots::containsKey)
+        .forEach(id -> pending.addAll(slot(id).options));
+    while (!pending.isEmpty()) {
+      int event = pending.popInt();
+      if (causes.add(event)) {
+        run.forEachCause(event, pending::add);
+      }
+    }
   }
 
   private boolean leadsOn(Slot slot) {
@@ -122,10 +165,10 @@ final class Placement {
 
   /** Settles what is still open, and returns the chain in the log's terms. */
   Chain finish() {
-    var taken = new IntOpenHashSet();
-    slots.values().stream()
-        .filter(slot -> slot.options.size() == 1)
-        .forEach(slot -> taken.add(slot.options.getInt(0)));
+    List<Slot> open = slots.values().stream().filter(slot -> slot.options.size() > 1).toList();
+    if (!open.isEmpty()) {
+      findCauses();
+    }
     Map<String, Integer> events = new HashMap<>();
     var placed = new IntOpenHashSet();
     // Most sends carry the time of their step, so the other events are the better guide.
@@ -134,15 +177,16 @@ final class Placement {
     // Of two twins, the one that leads on in its lane has no choice, so it goes first.
     Comparator<String> order = sendsLast.thenComparing(id -> !leadsOn(slot(id)));
     for (String id : slots.keySet().stream().sorted(order).toList()) {
+      if (slot(id).options.size() > 1) {
+        excludeSettled(open);
+      }
       int[] options = options(id);
       if (options.length == 0) {
         falsehoods.add("the log has no such event as " + slot(id).described);
         continue;
       }
-      int event =
-          Arrays.stream(options).filter(e -> !taken.contains(e)).findFirst().orElse(options[0]);
+      int event = options[0];
       choose(id, event);
-      taken.add(event);
       events.put(id, event);
       if (!placed.add(event)) {
         falsehoods.add("the chain has two ids for " + descriptions.desk().fields().describe(event));
@@ -168,7 +212,11 @@ final class Placement {
       }
     }
     spread(found);
-    for (Slot slot : slots.values()) {
+    // Most sends carry the time of an earlier record, so the other events are searched for first.
+    for (Slot slot :
+        slots.values().stream()
+            .sorted(Comparator.comparing(each -> each.described.kind() == Event.Kind.SEND))
+            .toList()) {
       if (slot.options.isEmpty() && !descriptions.inActorsOrder(slot.described)) {
         slot.options = descriptions.search(slot.described);
         spread(new ArrayDeque<>(List.of(slot)));
