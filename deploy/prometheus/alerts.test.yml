@@ -53,20 +53,18 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "Violations are not being reported in time. See: causeline status"}
 
-  - name: a skip or a shed partition warns
+  - name: a skip warns
     interval: 15s
     input_series:
       - {series: 'causeline_monitor_skips_total{instance="a"}', values: "0x8 1x60"}
-      - {series: 'causeline_monitor_partitions_shed{instance="a"}', values: "0x40 3 0x20"}
     alert_rule_test:
       - {eval_time: 1m, alertname: CauselineOverloaded, exp_alerts: []}
       - eval_time: 3m
         alertname: CauselineOverloaded
-        exp_alerts: &overloaded
+        exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "The monitors are giving up checking to keep pace. See: causeline gaps"}
       - {eval_time: 9m, alertname: CauselineOverloaded, exp_alerts: []}
-      - {eval_time: 12m, alertname: CauselineOverloaded, exp_alerts: *overloaded}
 
   - name: a violation that rests on an assumption warns, and a plain one after it pages
     interval: 1m

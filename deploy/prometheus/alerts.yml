@@ -82,11 +82,9 @@ groups:
         annotations:
           summary: "Violations are not being reported in time. See: causeline status"
 
-      # What is skipped or shed need not show as an open gap, or among the unchecked triggers.
+      # What is skipped need not show as an open gap, or among the unchecked triggers.
       - alert: CauselineOverloaded
-        expr: |
-          max(increase(causeline_monitor_skips_total[5m])) > 0
-            or max(max_over_time(causeline_monitor_partitions_shed[5m])) > 0
+        expr: max(increase(causeline_monitor_skips_total[5m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "The monitors are giving up checking to keep pace. See: causeline gaps"

@@ -285,18 +285,11 @@ class CheckerTest(unittest.TestCase):
         self.versions["g1"] = {"gap": gap(to=None)}
         self.expect("new-keys-are-checked")
 
-    def test_messages_of_shed_partitions_are_not_checked(self) -> None:
+    def test_the_monitors_messages_add_up(self) -> None:
         for call in self.calls("status", 0, END):
-            call["figures"] = {
-                "messagesCheckedTotal": 1000 * call["sent"],
-                "partitionsActing": 20,
-                "partitionsShed": 15 if call["sent"] >= 50 else 0,
-            }
-        self.assertEqual(checking_rate(self.history(), 10, 30), 1000)
-        self.assertEqual(checking_rate(self.history(), 60, 30), 250)
-        for call in self.calls("status", 0, END):
-            call["figures"]["partitionsActing"] = 40
-        self.assertEqual(checking_rate(self.history(), 10, 30), 1000)
+            call["figures"] = {"messagesCheckedTotal": 1000 * call["sent"]}
+        history = self.history()
+        self.assertEqual(checking_rate(history, 10, 30), 1000 * len(history.monitors))
 
     def test_gap_left_open(self) -> None:
         self.versions["g1"] = {"gap": gap(to=None)}

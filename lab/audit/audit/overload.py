@@ -4,16 +4,14 @@ from itertools import pairwise
 
 from .history import History
 
-PARTITIONS = 60
-
 
 def checking_rate(history: History, start: float, seconds: int) -> int:
     return round(sum(checked_in_second(history, start + i) for i in range(seconds)) / seconds)
 
 
 def checked_in_second(history: History, start: float) -> float:
-    """A monitor reads every message, but checks only the share of its unshed partitions."""
-    checked = partitions = 0.0
+    """Each message is linked by one monitor, so their figures add up."""
+    checked = 0.0
     for monitor in history.monitors:
         calls = [c for c in history.healthy if c["monitor"] == monitor and c.get("figures")]
         for earlier, later in pairwise(calls):
@@ -21,7 +19,5 @@ def checked_in_second(history: History, start: float) -> float:
             if overlap > 0:
                 ends = (earlier["figures"], later["figures"])
                 read = ends[1]["messagesCheckedTotal"] - ends[0]["messagesCheckedTotal"]
-                kept = sum(each["partitionsActing"] - each["partitionsShed"] for each in ends) / 2
-                checked += read * kept * overlap / (later["got"] - earlier["got"])
-                partitions += kept * overlap
-    return checked / max(PARTITIONS, partitions)  # Two monitors may act for one partition.
+                checked += read * overlap / (later["got"] - earlier["got"])
+    return checked

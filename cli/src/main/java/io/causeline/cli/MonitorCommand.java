@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -65,6 +66,12 @@ final class MonitorCommand implements Callable<Integer> {
   long logBytes = MonitorConfig.DEFAULT_LOG_BYTES;
 
   @Option(
+      names = "--log-minutes",
+      paramLabel = "N",
+      description = "How long to keep them, within that size. Default: 10.")
+  int logMinutes = (int) MonitorConfig.DEFAULT_LOG_AGE.toMinutes();
+
+  @Option(
       names = "--state-size",
       paramLabel = "SIZE",
       converter = Size.class,
@@ -118,7 +125,7 @@ final class MonitorCommand implements Callable<Integer> {
     String host = Objects.requireNonNullElse(bind, address.host());
     MonitorConfig config =
         new MonitorConfig(
-            dir, address, host, members, credentials, webhooks, logBytes, stateBytes, threads);
+            dir, address, host, members, credentials, webhooks, logBytes, Duration.ofMinutes(logMinutes), stateBytes, threads);
     if (credentials != null) {
       RoleFolder.require(Access.MONITOR, credentials);
     }

@@ -18,7 +18,7 @@ public final class Exchange {
   private final Surroundings around;
   private final Peers peers;
   private final ClusterClock clock;
-  private final Staffing staffing;
+  private final Staffing staffing = new Staffing();
   private final Silence silence;
   private final Watchdog watchdog;
   private final Outages outages;
@@ -33,7 +33,6 @@ public final class Exchange {
     around = stages.around;
     peers = around.peers();
     clock = around.clock();
-    staffing = new Staffing(around.ledger());
     silence = new Silence(around.ledger(), stages.marks, peers);
     watchdog = new Watchdog(around.ledger());
     outages = new Outages(around.ledger(), clock);
@@ -118,7 +117,7 @@ public final class Exchange {
       silence.couldNotListen(monotonic);
     }
     if (!peers.justPaused()) {
-      staffing.tick(view, live, leads && peers.inTouchFor(0), monotonic);
+      staffing.tick(around.ledger(), live, leads && peers.inTouchFor(0), monotonic);
     }
     long sinceOutage = outages.microsSinceLast();
     if (leads) {

@@ -98,6 +98,11 @@ public final class Stages {
     return exchange.standing();
   }
 
+  /** It is fresher than the standing. Any thread may ask. */
+  public Standing.Judging judging() {
+    return keys.judging();
+  }
+
   /** How many messages this process has linked. Any thread may ask. */
   public long messages() {
     return slices.messages();
@@ -181,6 +186,8 @@ public final class Stages {
     for (Peers.Peer peer : around.peers().live()) {
       needed = earlier(needed, peer.standing().judging());
     }
+    // An overloaded monitor reads little of what it writes, and needs the processor.
+    machine.segmentFiles().cache(view.rosterTime() - judging().skippedAt() > Timing.PROMISE);
     boolean more = store.upkeep(view.clusterId(), view.rosterTime(), needed - searchMicros);
     return more ? 0 : STORE_TICK_MICROS;
   }

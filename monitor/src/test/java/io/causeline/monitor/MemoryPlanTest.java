@@ -15,8 +15,10 @@ class MemoryPlanTest {
 
   @Test
   void theSmallestHeapKeepsRoomForWhatOverloadAdds() {
-    assertThat(new MemoryPlan(GB / 4, 8 * GB).stepLogBytes()).isEqualTo(GB / 16);
-    assertThat(new MemoryPlan(GB, 8 * GB).stepLogBytes()).isEqualTo(4 * GB / 10);
+    MemoryPlan least = new MemoryPlan(GB / 4, 8 * GB);
+
+    assertThat(least.sliceBytes() + 6 * least.bufferBytes() + 200 * least.pieces())
+        .isLessThan(GB / 4 - (110 << 20));
   }
 
   @Test

@@ -20,7 +20,7 @@ class WorkersTest {
 
   @Test
   void aLoopThatRunsOutOfMemoryHaltsTheMonitor() {
-    workers.loop("checker", 60_000_000, WorkersTest::runOutOfMemory);
+    workers.loop("keys").start(WorkersTest::runOutOfMemory);
     assertThat(halted).succeedsWithin(Duration.ofSeconds(30));
   }
 
@@ -30,7 +30,7 @@ class WorkersTest {
     assertThat(halted).succeedsWithin(Duration.ofSeconds(30));
   }
 
-  private static boolean runOutOfMemory() {
+  private static long runOutOfMemory() {
     throw new OutOfMemoryError("Cannot reserve direct buffer memory");
   }
 }

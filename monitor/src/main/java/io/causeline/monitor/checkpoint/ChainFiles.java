@@ -14,5 +14,5 @@ public interface ChainFiles {
   /** Puts a new file in the old one's place. A power loss leaves one of them whole. */
   void replace(int partition, byte[] bytes) throws IOException;
 
-  void delete(int partition) throws IOException;
+  void deleteChain(int partition) throws IOException;
 }

@@ -74,7 +74,7 @@ final class Chains {
   }
 
   void delete(int partition) {
-    change(partition, ChainTip.NONE, () -> files.delete(partition));
+    change(partition, ChainTip.NONE, () -> files.deleteChain(partition));
   }
 
   private boolean change(int partition, ChainTip tip, Change change) {

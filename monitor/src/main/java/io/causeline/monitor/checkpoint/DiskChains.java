@@ -64,7 +64,7 @@ public final class DiskChains implements ChainFiles {
   }
 
   @Override
-  public void delete(int partition) throws IOException {
+  public void deleteChain(int partition) throws IOException {
     Files.deleteIfExists(path(partition));
   }
 

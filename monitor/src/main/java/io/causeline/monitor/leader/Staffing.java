@@ -16,16 +16,11 @@ public final class Staffing {
   /** A worker that is this busy is too slow, if the median worker is at most half as busy. */
   private static final int SATURATED_PERCENT = 90;
 
-  private final Ledger ledger;
   private final Map<String, Long> fitSince = new HashMap<>();
   private final Map<String, Rest> rests = new HashMap<>();
   private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
 
   private record Rest(long micros, long until) {}
-
-  public Staffing(Ledger ledger) {
-    this.ledger = ledger;
-  }
 
   /**
    * Every monitor calls it, so that a new leader knows who has been fit.
@@ -33,7 +28,8 @@ public final class Staffing {
    * @param live the members that are live, this one among them
    * @param now on the monotonic clock
    */
-  public void tick(View view, Map<String, Standing> live, boolean leads, long now) {
+  public void tick(Ledger ledger, Map<String, Standing> live, boolean leads, long now) {
+    View view = ledger.view();
     List<String> workers = choose(view.workers(), live, Surroundings.isIdle(view), now);
     if (leads && !workers.isEmpty() && !workers.equals(view.workers()) && write.isDone()) {
       write = ledger.assign(workers);

@@ -35,10 +35,7 @@ public final class DiskSegments implements SegmentFiles {
     this.folder = Files.createDirectories(folder);
   }
 
-  /**
-   * Says whether what is written from now on is worth keeping in the system's file cache. Filling
-   * that costs processor time, above all in a virtual machine. Call it on the thread that writes.
-   */
+  @Override
   public void cache(boolean worthIt) {
     cached = worthIt;
   }

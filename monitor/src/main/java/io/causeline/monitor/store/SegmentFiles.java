@@ -10,6 +10,12 @@ public interface SegmentFiles {
   /** The segments that are stored, oldest first. */
   List<Long> list() throws IOException;
 
+  /**
+   * Says whether what is written from now on is worth keeping in the system's file cache. Filling
+   * that costs processor time, above all in a virtual machine. Call it on the thread that writes.
+   */
+  void cache(boolean worthIt);
+
   void write(long segment, int offset, ByteBuffer bytes) throws IOException;
 
   /** Fills {@code into}, or stops at the segment's end. */

@@ -18,32 +18,40 @@ import org.junit.jupiter.api.Test;
 class OutboxTest {
   private final List<Findings> written = new ArrayList<>();
   private final List<CompletableFuture<Void>> answers = new ArrayList<>();
-  private final Outbox outbox = new Outbox(ledger());
+  private final Outbox outbox = new Outbox(ledger(), 1 << 30);
   private long now;
 
   @Test
-  void aReportOvertakesThousandsOfGapsAndProgressDoesNot() {
-    tick(List.of(), gaps(0, 3_000), 1);
-    Report report = Samples.report("rule", Instant.EPOCH, 3);
-    tick(List.of(report), List.of(), 2);
+  void aCheckpointWaitsForTheFindingsThatHaveNotYetLeft() {
+    tick(List.of(Samples.report("rule", Instant.EPOCH, 3)), List.of(), 1);
+    tick(List.of(), List.of(), 2);
+    long write = outbox.writeOfAllSoFar();
 
+    answers.get(0).complete(null);
+    outbox.hurry();
+    outbox.send(now, false);
     assertThat(written).hasSize(2);
-    assertThat(written.get(1).reports()).containsExactly(report);
-    assertThat(gapsWritten()).hasSizeLessThan(1_000);
+    assertThat(outbox.hasStored(write)).isFalse();
 
-    for (int more = 3_000; written.stream().allMatch(it -> it.checkedThrough().isEmpty()); ) {
-      assertThat(written).as("later gaps do not starve progress").hasSizeLessThan(10);
-      answers.forEach(answer -> answer.complete(null));
-      tick(List.of(), gaps(more, more += 1_000), 3);
-    }
-    assertThat(written.get(written.size() - 1).checkedThrough()).isEqualTo(Map.of(0, 1L));
-    assertThat(gapsWritten()).isEqualTo(gaps(0, 3_000));
+    answers.get(1).complete(null);
+    outbox.send(now, false);
+    assertThat(outbox.hasStored(write)).isTrue();
+  }
+
+  @Test
+  void progressAloneIsWrittenTwiceASecondAndReportsAtOnce() {
+    IntStream.range(0, 20).forEach(time -> tick(List.of(), List.of(), time));
+    assertThat(written).hasSize(2);
+
+    Report report = Samples.report("rule", Instant.EPOCH, 3);
+    tick(List.of(report), List.of(), 20);
+    assertThat(written.get(2).reports()).containsExactly(report);
   }
 
   @Test
   void isFullOnlyUntilItsFindingsAreStored() {
     tick(List.of(), gaps(0, 20_000), 1);
-    assertThat(outbox.full()).isTrue();
+    assertThat(outbox.isFull()).isTrue();
 
     for (int round = 0; round < 40; round++) {
       answers.forEach(answer -> answer.complete(null));
@@ -51,12 +59,12 @@ class OutboxTest {
     }
 
     assertThat(gapsWritten()).hasSize(20_000);
-    assertThat(outbox.full()).isFalse();
+    assertThat(outbox.isFull()).isFalse();
   }
 
   private void tick(List<Report> reports, List<Gap> gaps, long checkedThrough) {
-    now += Checker.TICK_MICROS;
-    outbox.add(new Findings(reports, gaps, List.of(), Map.of(0, checkedThrough), Map.of()), now);
+    now += 50_000;
+    outbox.add(new Findings(reports, gaps, List.of(), Map.of(0, checkedThrough), Map.of()));
     outbox.send(now, false);
   }
 

@@ -28,8 +28,8 @@ class RulebookTest {
 
     rulebook.follow(view(latest, earlier, 250));
 
-    assertThat(rulebook.current().rules()).extracting(InstalledRule::serial).containsExactly(2, 5);
-    assertThat(rulebook.current().ended())
+    assertThat(rulebook.current().rules().rules()).extracting(InstalledRule::serial).containsExactly(2, 5);
+    assertThat(rulebook.current().rules().ended())
         .extracting(EndedRule::serial, EndedRule::endedAt)
         .containsExactlyInAnyOrder(tuple(3, 300L), tuple(4, 400L));
   }
@@ -59,6 +59,6 @@ class RulebookTest {
 
     rulebook.follow(view(file(2, on("new", 2)), List.of(unreadable), 150));
 
-    assertThat(rulebook.current().ended()).extracting(EndedRule::endedAt).containsExactly(200L);
+    assertThat(rulebook.current().rules().ended()).extracting(EndedRule::endedAt).containsExactly(200L);
   }
 }

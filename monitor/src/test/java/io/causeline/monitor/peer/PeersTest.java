@@ -39,8 +39,7 @@ class PeersTest {
   }
 
   private void hear(String name, long wallClock) {
-    Timing timing = new Timing(0, Timing.NO_ECHO, 0, 0, 0, wallClock);
-    Standing standing = Standing.starting(0, new long[0], 0);
-    peers.heard(name, new Heartbeat(timing, Map.of(), standing, List.of(), Map.of()));
+    var times = new Heartbeat.Times(0, Heartbeat.Times.NO_ECHO, 0, 0, 0, wallClock);
+    peers.heard(name, new Heartbeat(times, Standing.STARTING, List.of(), null));
   }
 }

@@ -8,6 +8,9 @@ import java.util.function.Consumer;
 
 /** Draws faults. Each begins now and is mended after the given time. */
 final class Faults {
+  /** Each monitor links this share of the messages, so a message must cost it that much more. */
+  private static final int MONITORS = 5;
+
   final List<String> story = new ArrayList<>();
 
   private final World world;
@@ -60,27 +63,24 @@ final class Faults {
 
   /** Makes every monitor too slow for the load. */
   void overload(long lasting) {
-    long cost = dice.between(10_000, 120_000);
+    long cost = MONITORS * dice.between(10_000, 120_000);
     tell("every message takes about " + cost + " µs to check", lasting);
     world.monitors.forEach(it -> it.microsPerMessage = dice.between(cost, cost * 5 / 4));
-    timeline.after(lasting, () -> world.monitors.forEach(it -> it.microsPerMessage = 0));
+    timeline.after(lasting, () -> world.monitors.forEach(SimMonitor::recoverSpeed));
   }
 
-  /** Makes matching too slow on every monitor, though reading alone keeps up. */
-  void burst(long lasting) {
-    long matching = dice.between(600, 1_500);
-    tell("each partition adds about " + matching + " µs to a message", lasting);
-    for (SimMonitor monitor : world.monitors) {
-      monitor.microsPerMessage = dice.between(3_000, 4_500);
-      monitor.microsPerPartition = dice.between(matching, matching * 5 / 4);
-      timeline.after(lasting, () -> monitor.microsPerMessage = 0);
-      timeline.after(lasting, () -> monitor.microsPerPartition = 0);
-    }
+  /** Makes judging too slow on every monitor, and returns the share of slices that it can take. */
+  double burst(long lasting) {
+    long cost = dice.between(2 * Slices.MICROS, 5 * Slices.MICROS);
+    tell("judging a slice takes " + cost + " µs", lasting);
+    world.monitors.forEach(it -> it.microsPerSlice = cost);
+    timeline.after(lasting, () -> world.monitors.forEach(SimMonitor::recoverSpeed));
+    return (double) Slices.MICROS / cost;
   }
 
   /** Cuts off most nodes, from monitors that have little time to spare, now or later. */
   void backlog(long lasting) {
-    long cost = dice.between(7_000, 9_500);
+    long cost = MONITORS * dice.between(7_000, 9_500);
     tell("two nodes are cut off, and every message takes " + cost + " µs for good", lasting);
     world.monitors.forEach(it -> it.microsPerMessage = cost);
     for (SimAgent node : world.agents.subList(0, 2)) {
@@ -110,7 +110,8 @@ final class Faults {
   void stallEngines(long lasting) {
     tell("all engines stall", lasting);
     world.monitors.forEach(it -> it.microsPerMessage = 60 * SECOND);
-    timeline.after(lasting, () -> world.monitors.forEach(it -> it.microsPerMessage = 0));
+    world.monitors.forEach(it -> it.microsPerSlice = 60 * SECOND);
+    timeline.after(lasting, () -> world.monitors.forEach(SimMonitor::recoverSpeed));
   }
 
   void strikeNode(long lasting) {
@@ -163,12 +164,17 @@ final class Faults {
   }
 
   private void slowDown(SimMonitor victim, long lasting) {
+    // The halves are drawn apart from the other faults, so that a seed keeps those.
+    int halves = 1 + world.storeDice.below(3);
     during(
         victim,
-        "is very slow",
+        "is very slow at " + List.of("linking", "judging", "both").get(halves - 1),
         lasting,
-        it -> it.microsPerMessage = 100_000,
-        it -> it.microsPerMessage = 0);
+        it -> {
+          it.microsPerMessage = (halves & 1) == 0 ? 0 : MONITORS * 100_000;
+          it.microsPerSlice = (halves & 2) == 0 ? 0 : 12 * Slices.MICROS;
+        },
+        SimMonitor::recoverSpeed);
   }
 
   private void cutOff(SimMonitor victim, String what, long lasting, boolean out, boolean in) {

@@ -127,6 +127,11 @@ final class SimAgent {
     }
 
     @Override
+    public void setPaused(boolean paused) {
+      throw new AssertionError("the load is too small to fill a relay");
+    }
+
+    @Override
     public void close() {
       down(() -> broken = true);
     }
@@ -146,11 +151,11 @@ final class SimAgent {
     }
 
     void toMonitor(Frame frame) {
-      up(() -> process.exchange.intake().received(this, frame));
+      up(() -> process.stages.intake().received(this, frame));
     }
 
     void hangUp() {
-      up(() -> process.exchange.intake().closed(this));
+      up(() -> process.stages.intake().closed(this));
       broken = true;
     }
 

@@ -13,21 +13,23 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A monitor's disk, in memory. It can fill up, and lose what was not synced. */
-public final class SimDisk implements SegmentFiles, Checkpoints {
+public final class SimDisk implements SegmentFiles, ChainFiles {
   private final Map<Long, byte[]> segments = new TreeMap<>();
-  private final long[] times = new long[Keys.PARTITIONS];
-  private final Map<Integer, byte[]> snapshots = new TreeMap<>();
+  private final Map<Integer, byte[]> chains = new TreeMap<>();
+  private final Map<Integer, Integer> syncedLengths = new TreeMap<>();
   private boolean full;
-
-  /** The ledger as of its last sync here. */
-  @Nullable View ledger;
 
   public void setFull(boolean isFull) {
     full = isFull;
   }
 
-  /** Cuts each of the last segments short, as a power loss may. */
+  /** Cuts the last segments short, and each chain as far as it is not synced, as a power loss may. */
   void losePower(Dice dice) {
+    chains.replaceAll(
+        (partition, bytes) -> {
+          int synced = syncedLengths.getOrDefault(partition, 0);
+          return Arrays.copyOf(bytes, synced + dice.below(bytes.length - synced + 1));
+        });
     List<Long> ids = list();
     for (long id : ids.subList(Math.max(0, ids.size() - 2), ids.size())) {
       segments.computeIfPresent(
@@ -42,9 +44,7 @@ public final class SimDisk implements SegmentFiles, Checkpoints {
 
   @Override
   public void write(long segment, int offset, ByteBuffer bytes) throws IOException {
-    if (full) {
-      throw new IOException("No space left on device");
-    }
+    requireRoom();
     byte[] content =
         Arrays.copyOf(segments.getOrDefault(segment, new byte[0]), offset + bytes.remaining());
     bytes.get(content, offset, bytes.remaining());
@@ -65,25 +65,41 @@ public final class SimDisk implements SegmentFiles, Checkpoints {
   }
 
   @Override
-  public long[] times() {
-    return times.clone();
+  public void cache(boolean worthIt) {}
+
+  @Override
+  public byte[] readAll(int partition) {
+    return chains.getOrDefault(partition, new byte[0]);
   }
 
   @Override
-  public byte @Nullable [] load(long cluster, int partition) {
-    return snapshots.get(partition);
+  public byte[] read(int partition, int offset, int length) {
+    return Arrays.copyOfRange(readAll(partition), offset, offset + length);
   }
 
   @Override
-  public boolean idle() {
-    return true;
+  public void append(int partition, int offset, byte[] bytes) throws IOException {
+    requireRoom();
+    byte[] content = Arrays.copyOf(readAll(partition), offset + bytes.length);
+    System.arraycopy(bytes, 0, content, offset, bytes.length);
+    chains.put(partition, content);
   }
 
   @Override
-  public void save(long cluster, int partition, long time, byte[] snapshot) {
-    if (!full) {
-      times[partition] = time;
-      snapshots.put(partition, snapshot);
+  public void replace(int partition, byte[] bytes) throws IOException {
+    requireRoom();
+    chains.put(partition, bytes);
+    syncedLengths.put(partition, bytes.length);
+  }
+
+  @Override
+  public void deleteChain(int partition) {
+    chains.remove(partition);
+  }
+
+  private void requireRoom() throws IOException {
+    if (full) {
+      throw new IOException("No space left on device");
     }
   }
 }

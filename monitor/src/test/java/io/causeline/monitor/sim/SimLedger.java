@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * write or see. Elections take time, and each monitor's view lags.
  */
 final class SimLedger implements AutoCloseable {
-  private static final long SYNC_MICROS = 5 * SECOND;
-
   /** As read back from the store. */
   final Map<String, Report> reports = new LinkedHashMap<>();
 
@@ -44,6 +42,7 @@ final class SimLedger implements AutoCloseable {
   private final SimStore store;
   private View stored;
   private long sequenceRead;
+  private long changes;
   private @Nullable SimMonitor leader;
   private long electionAt;
 
@@ -135,6 +134,7 @@ final class SimLedger implements AutoCloseable {
   /** Shows the oracle what the latest write has changed. */
   private void readBack() {
     stored = store.view();
+    changes++;
     List<Report> changed = new ArrayList<>();
     while (sequenceRead < stored.sequence()) {
       List<Archive.Change<Record>> page = store.changesAfter(sequenceRead);
@@ -160,6 +160,7 @@ final class SimLedger implements AutoCloseable {
     private final ArrayDeque<Write> writes = new ArrayDeque<>();
     private final long caughtUpAt = timeline.now() + world.dice.between(200 * MILLI, 2 * SECOND);
     private long contactAt;
+    private long changesSeen;
     private View view = SimStore.beforeCatchingUp(members);
 
     Replica(SimMonitor monitor, Executor process) {
@@ -174,7 +175,7 @@ final class SimLedger implements AutoCloseable {
 
     @Override
     public View unconfirmed() {
-      return monitor.disk.ledger == null ? view : monitor.disk.ledger;
+      return view;
     }
 
     @Override
@@ -229,13 +230,10 @@ final class SimLedger implements AutoCloseable {
         write.changeAt().accept(leading.process.clock.known() ? leading.process.clock.now() : 0);
         readBack();
       }
-      if (view.rosterTime() != stored.rosterTime()
-          || !leading.name.equals(view.health().leader())) {
+      if (changes != changesSeen || !leading.name.equals(view.health().leader())) {
+        changesSeen = changes;
+        Objects.requireNonNull(monitor.process).stages.ledgerChanged();
         view = SimStore.withHealth(stored, new View.Health(leading.name, List.of(), null, null));
-      }
-      if (monitor.disk.ledger == null
-          || stored.rosterTime() - monitor.disk.ledger.rosterTime() > SYNC_MICROS) {
-        monitor.disk.ledger = view;
       }
       done.forEach(write -> process.execute(() -> write.done().complete(null)));
     }

@@ -1,44 +1,24 @@
 package io.causeline.monitor.sim;
 
-import static io.causeline.monitor.sim.Timeline.MILLI;
-import static io.causeline.monitor.sim.Timeline.SECOND;
-
-import io.causeline.engine.Engine;
-import io.causeline.engine.EngineConfig;
-import io.causeline.monitor.check.Checker;
-import io.causeline.monitor.check.Outages;
-import io.causeline.monitor.check.Rulebook;
-import io.causeline.monitor.check.Surroundings;
-import io.causeline.monitor.intake.Exchange;
-import io.causeline.monitor.intake.LogUpkeep;
-import io.causeline.monitor.log.BatchLog;
-import io.causeline.monitor.peer.ClusterClock;
-import io.causeline.monitor.peer.Counters;
-import io.causeline.monitor.peer.PeerMessage;
-import io.causeline.monitor.peer.Peers;
-import io.causeline.monitor.peer.Standing;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.LongBuffer;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-
-/** A machine that runs the real exchange, checker and engine, with its own clocks and disk. */
+/** A machine that runs a monitor's real stages and engine, with its own clocks and disk. */
 final class SimMonitor {
-  private static final BatchLog.Limits LOG = new BatchLog.Limits(16 << 10, 64 << 10, 16 << 20);
+  private static final Stages.Limits LIMITS =
+      new Stages.Limits(
+          new PieceStore.Limits(16 << 10, 64 << 10, 16 << 20, 100_000, 30 * Timeline.SECOND),
+          16 << 20);
+
+  private static final long WAKE_MICROS = 4 * Timeline.MILLI;
 
   final String name;
   final Counters counters = new Counters();
   SimDisk disk = new SimDisk();
   @Nullable Jvm process;
 
-  /** How long the engine takes for one message. */
+  /** How long linking takes for one message. */
   long microsPerMessage;
 
-  /** How much longer it takes for each partition that it holds and does not shed. */
-  long microsPerPartition;
+  /** How long judging takes for one slice. */
+  long microsPerSlice;
 
   /** Its disk is so full that it has left the ledger. */
   boolean cannotVote;
@@ -54,7 +34,7 @@ final class SimMonitor {
     this.world = world;
     this.timeline = world.timeline;
     this.name = name;
-    wallClockError = world.dice.between(-20 * MILLI, 20 * MILLI);
+    wallClockError = world.dice.between(-20 * Timeline.MILLI, 20 * Timeline.MILLI);
   }
 
   /** Whether it is up and not paused. */
@@ -65,7 +45,8 @@ final class SimMonitor {
   void start() {
     if (process == null) {
       process = new Jvm();
-      process.begin();
+      process.stages.start();
+      process.exchange();
     }
   }
 
@@ -79,44 +60,27 @@ final class SimMonitor {
     }
   }
 
+  void recoverSpeed() {
+    microsPerMessage = 0;
+    microsPerSlice = 0;
+  }
+
   /** One run of the monitor's JVM. */
-  final class Jvm {
-    private final long origin = world.dice.between(0, 1_000 * SECOND) - timeline.now();
+  final class Jvm implements Machine {
+    private final long origin = world.dice.between(0, 1_000 * Timeline.SECOND) - timeline.now();
     private final long driftPerMillion = world.dice.between(-40, 40);
     private final long startedAt = timeline.now();
-    final ClusterClock clock = new ClusterClock(this::monotonic);
-    final SimLedger.Replica ledger = world.ledger.replica(SimMonitor.this, this::run);
-    final Checker checker;
-    final Exchange exchange;
-    private final LogUpkeep upkeep;
     private final ArrayDeque<Runnable> whilePaused = new ArrayDeque<>();
     private final Map<String, Long> lastArrivals = new HashMap<>();
+    final ClusterClock clock = new ClusterClock(this::monotonic);
+    final SimLedger.Replica ledger = world.ledger.replica(SimMonitor.this, this::run);
+    final Stages stages;
     private boolean paused;
-    private @Nullable Engine engine;
-    private long messagesPaidFor;
 
     Jvm() {
-      var around =
-          new Surroundings(
-              // Enough for the checker to see that its turn is over. The rest is spent after it.
-              () -> monotonic() + Math.min(busyMicros(), Checker.TICK_MICROS),
-              clock,
-              ledger,
-              new Outages(ledger, clock),
-              new Rulebook(Runnable::run, counters),
-              openLog(),
-              new Peers(name, world.names(), this::monotonic),
-              this::send,
-              counters);
-      checker = new Checker(around, disk, this::newEngine);
-      var host =
-          new Exchange.Host(
-              task -> timeline.after(0, () -> run(task)),
-              task -> timeline.after(world.dice.between(0, 3 * MILLI), () -> run(task)),
-              this::wallClock,
-              Map::of);
-      exchange = new Exchange(around, checker, host);
-      upkeep = new LogUpkeep(around);
+      Peers peers = new Peers(name, world.names(), this::monotonic);
+      var around = new Surroundings(this::monotonic, clock, ledger, peers, this::send, counters);
+      stages = new Stages(around, this, LIMITS);
     }
 
     /** Runs a task in this process: later if it is paused, and never if it has died. */
@@ -132,55 +96,74 @@ final class SimMonitor {
       return equals(process);
     }
 
-    long wallClock() {
+    @Override
+    public long monotonic() {
+      long drift = (timeline.now() - startedAt) * driftPerMillion / Timeline.SECOND;
+      return timeline.now() + origin + drift;
+    }
+
+    @Override
+    public long wallClock() {
       return timeline.now() + wallClockError + world.wallClockStep;
     }
 
-    private void begin() {
-      repeat(Exchange.TICK_MICROS, exchange::tick);
-      repeat(LogUpkeep.TICK_MICROS, upkeep::tick);
-      check();
+    @Override
+    public Executor exchangeThread() {
+      return task -> timeline.after(0, () -> run(task));
     }
 
-    private void repeat(long period, Runnable task) {
-      task.run();
-      timeline.after(period + world.dice.between(0, MILLI), () -> run(() -> repeat(period, task)));
+    @Override
+    public Executor readerThread() {
+      return task -> timeline.after(world.dice.between(0, 3 * Timeline.MILLI), () -> run(task));
     }
 
-    private void check() {
-      boolean more = checker.tick();
-      long busy = busyMicros();
-      messagesPaidFor = engine == null ? 0 : engine.messages();
-      long pause = more ? 0 : Math.max(0, world.checkerTickMicros - busy);
-      timeline.after(pause + world.dice.between(1, MILLI), () -> run(() -> toil(busy)));
+    @Override
+    public Executor compilerThread() {
+      return Runnable::run;
     }
 
-    /** Spends the time that the engine would have taken, for as long as the machine is slow. */
-    private void toil(long micros) {
-      if (micros <= 0 || microsPerMessage == 0) {
-        check();
-      } else {
-        long part = Math.min(micros, world.checkerTickMicros);
-        timeline.after(part, () -> run(() -> toil(micros - part)));
-      }
+    @Override
+    public Loop loop(String stage) {
+      return switch (stage) {
+        case "slices" -> new Turns(() -> stages.messages(), Long.MAX_VALUE, () -> microsPerMessage);
+        case "keys" -> new Turns(() -> stages.judging().frontier(), 1, () -> microsPerSlice);
+        default -> new Turns(() -> 0, 0, () -> 0);
+      };
     }
 
-    private long busyMicros() {
-      if (engine == null) {
-        return 0;
-      }
-      Standing standing = checker.standing();
-      long matching = microsPerPartition * Long.bitCount(standing.held() & ~standing.shed());
-      return (engine.messages() - messagesPaidFor) * (microsPerMessage + matching);
+    @Override
+    public SegmentFiles segmentFiles() {
+      return disk;
     }
 
-    private Engine newEngine() {
+    @Override
+    public ChainFiles chainFiles() {
+      return disk;
+    }
+
+    @Override
+    public EngineConfig engineConfig(boolean forKeys) {
       var config = new EngineConfig(64 << 20);
-      config.stepLogMicros = Workload.STEP_LOG_MICROS;
+      config.skipsWhenLate = true;
+      config.searchMicros = Workload.SEARCH_MICROS;
       config.stateMemory = longs -> outOfRoom ? null : LongBuffer.allocate(longs);
-      engine = new Engine(config);
-      messagesPaidFor = 0;
-      return engine;
+      return config;
+    }
+
+    @Override
+    public long linkingMicros() {
+      return 0;
+    }
+
+    @Override
+    public Map<String, Long> figures() {
+      return Map.of();
+    }
+
+    private void exchange() {
+      stages.tick();
+      long pause = Exchange.TICK_MICROS + world.dice.between(0, Timeline.MILLI);
+      timeline.after(pause, () -> run(this::exchange));
     }
 
     private void pause(boolean pause) {
@@ -190,28 +173,88 @@ final class SimMonitor {
       }
     }
 
-    private void send(String to, PeerMessage message) {
+    private void send(String to, Topic topic, byte[] body) {
       Jvm receiver = world.monitor(to).process;
       if (receiver == null || !world.reaches(name, to) || world.dice.chance(world.lossRate)) {
         return;
       }
-      // A paused receiver's socket fills up, and then batches are dropped.
-      if (receiver.whilePaused.size() > 200 && message instanceof PeerMessage.Batch) {
+      // A paused receiver's socket fills up, and then all but heartbeats are dropped.
+      if (receiver.whilePaused.size() > 200 && topic != Topic.HEARTBEAT) {
         return;
       }
       long arrival = lastArrivals.merge(to, timeline.now() + world.latency(), Math::max);
-      timeline.at(arrival, () -> receiver.run(() -> receiver.exchange.received(name, message)));
+      timeline.at(arrival, () -> receiver.run(() -> receiver.stages.received(name, topic, body)));
     }
 
-    private long monotonic() {
-      return timeline.now() + origin + (timeline.now() - startedAt) * driftPerMillion / SECOND;
-    }
+    /** A thread that, after each turn, spends the time that the turn's work would have taken. */
+    private final class Turns implements Loop {
+      private final LongSupplier work;
+      private final long workPerTurnMax;
+      private final LongSupplier price;
+      private LongSupplier turn = () -> Timeline.SECOND;
+      private long begunAt;
+      private long dueAt;
+      private long generation;
+      private long busyMicros;
+      private boolean toiling;
+      private boolean woken;
 
-    private BatchLog openLog() {
-      try {
-        return new BatchLog(disk, LOG);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+      Turns(LongSupplier work, long workPerTurnMax, LongSupplier price) {
+        this.work = work;
+        this.workPerTurnMax = workPerTurnMax;
+        this.price = price;
+      }
+
+      @Override
+      public void start(LongSupplier given) {
+        turn = given;
+        schedule(timeline.now());
+      }
+
+      @Override
+      public void wake() {
+        if (!woken && !toiling && begunAt + WAKE_MICROS < dueAt) {
+          schedule(begunAt + WAKE_MICROS);
+        }
+        woken = true;
+      }
+
+      @Override
+      public long busyMicros() {
+        return busyMicros;
+      }
+
+      private void schedule(long at) {
+        long scheduled = ++generation;
+        dueAt = at;
+        timeline.at(
+            Math.max(at, timeline.now() + world.dice.between(1, 200)),
+            () -> run(() -> takeTurn(scheduled)));
+      }
+
+      private void takeTurn(long scheduled) {
+        if (scheduled != generation) {
+          return;
+        }
+        begunAt = timeline.now();
+        woken = false;
+        toiling = true;
+        long before = work.getAsLong();
+        long next = begunAt + turn.getAsLong();
+        long done = Math.max(0, Math.min(workPerTurnMax, work.getAsLong() - before));
+        toil(done * price.getAsLong(), next);
+      }
+
+      /** It lasts only for as long as the machine is slow. */
+      private void toil(long micros, long next) {
+        if (micros <= 0 || price.getAsLong() == 0) {
+          toiling = false;
+          schedule(woken ? Math.min(next, begunAt + WAKE_MICROS) : next);
+        } else {
+          long part = Math.min(micros, Exchange.TICK_MICROS);
+          busyMicros += part;
+          timeline.after(part, () -> run(() -> toil(micros - part, next)));
+        }
       }
     }
   }

@@ -32,7 +32,7 @@ final class Simulation {
     OVERLOAD,
     /** The majority is lost, or all lose power: late, but never wrong. */
     DISASTER,
-    /** Matching is too slow for half a minute: some keys are checked whole all the same. */
+    /** Judging is too slow for half a minute: the monitors use the time that they have. */
     BURST,
     /** Nodes return to monitors that have no time for their backlog: it must not last. */
     BACKLOG,
@@ -179,17 +179,11 @@ final class Simulation {
 
   private void burst() {
     long start = timeline.now();
-    // One that lost messages have set back already may have no time left to shed.
-    List<SimMonitor> current =
-        world.monitors.stream().filter(it -> standing(it).isCurrent(start)).toList();
-    faults.burst(BURST);
+    double capacity = faults.burst(BURST);
     pass(BURST);
-    assertThat(world.oracle.uncheckedShare(start + PROMISE, timeline.now() - PROMISE))
-        .as("unchecked share in the burst")
-        .isLessThan(0.85);
-    for (SimMonitor monitor : current) {
-      assertThat(monitor.counters.snapshot()).containsEntry("skipsTotal", 0L);
-    }
+    assertThat(1 - world.oracle.uncheckedShare(start + PROMISE, timeline.now() - PROMISE))
+        .as("checked share in the burst, of a capacity of %.2f", capacity)
+        .isGreaterThan(0.15);
   }
 
   private void checkSettled(long mendedAt) {
@@ -200,7 +194,10 @@ final class Simulation {
     for (SimMonitor monitor : world.monitors) {
       assertThat(monitor.counters.snapshot()).containsEntry("internalErrorsTotal", 0L);
     }
-    // Copies that were given up come back only when there is time to spare.
+    // A monitor that was too slow more than once stays out for longer.
+    for (int seconds = 0; seconds < 10 && !allHoldTheirShare(); seconds++) {
+      pass(SECOND);
+    }
     if (scenario != Scenario.BACKLOG) {
       assertThat(allHoldTheirShare()).as("three current copies of each partition").isTrue();
     }
@@ -229,16 +226,27 @@ final class Simulation {
   }
 
   private boolean allHoldTheirShare() {
-    return world.monitors.stream()
-        .map(Simulation::standing)
+    List<Standing> standings = world.monitors.stream().map(Simulation::standing).toList();
+    long recent = Slices.of(timeline.now() - 8 * SECOND);
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      int copies = 0;
+      for (Standing standing : standings) {
+        copies += standing.chains().get(partition).nextSlice() > recent ? 1 : 0;
+      }
+      if (copies < Standing.COPIES) {
+        return false;
+      }
+    }
+    return standings.stream()
+        .map(Standing::judging)
         .allMatch(
-            standing ->
-                Long.bitCount(standing.ready()) == 3 * Keys.PARTITIONS / world.monitors.size()
-                    && standing.position() > timeline.now() - 2 * SECOND);
+            judging ->
+                Long.bitCount(judging.held()) == Keys.PARTITIONS / standings.size()
+                    && judging.frontier() > timeline.now() - 2 * SECOND);
   }
 
   private static Standing standing(SimMonitor monitor) {
-    return Objects.requireNonNull(monitor.process).checker.standing();
+    return Objects.requireNonNull(monitor.process).stages.standing();
   }
 
   private void pass(long micros) {
@@ -250,21 +258,21 @@ final class Simulation {
     StringBuilder line = new StringBuilder(Timeline.show(timeline.now()));
     line.append(" checked ").append(Timeline.show(Math.max(START, world.ledger.checkedThrough())));
     for (SimMonitor monitor : world.monitors) {
-      Standing it = monitor.process == null ? null : monitor.process.checker.standing();
-      line.append(
-          it == null || it.position() == 0
-              ? " | down"
-              : " | fed %.1f judged %.1f holds %d acts %d sheds %d%s"
-                  .formatted(
-                      (it.position() - START) / 1e6,
-                      (Math.max(START, it.progress()) - START) / 1e6,
-                      Long.bitCount(it.held()),
-                      Long.bitCount(it.acting()),
-                      Long.bitCount(it.shed()),
-                      it.able() ? "" : " unable"));
+      line.append(" | ").append(monitor.process == null ? "down" : show(standing(monitor)));
     }
     System.out.println(line);
     timeline.after(500 * MILLI, this::trace);
+  }
+
+  private static String show(Standing standing) {
+    Standing.Judging judging = standing.judging();
+    return "%.1f holds %d awaits %d load %d%s"
+        .formatted(
+            (Math.max(START, judging.frontier()) - START) / 1e6,
+            Long.bitCount(judging.held()),
+            Long.bitCount(judging.awaited()),
+            standing.loadPercent(),
+            standing.able() ? "" : " unable");
   }
 
   private String describe(Throwable failure) {

@@ -27,11 +27,6 @@ class SimulationTest {
     assertPasses(Math.max(1, SEEDS / 20), seed -> Simulation.run(seed, scenario));
   }
 
-  @Test
-  void aBurstThatBeginsWithHeldUpBatchesIsShedAndNotSkipped() {
-    assertThat(Simulation.run(120, Scenario.BURST).gaps()).isNotEmpty();
-  }
-
   private static void assertPasses(long seeds, LongConsumer run) {
     List<String> failures =
         LongStream.range(FIRST_SEED, FIRST_SEED + seeds)

@@ -47,7 +47,7 @@ final class Workload {
       """;
 
   /** Short, so that runs outlast it. */
-  static final long STEP_LOG_MICROS = 18 * SECOND;
+  static final long SEARCH_MICROS = 18 * SECOND;
 
   static final List<String> RULE_NAMES = List.of("paid", "confirmed", "kept");
 
@@ -114,10 +114,10 @@ final class Workload {
       send("Payment", "Shipment", new Ack(id), 0, racesAck ? () -> {} : this::go);
     }
 
-    /** Some releases come so long after their ack that only a snapshot remembers it. */
+    /** Some releases come so long after their ack that only the key's state remembers it. */
     private void go() {
-      // That an ack is missing can be shown only while it would be in the step log.
-      long longest = racesAck ? STEP_LOG_MICROS / 2 : STEP_LOG_MICROS * 3 / 2;
+      // That an ack is missing can be shown only while a search would reach it.
+      long longest = racesAck ? SEARCH_MICROS / 2 : SEARCH_MICROS * 3 / 2;
       long wait = world.dice.chance(0.3) ? world.dice.between(SECOND, longest) : 0;
       send("Shipment", "Dock", new Go(id), wait, this::releasing);
     }

@@ -29,7 +29,6 @@ final class World {
   final SimLedger ledger;
   final Workload workload;
   final Oracle oracle = new Oracle(this);
-  final long checkerTickMicros = 100 * MILLI;
 
   /** The share of messages between monitors that are lost. */
   double lossRate;

@@ -1,0 +1,46 @@
+package io.causeline.monitor.checkpoint;
+
+class LinkTest {
+  private static final long CLUSTER = 7;
+
+  private final byte[] whole = link(CLUSTER, 1, 0, 10);
+  private final byte[] change = link(CLUSTER, 1, whole.length, 20);
+
+  @Test
+  void aChainOnDiskIsReadAsFarAsItIsIntact(@TempDir Path folder) throws IOException {
+    Files.write(folder.resolve("3.snapshot"), whole);
+    DiskChains files = new DiskChains(folder);
+    files.replace(3, whole);
+    files.append(3, whole.length, change);
+    byte[] chain = files.readAll(3);
+
+    assertThat(folder.toFile().list()).containsExactly("3.chain");
+    assertThat(slices(ChainTip.NONE, chain)).containsExactly(10L, 20L);
+    assertThat(Link.decode(CLUSTER, ChainTip.NONE, chain).get(1).bytes()).containsExactly(20);
+    for (int at = whole.length; at < chain.length; at++) {
+      assertThat(slices(ChainTip.NONE, Arrays.copyOf(chain, at))).containsExactly(10L);
+      byte[] damaged = chain.clone();
+      damaged[at] ^= 1;
+      assertThat(slices(ChainTip.NONE, damaged)).containsExactly(10L);
+    }
+  }
+
+  @Test
+  void changesFitOnlyTheirOwnClusterChainAndPlace() {
+    var tip = new ChainTip(1, whole.length, 10);
+
+    assertThat(slices(tip, change)).containsExactly(20L);
+    assertThat(slices(ChainTip.NONE, change)).isEmpty();
+    assertThat(slices(tip, link(CLUSTER, 2, whole.length, 20))).isEmpty();
+    assertThat(slices(tip, link(CLUSTER + 1, 1, whole.length, 20))).isEmpty();
+  }
+
+  private static List<Long> slices(ChainTip before, byte[] bytes) {
+    return Link.decode(CLUSTER, before, bytes).stream().map(it -> it.tip().nextSlice()).toList();
+  }
+
+  private static byte[] link(long cluster, long chain, int offset, int slice) {
+    var checkpoint = new Checkpoint(3, offset == 0, slice, 0, new byte[] {(byte) slice});
+    return Link.encode(cluster, chain, offset, checkpoint);
+  }
+}

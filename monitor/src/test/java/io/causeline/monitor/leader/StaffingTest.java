@@ -1,0 +1,64 @@
+package io.causeline.monitor.leader;
+
+class StaffingTest {
+  private static final long SECOND = 1_000_000;
+  private static final List<String> ALL = List.of("a", "b", "c", "d", "e");
+
+  private final Staffing staffing = new Staffing();
+  private final Map<String, Standing> live = new HashMap<>();
+  private List<String> workers = ALL;
+  private long now;
+
+  StaffingTest() {
+    ALL.forEach(name -> stands(name, 20));
+  }
+
+  @Test
+  void aDeadMonitorGoesAtOnceAndReturnsAfterCalmSeconds() {
+    live.remove("c");
+    assertThat(after(1)).containsExactly("a", "b", "d", "e");
+    stands("c", 0);
+    assertThat(after(3)).doesNotContain("c");
+    assertThat(after(1)).isEqualTo(ALL);
+  }
+
+  @Test
+  void aMonitorThatIsTooSlowStaysOutLongerEachTime() {
+    for (int rest : new int[] {5, 10, 20}) {
+      stands("b", 100);
+      assertThat(after(1)).doesNotContain("b");
+      stands("b", 0);
+      assertThat(after(rest - 1)).doesNotContain("b");
+      assertThat(after(1)).isEqualTo(ALL);
+    }
+  }
+
+  @Test
+  void nobodyIsTakenOutWhenTheOthersHaveNoRoomForItsWork() {
+    ALL.forEach(name -> stands(name, 70));
+    stands("b", 100);
+    assertThat(after(5)).isEqualTo(ALL);
+  }
+
+  @Test
+  void theMonitorWithTheMostBrokenLinksGoes() {
+    stands("a", 20, "b", "c");
+    stands("b", 20, "a");
+    assertThat(after(1)).containsExactly("b", "c", "d", "e");
+  }
+
+  private void stands(String name, int load, String... unheard) {
+    live.put(
+        name,
+        new Standing(
+            true, true, false, load, List.of(unheard), Standing.Judging.NONE, ChainTip.NONE_OF_ANY));
+  }
+
+  private List<String> after(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      now += SECOND;
+      workers = staffing.choose(workers, live, false, now);
+    }
+    return workers;
+  }
+}

@@ -1,0 +1,88 @@
+package io.causeline.monitor.placement;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AssignmentTest {
+  private static final Standing STORING =
+      new Standing(true, true, false, 0, List.of(), Standing.Judging.NONE, ChainTip.NONE_OF_ANY);
+
+  @Test
+  void anyTwoOfFiveLeaveTheirPartitionsAndSlicesEvenlyToTheRest() {
+    List<String> members = members(5);
+    for (String one : members) {
+      for (String other : members) {
+        List<String> live = new ArrayList<>(members);
+        live.removeAll(List.of(one, other));
+        Assignment assignment = assign(members, live, live);
+
+        assertThat(loads(at -> Stream.of(assignment.ofPartition(at))))
+            .containsOnly(60L / live.size());
+        assertThat(loads(at -> Stream.of(assignment.ofSlice(18_000_000_007L + at))))
+            .containsOnly(60L / live.size());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 6, 7, 10, 20, 40})
+  void otherSizesShareJudgingAndKeepingNearlyEvenly(int size) {
+    Assignment assignment = healthy(size);
+    long share = Keys.PARTITIONS / size;
+    long kept = Math.min(size, Standing.COPIES) * share;
+
+    assertThat(loads(at -> Stream.of(assignment.ofPartition(at))))
+        .hasSize(size)
+        .allMatch(load -> load == share || load == share + 1);
+    assertThat(loads(at -> assignment.keepers(at).stream())).allMatch(load -> load <= kept + 5);
+  }
+
+  @Test
+  void aSixthMonitorLeavesMostCopiesWhereTheyAre() {
+    Assignment before = healthy(5);
+    Assignment after = healthy(6);
+
+    long moved =
+        loads(at -> after.keepers(at).stream().filter(it -> !before.keepers(at).contains(it)))
+            .stream()
+            .mapToLong(Long::longValue)
+            .sum();
+
+    // The newcomer's own share is 30 of the 180.
+    assertThat(moved).isBetween(25L, 60L);
+  }
+
+  @Test
+  void aSlicesOwnerHoldsItEvenIfThreeMonitorsThatDoNotWorkComeFirst() {
+    List<String> members = members(7);
+    Assignment assignment = assign(members, members.subList(3, 7), members);
+
+    for (long slice = 0; slice < 420; slice++) {
+      assertThat(assignment.holders(slice).get(0))
+          .isEqualTo(assignment.ofSlice(slice))
+          .isIn(members.subList(3, 7));
+    }
+  }
+
+  private static Assignment healthy(int size) {
+    return assign(members(size), members(size), members(size));
+  }
+
+  private static Assignment assign(List<String> members, List<String> workers, List<String> live) {
+    Map<String, Standing> standings = new HashMap<>();
+    live.forEach(name -> standings.put(name, STORING));
+    return Assignment.initial(live.get(0), members).next(members, workers, standings);
+  }
+
+  private static Collection<Long> loads(Function<Integer, Stream<String>> monitors) {
+    return IntStream.range(0, 60)
+        .boxed()
+        .flatMap(monitors)
+        .collect(Collectors.groupingBy(monitor -> monitor, Collectors.counting()))
+        .values();
+  }
+
+  private static List<String> members(int count) {
+    return IntStream.range(0, count).mapToObj(at -> "10.0.0." + at + ":7400").toList();
+  }
+}

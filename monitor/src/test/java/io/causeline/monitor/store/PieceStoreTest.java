@@ -1,0 +1,135 @@
+package io.causeline.monitor.log;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.causeline.monitor.sim.SimDisk;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.BatchWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PieceStoreTest {
+  private static final long CLUSTER = 7;
+  private static final long NOW = 40_000_000;
+  private static final PieceStore.Limits SMALL = new PieceStore.Limits(256, 512, 4096, 1_000, NOW);
+
+  @TempDir Path folder;
+
+  private final BatchWriter writer = new BatchWriter(1);
+  private final List<byte[]> batches =
+      IntStream.rangeClosed(1, 400)
+          .mapToObj(at -> writer.finish(at * Slices.MICROS - 1, 0, 0, false))
+          .toList();
+
+  @Test
+  void aRestartKeepsWhatIsIntactAndReadsTheNewestFirst() throws IOException {
+    fill(open(new DiskSegments(folder), SMALL), 100, 0);
+    Path second = folder.resolve("2.batches");
+    byte[] content = Files.readAllBytes(second);
+    content[content.length - 1] ^= 1;
+    Files.write(second, content);
+
+    PieceStore reopened = open(new DiskSegments(folder), SMALL);
+    assertThat(reopened.isLoading(0)).isTrue();
+    assertThat(reopened.isLoading(99)).isFalse();
+    assertThat(read(reopened, 99)).isEqualTo(batches.get(99));
+    while (reopened.isLoading(0)) {
+      reopened.upkeep(CLUSTER, NOW, 0);
+    }
+
+    assertThat(IntStream.range(0, 100).filter(at -> read(reopened, at) == null)).hasSize(1);
+  }
+
+  @Test
+  void anotherClustersPiecesAreDeleted() throws IOException {
+    fill(open(new DiskSegments(folder), SMALL), 10, 0);
+
+    PieceStore other = new PieceStore(new DiskSegments(folder), SMALL, new Counters());
+    other.upkeep(CLUSTER + 1, NOW, 0);
+
+    assertThat(other.index().newest(1)).isNull();
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void theOldestSlicesGoAtTheLimitOfSizeEvenIfTheyAreNeeded() throws IOException {
+    PieceStore store = fill(open(new DiskSegments(folder), SMALL), 400, 0);
+
+    assertThat(store.bytes()).isLessThanOrEqualTo(SMALL.diskBytes());
+    assertThat(folder.toFile().list()).hasSizeLessThan(20);
+    assertThat(store.hasExpired(200)).isTrue();
+    assertThat(store.retentionMicros()).isBetween(NOW / 8, NOW / 2);
+    assertThat(read(store, 350)).isEqualTo(batches.get(350));
+    assertThat(add(store, 200)).isTrue();
+    assertThat(read(store, 200)).isNull();
+  }
+
+  @Test
+  void theLimitOfAgeSparesWhatIsStillNeeded() {
+    var young = new PieceStore.Limits(256, 512, 1 << 20, 1_000, 1_000_000);
+    PieceStore store = fill(open(new SimDisk(), young), 400, Slices.firstMicro(100));
+
+    assertThat(read(store, 80)).isNull();
+    assertThat(read(store, 100)).isEqualTo(batches.get(100));
+  }
+
+  @Test
+  void aFullDiskCostsOldPiecesAndTheIndexKnowsIt() {
+    SimDisk disk = new SimDisk();
+    disk.setFull(true);
+    PieceStore store = fill(open(disk, SMALL), 100, 0);
+
+    assertThat(store.index().of(0)).isEmpty();
+    assertThat(read(store, 99)).isEqualTo(batches.get(99));
+  }
+
+  @Test
+  void whatIsWrittenPastTheFileCacheReadsBackTheSame() throws IOException {
+    byte[] content = new byte[3_000_000];
+    new Random(1).nextBytes(content);
+    DiskSegments disk = new DiskSegments(folder);
+    int from = 0;
+    for (int to : new int[] {10, 5_000, 5_001, 8_192, 20_480, 30_000, 2_900_001, content.length}) {
+      disk.cache(to == 30_000);
+      ByteBuffer part = ByteBuffer.wrap(content).slice(from, to - from);
+      disk.write(1, from, part);
+      assertThat(part.hasRemaining()).isFalse();
+      from = to;
+    }
+
+    assertThat(Files.readAllBytes(folder.resolve("1.batches"))).isEqualTo(content);
+  }
+
+  private static PieceStore open(SegmentFiles files, PieceStore.Limits limits) {
+    PieceStore store = new PieceStore(files, limits, new Counters());
+    store.upkeep(CLUSTER, NOW, 0);
+    return store;
+  }
+
+  private PieceStore fill(PieceStore store, int count, long neededFrom) {
+    for (int number = 0; number < count; number++) {
+      add(store, number);
+      store.upkeep(CLUSTER, NOW, neededFrom);
+    }
+    return store;
+  }
+
+  private boolean add(PieceStore store, int number) {
+    return store.add(BatchHeader.read(batches.get(number)), batches.get(number));
+  }
+
+  private static byte @Nullable [] read(PieceStore store, long slice) {
+    List<Piece> pieces = store.index().of(slice);
+    return pieces.isEmpty() ? null : pieces.get(0).bytes();
+  }
+}
