@@ -92,7 +92,7 @@ public final class Engine {
     }
 
     @Override
-    public boolean fetchMissing(long slice) {
+    public boolean fetchMissing(long slice, List<NodeState> missing) {
       return true;
     }
 

@@ -1,8 +1,8 @@
 package io.causeline.monitor;
 
+import java.util.HashMap;
 import com.sun.management.OperatingSystemMXBean;
 import io.causeline.ledger.RenewedCredentials;
-import io.causeline.monitor.check.Surroundings;
 import io.causeline.monitor.net.Transport;
 import java.io.File;
 import java.lang.management.ManagementFactory;

@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import java.time.Duration;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;

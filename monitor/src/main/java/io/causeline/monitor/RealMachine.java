@@ -1,5 +1,17 @@
 package io.causeline.monitor;
 
+import io.causeline.monitor.checkpoint.ChainFiles;
+import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.checkpoint.DiskChains;
+import io.causeline.monitor.store.DiskSegments;
+import io.causeline.engine.host.EngineConfig;
+import java.util.concurrent.Executor;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Map;
+import io.causeline.monitor.store.SegmentFiles;
+import io.causeline.monitor.check.SpillingState;
+import io.causeline.report.Times;
 /** This process's threads, clocks and disk. */
 final class RealMachine implements Machine, AutoCloseable {
   private final MonitorConfig config;

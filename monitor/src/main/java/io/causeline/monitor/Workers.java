@@ -1,5 +1,8 @@
 package io.causeline.monitor;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import io.causeline.monitor.peer.Counters;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;

@@ -104,7 +104,7 @@ public final class Sealer {
     }
     long age = now - Slices.lastMicro(slice);
     return age >= FETCH_AFTER
-        && source.fetchMissing(slice)
+        && source.fetchMissing(slice, missing)
         && missing.stream().allMatch(node -> sendsNoMore(node, slice, age));
   }
 

@@ -1,5 +1,19 @@
 package io.causeline.monitor.check;
 
+import java.util.ArrayDeque;
+import io.causeline.monitor.placement.Assignment;
+import io.causeline.engine.host.Checkpoint;
+import java.util.concurrent.CompletableFuture;
+import io.causeline.monitor.peer.Counters;
+import java.util.stream.IntStream;
+import io.causeline.monitor.checkpoint.Keeper;
+import io.causeline.engine.owner.KeyOwner;
+import io.causeline.wire.Keys;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
 /** Keeps the engine holding the partitions that are this monitor's, and takes their checkpoints. */
 final class Partitions {
   private static final long CHECKPOINT_MICROS = Timing.PROMISE / 2;

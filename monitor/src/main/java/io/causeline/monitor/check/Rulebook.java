@@ -1,10 +1,11 @@
 package io.causeline.monitor.check;
 
+import io.causeline.engine.host.EndedRule;
+import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.RuleEdition;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import io.causeline.engine.EndedRule;
-import io.causeline.engine.InstalledRule;
 import io.causeline.ledger.RuleSet.Installed;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.Counters;

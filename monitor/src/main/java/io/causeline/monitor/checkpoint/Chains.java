@@ -1,5 +1,15 @@
 package io.causeline.monitor.checkpoint;
 
+import java.util.ArrayList;
+import io.causeline.monitor.peer.ChainTip;
+import io.causeline.monitor.peer.Counters;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import io.causeline.wire.Keys;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.engine.host.Timing;
 /** The chains on this monitor's disk. One thread uses it, and any may read the tips. */
 final class Chains {
   private final ChainFiles files;

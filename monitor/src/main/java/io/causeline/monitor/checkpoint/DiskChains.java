@@ -1,5 +1,12 @@
 package io.causeline.monitor.checkpoint;
 
+import java.nio.ByteBuffer;
+import io.causeline.ledger.DiskRoom;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;

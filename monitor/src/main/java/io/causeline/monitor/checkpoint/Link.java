@@ -1,5 +1,11 @@
 package io.causeline.monitor.checkpoint;
 
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import io.causeline.monitor.peer.ChainTip;
+import io.causeline.engine.host.Checkpoint;
+import java.util.List;
 /**
  * One checkpoint in a chain. It is stored as its length and checksum, and then the cluster's id,
  * the chain's id, its offset in the chain, its two times and its bytes. So bytes of another chain,

@@ -1,11 +1,18 @@
 package io.causeline.monitor.intake;
 
+import io.causeline.monitor.store.FetchServer;
+import java.util.function.LongSupplier;
+import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.wire.Notice;
+import java.util.Objects;
+import io.causeline.wire.Slices;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.engine.host.Timing;
+import java.util.TreeMap;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
 import io.causeline.monitor.check.Rulebook;
-import io.causeline.monitor.check.Surroundings;
-import io.causeline.monitor.log.NodeLog;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters.Count;
 import io.causeline.monitor.peer.Peers;

@@ -1,5 +1,9 @@
 package io.causeline.monitor.intake;
 
+import io.causeline.wire.BatchHeader;
+import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.wire.Slices;
+import io.causeline.engine.host.Timing;
 /**
  * Follows where an agent is in its spool, to tell whether its pieces of a slice are still to come,
  * must be asked for again, or are lost. Times are cluster time, but for {@code now}.

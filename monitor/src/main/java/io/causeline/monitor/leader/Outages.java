@@ -1,4 +1,4 @@
-package io.causeline.monitor.check;
+package io.causeline.monitor.leader;
 
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;

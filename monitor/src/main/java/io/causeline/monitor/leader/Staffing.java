@@ -1,5 +1,18 @@
 package io.causeline.monitor.leader;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import io.causeline.ledger.Ledger;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.Surroundings;
+import java.util.TreeMap;
+import io.causeline.ledger.View;
 /**
  * Decides which monitors share the checking. Every verdict waits for every worker, so one that is
  * dead, cut off or much slower than the rest is taken out at once. One that returns is put back

@@ -1,5 +1,11 @@
 package io.causeline.monitor.peer;
 
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 /**
  * What a monitor tells every other several times a second.
  *

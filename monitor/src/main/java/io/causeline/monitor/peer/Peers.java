@@ -1,7 +1,7 @@
 package io.causeline.monitor.peer;
 
-import io.causeline.monitor.peer.PeerMessage.Heartbeat;
-import io.causeline.monitor.peer.PeerMessage.Timing;
+import java.util.Objects;
+import io.causeline.engine.host.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,7 @@
 package io.causeline.monitor.peer;
 
+import java.util.List;
+import io.causeline.wire.WireException;
 /** What a message between monitors is about. Any message may be lost. */
 public enum Topic {
   HEARTBEAT,

@@ -1,5 +1,15 @@
 package io.causeline.monitor.placement;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import io.causeline.engine.host.Owners;
+import java.util.function.Predicate;
+import java.util.Set;
+import io.causeline.monitor.peer.Standing;
+import java.util.stream.Stream;
+import io.causeline.ledger.View;
 /** Which monitor does what, as one monitor sees it at one moment. Any thread may use it. */
 public final class Assignment implements Owners {
   private final String self;

@@ -1,4 +1,4 @@
-package io.causeline.monitor.check;
+package io.causeline.monitor.placement;
 
 import io.causeline.monitor.peer.Standing;
 import io.causeline.wire.Keys;

@@ -1,4 +1,4 @@
-package io.causeline.monitor.log;
+package io.causeline.monitor.store;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;

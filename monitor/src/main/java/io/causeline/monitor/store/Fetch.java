@@ -1,5 +1,8 @@
 package io.causeline.monitor.store;
 
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import java.util.List;
 /**
  * Asks a monitor for some nodes' pieces of a slice.
  *

@@ -1,5 +1,25 @@
 package io.causeline.monitor.store;
 
+import java.util.ArrayList;
+import io.causeline.monitor.placement.Assignment;
+import io.causeline.wire.BatchHeader;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import io.causeline.report.NodeState;
+import org.jspecify.annotations.Nullable;
+import io.causeline.engine.pieces.Piece;
+import io.causeline.engine.pieces.PieceIndex;
+import io.causeline.engine.pieces.PieceSource;
+import java.util.Set;
+import io.causeline.monitor.peer.Standing;
+import java.util.function.Supplier;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.engine.host.Timing;
+import io.causeline.monitor.peer.Topic;
+import java.util.TreeMap;
 /**
  * Gets the pieces that a slice lacks: from the other monitors, likeliest first, and then from the
  * agents' spools. It acts only when the slice's owner calls, so it stops when the slice is sealed.

@@ -1,5 +1,12 @@
 package io.causeline.monitor.store;
 
+import io.causeline.wire.BatchHeader;
+import java.nio.ByteBuffer;
+import io.causeline.monitor.peer.Counters;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import io.causeline.engine.pieces.PieceIndex;
+import io.causeline.wire.Slices;
 /**
  * The pieces that this monitor holds. One thread adds them, one does the upkeep, which a slow disk
  * may hold up, and any may read.

@@ -1,4 +1,4 @@
-package io.causeline.monitor.log;
+package io.causeline.monitor.store;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;

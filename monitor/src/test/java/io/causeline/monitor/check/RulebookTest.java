@@ -1,10 +1,10 @@
 package io.causeline.monitor.check;
 
+import io.causeline.engine.host.EndedRule;
+import io.causeline.engine.host.InstalledRule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.causeline.engine.EndedRule;
-import io.causeline.engine.InstalledRule;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.RuleSet.Installed;
 import io.causeline.ledger.View;

@@ -1,5 +1,12 @@
 package io.causeline.monitor.leader;
 
+import io.causeline.monitor.peer.ChainTip;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.causeline.monitor.peer.Standing;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
 class StaffingTest {
   private static final long SECOND = 1_000_000;
   private static final List<String> ALL = List.of("a", "b", "c", "d", "e");

@@ -2,8 +2,6 @@ package io.causeline.monitor.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.monitor.peer.PeerMessage.Heartbeat;
-import io.causeline.monitor.peer.PeerMessage.Timing;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

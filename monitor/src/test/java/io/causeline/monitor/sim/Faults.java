@@ -1,5 +1,6 @@
 package io.causeline.monitor.sim;
 
+import io.causeline.wire.Slices;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
 import java.util.ArrayList;

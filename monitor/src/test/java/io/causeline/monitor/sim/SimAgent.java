@@ -20,7 +20,7 @@ final class SimAgent {
 
   final String name;
 
-  /** How many batches the spool keeps before it drops an epoch. */
+  /** How many batches the spool keeps before it drops the oldest. */
   int spoolBatches = 600;
 
   boolean cutOff;
@@ -78,11 +78,7 @@ final class SimAgent {
     if (memory != null && running()) {
       memory.flushWholeSlices();
     }
-    if (spool.size() - oldest > spoolBatches) {
-      do {
-        oldest++;
-      } while (oldest < spool.size() && !BatchHeader.read(spool.get(oldest)).startsEpoch());
-    }
+    oldest = Math.max(oldest, spool.size() - spoolBatches);
     if (dead) {
       return false;
     }

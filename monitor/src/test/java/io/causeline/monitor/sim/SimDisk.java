@@ -1,8 +1,8 @@
 package io.causeline.monitor.sim;
 
+import io.causeline.monitor.checkpoint.ChainFiles;
+import io.causeline.monitor.store.SegmentFiles;
 import io.causeline.ledger.View;
-import io.causeline.monitor.check.Checkpoints;
-import io.causeline.monitor.log.SegmentFiles;
 import io.causeline.wire.Keys;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,5 +1,7 @@
 package io.causeline.monitor.sim;
 
+import java.util.Objects;
+import io.causeline.monitor.leader.Watchdog;
 import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
@@ -7,7 +9,6 @@ import io.causeline.ledger.Archive;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.SimStore;
 import io.causeline.ledger.View;
-import io.causeline.monitor.intake.Watchdog;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;

@@ -1,4 +1,4 @@
-package io.causeline.monitor.log;
+package io.causeline.monitor.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

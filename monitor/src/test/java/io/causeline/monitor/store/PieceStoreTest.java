@@ -1,5 +1,8 @@
-package io.causeline.monitor.log;
+package io.causeline.monitor.store;
 
+import io.causeline.monitor.peer.Counters;
+import io.causeline.engine.pieces.Piece;
+import io.causeline.wire.Slices;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
