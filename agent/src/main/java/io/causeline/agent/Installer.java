@@ -4,11 +4,15 @@ import io.causeline.agent.hooks.AllHooks;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.weave.Weaver;
 import io.causeline.recorder.Modules;
-import io.causeline.recorder.RecorderConfig;
-import io.causeline.recorder.Sender;
+import io.causeline.recorder.ShipperKeeper;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
+import java.net.JarURLConnection;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Opens the recorder and installs the hooks. */
@@ -21,43 +25,27 @@ public final class Installer {
   private Installer() {}
 
   public static void install(String options, Instrumentation instrumentation)
-      throws IOException, ReflectiveOperationException {
+      throws IOException, URISyntaxException, ReflectiveOperationException {
     if (installed) {
       Node.warn("the agent is attached twice; only the first -javaagent argument counts");
       return;
     }
     Modules.openWith(instrumentation);
-    Weaver weaver = new Weaver(AllHooks.list());
+    // This must load none of the JDK's futures, which gain a field only when they are loaded.
+    Node.use(ShipperKeeper.prepare(options, ownJar()));
+    installed = true;
     try {
-      weaver.install(instrumentation);
+      new Weaver(AllHooks.list()).install(instrumentation);
     } catch (Throwable failure) {
       Node.unhooked("the hooks could not be installed: " + failure);
     }
-    Sender sender = Sender.start();
-    try {
-      open(sender, options);
-    } catch (Throwable failure) {
-      // The JDK's hooks stay, but record nothing unless the framework's have run.
-      instrumentation.removeTransformer(weaver);
-      throw failure;
-    }
-    installed = true;
-    runLastAtExit(sender::close, instrumentation);
+    runLastAtExit(Node.recorder()::close, instrumentation);
   }
 
-  /** A JVM that cannot be recorded still joins, so that the monitors show it as a gap. */
-  private static void open(Sender sender, String options) throws IOException {
-    try {
-      Node.use(sender.prepare(RecorderConfig.parse(options)));
-    } catch (IOException | RuntimeException | OutOfMemoryError failure) {
-      try {
-        Node.use(sender.prepare(RecorderConfig.salvage(options)));
-      } catch (IllegalArgumentException noMonitor) {
-        sender.close();
-        throw failure;
-      }
-      Node.blind("its agent could not start: " + failure.getMessage());
-    }
+  /** A class of the bootstrap loader has no code source, but its file still has an address. */
+  private static String ownJar() throws IOException, URISyntaxException {
+    URL file = Objects.requireNonNull(Installer.class.getResource("Installer.class"));
+    return Path.of(((JarURLConnection) file.openConnection()).getJarFileURL().toURI()).toString();
   }
 
   /**

@@ -1,8 +1,10 @@
 package io.causeline.recorder;
 
-import io.causeline.wire.Actor;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +12,19 @@ import org.jspecify.annotations.Nullable;
  * What is kept for one incarnation of an actor, and collected with it. It belongs to one recorder.
  * The actor runtime's own hand-over between threads is what publishes its fields.
  */
-public class ActorState extends Actor {
+public class ActorState {
+  private static final VarHandle FIRST = firstHandle();
+  private static final int SEQ_BITS = 40;
+
   @Nullable String entityType;
   String id = "";
   Supplier<String> path = () -> "";
   @Nullable Class<?> type;
   boolean opaque;
+
+  /** For a persistent actor, a code of its journal and persistence id; otherwise 0. */
+  public long identity;
+
   @Nullable ActorState parent;
 
   /** A cache, which continuations may also fill. */
@@ -28,8 +37,13 @@ public class ActorState extends Actor {
   /** The registration that {@link #latest} and {@link #clock} belong to. */
   int generation;
 
-  /** The registration whose writer knows this actor. Only the sender touches it. */
-  private int writerGeneration;
+  /** A registration's generation, and then the seq of the actor's first record under it. */
+  private long first;
+
+  /** The id as a {@link Payload} holds it: in one word, or else in the array. */
+  private long idWord;
+
+  private long @Nullable [] idWords;
 
   /**
    * Describes an actor.
@@ -55,6 +69,10 @@ public class ActorState extends Actor {
     this.id = id;
     this.type = type;
     this.path = path;
+    Payload packed = new Payload();
+    packed.put(Values.normalize(id));
+    idWord = packed.words[0];
+    idWords = packed.at == 1 ? null : packed.toArray();
   }
 
   /** Says that it is unknown what causes the actor's sends, as for a stream's interpreter. */
@@ -92,10 +110,31 @@ public class ActorState extends Actor {
     reader = null;
   }
 
-  void useWriter(int generation) {
-    if (writerGeneration != generation) {
-      writerGeneration = generation;
-      forgetWriter();
+  void putId(Payload payload) {
+    long[] words = idWords;
+    if (words == null) {
+      payload.putWord(idWord);
+    } else {
+      payload.putWords(words);
+    }
+  }
+
+  /** The seq of the actor's first record under a registration, which is this one if it has none. */
+  long firstSeq(int registration, long seq) {
+    long known = first;
+    // A continuation may record for the actor at the same time, and both must name the same record.
+    while (known >>> SEQ_BITS < registration) {
+      long mine = (long) registration << SEQ_BITS | seq;
+      known = FIRST.compareAndSet(this, known, mine) ? mine : (long) FIRST.getVolatile(this);
+    }
+    return Stamp.seq(known);
+  }
+
+  private static VarHandle firstHandle() {
+    try {
+      return MethodHandles.lookup().findVarHandle(ActorState.class, "first", long.class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("first", e);
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,10 @@ final class Catalog {
 
   final CapturePlan plan;
 
-  /** Only the sender uses it. */
-  final KeyedHash hash;
+  /** The number of the assignment that this catalog belongs to. */
+  final int assignment;
+
+  private final AtomicInteger readings = new AtomicInteger();
 
   /** With no rules, nobody has said which ids are secret, and nothing needs any of them. */
   private final boolean noRules;
@@ -64,10 +67,10 @@ final class Catalog {
     }
   }
 
-  Catalog(CapturePlan plan, KeyedHash hash) {
-    this.hash = hash;
-    idScheme = plan.hashedKinds().isEmpty() ? 0 : plan.idScheme(hash.keyPrint());
-    this.plan = plan;
+  Catalog(Assignment assigned) {
+    assignment = assigned.number();
+    plan = assigned.plan();
+    idScheme = plan.hashedKinds().isEmpty() ? 0 : plan.idScheme(assigned.keyPrint());
     noRules =
         plan.captures().isEmpty()
             && plan.shown().isEmpty()
@@ -76,6 +79,10 @@ final class Catalog {
     for (BuiltIn builtIn : BuiltIn.values()) {
       builtIns.put(builtIn, builtIn.newShape());
     }
+  }
+
+  int nextReading() {
+    return readings.getAndIncrement();
   }
 
   RoleReader readerOf(ActorState actor) {

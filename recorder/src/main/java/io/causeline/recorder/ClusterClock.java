@@ -1,10 +1,11 @@
 package io.causeline.recorder;
 
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Cluster time in microseconds: this machine's monotonic clock plus a measured offset. The wall
- * clock is never read. Any thread may read the time; only the sender may do anything else.
+ * The sender's measure of cluster time in microseconds: this machine's monotonic clock plus an
+ * offset. The wall clock is never read. Other threads read the time from a {@link SharedClock}.
  *
  * <p>A round trip shows that the offset lies in an interval. The clock keeps the intersection of
  * all such intervals, widens it for drift as time passes, and uses its middle.
@@ -20,19 +21,19 @@ final class ClusterClock {
   private static final long SLEW_NANOS = 10_000_000_000L;
 
   private final LongSupplier localNanos;
-  private volatile long offsetNanos;
+  private long offsetNanos;
 
   /** When the offset falls, time stands at this value until it has caught up. */
-  private volatile long floor;
-
-  private volatile long recent;
+  private long floor;
 
   private long lowestOffset;
   private long highestOffset;
   private long measuredAt;
   private long slewNanosLeft;
   private int samples;
-  private boolean started;
+
+  /** Null until the time is in use. */
+  private @Nullable SharedClock shared;
 
   /** The largest error since {@link #takeError} was last called. */
   private long worstErrorNanos;
@@ -43,14 +44,7 @@ final class ClusterClock {
   }
 
   long now() {
-    // The offset is read before the floor, and written after it.
-    long offset = offsetNanos;
-    return Math.max((localNanos.getAsLong() + offset) / 1000, floor);
-  }
-
-  /** A recent time, which costs no reading of the clock. */
-  long notEarlierThan() {
-    return recent;
+    return Math.max((localNanos.getAsLong() + offsetNanos) / 1000, floor);
   }
 
   long localNanos() {
@@ -90,17 +84,22 @@ final class ClusterClock {
     lowestOffset = lowest;
     highestOffset = highest;
     measuredAt = receivedNanos;
-    if (started) {
+    if (shared != null) {
       floor = now();
     }
     offsetNanos = lowest + (highest - lowest) / 2;
+    if (shared != null) {
+      shared.set(offsetNanos, floor);
+    }
     worstErrorNanos = Math.max(worstErrorNanos, errorNanos(receivedNanos));
     return jump == 0 ? 0 : micros(jump);
   }
 
   /** From here on the time is in use, and never falls. Earlier samples may move it freely. */
-  void start() {
-    started = true;
+  void start(Segment segment) {
+    shared = segment.clock(localNanos);
+    shared.set(offsetNanos, floor);
+    shared.setRecent(0);
     worstErrorNanos = 0;
   }
 
@@ -111,7 +110,9 @@ final class ClusterClock {
 
   /** A bound in microseconds on the error of every time read since the last call. */
   int takeError() {
-    recent = now();
+    if (shared != null) {
+      shared.setRecent(now());
+    }
     long current = errorNanos(localNanos());
     long worst = Math.max(worstErrorNanos, current);
     worstErrorNanos = current;

@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Sends what another JVM left in its spool file, and tells the monitors that it has ended. */
+/** Tells the monitors that a node has ended, after it sends what that node's spool file holds. */
 final class DeadNode implements Uplink.Source {
-  private final SpoolFile file;
+  private final @Nullable SpoolFile file;
   private final Identity identity;
   private final Frame.Goodbye goodbye;
   private final Uplink uplink;
@@ -16,11 +16,26 @@ final class DeadNode implements Uplink.Source {
   private boolean disowned;
 
   /** The time is one by which the node had certainly stopped. */
-  DeadNode(SpoolFile file, Dialer dialer, List<String> monitors, long stoppedBy)
+  static DeadNode of(SpoolFile file, Dialer dialer, List<String> monitors, long stoppedBy)
       throws IOException {
-    this.file = file;
     Spool spool = new Spool((int) Math.min(Integer.MAX_VALUE, file.size() + 1));
-    identity = file.readInto(spool);
+    return new DeadNode(file, file.readInto(spool), spool, dialer, monitors, stoppedBy);
+  }
+
+  /** For a node that left no file. */
+  static DeadNode of(Identity identity, Dialer dialer, List<String> monitors, long stoppedBy) {
+    return new DeadNode(null, identity, new Spool(1), dialer, monitors, stoppedBy);
+  }
+
+  private DeadNode(
+      @Nullable SpoolFile file,
+      Identity identity,
+      Spool spool,
+      Dialer dialer,
+      List<String> monitors,
+      long stoppedBy) {
+    this.file = file;
+    this.identity = identity;
     long lastBatch = spool.next() - 1;
     BatchHeader last = spool.oldest() > lastBatch ? null : BatchHeader.read(spool.get(lastBatch));
     goodbye =
@@ -37,14 +52,22 @@ final class DeadNode implements Uplink.Source {
       return true;
     }
     uplink.disconnect();
-    file.delete();
+    if (file != null) {
+      file.delete();
+    }
     return false;
+  }
+
+  void disconnect() {
+    uplink.disconnect();
   }
 
   /** Leaves the file for another agent. */
   void abandon() throws IOException {
     uplink.disconnect();
-    file.close();
+    if (file != null) {
+      file.close();
+    }
   }
 
   @Override

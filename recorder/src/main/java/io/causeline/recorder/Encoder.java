@@ -1,216 +1,259 @@
 package io.causeline.recorder;
 
-import io.causeline.wire.Actor;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Notice;
-import io.causeline.wire.RecordKind;
-import io.causeline.wire.Role;
-import io.causeline.wire.Stamp;
-import io.causeline.wire.Values;
-import java.util.Objects;
 import java.util.function.Consumer;
 
-/** Drains one registration's ring into batches, and says how far they are complete. */
+/**
+ * Drains one node's ring into batches, and says how far they are complete. All nodes end a batch at
+ * the same times, the multiples of {@link #SLICE_MICROS}, so that monitors can check a whole slice.
+ */
 final class Encoder {
-  private static final int BATCH_BYTES = 64 << 10;
-  private static final int RELEASE_EVERY = 256;
+  static final long SLICE_MICROS = 100_000;
+
+  private static final int BATCH_BYTES_MAX = 1 << 20;
   private static final int GIVE_WAY_EVERY = 16;
 
-  /** Leaves room for what is recorded while the sender notices. */
-  private static final long SEQ_MAX = (1L << 40) - (1L << 30);
+  /** After a pause, one batch stands for all further slices that are empty. */
+  private static final int EMPTY_BATCHES_MAX = 20;
 
-  private final Scribe scribe;
-  private final Registration node;
-  private final int epochBytesMax;
+  private final Segment segment;
+  private final Assignment.Node node;
+  private final Assignment.Follower application;
+  private final ClusterClock clock;
+  private final int spoolBytes;
   private final Consumer<byte[]> sink;
+  private final RingReader ring;
+  private final Losses losses;
   private final BatchWriter writer;
-  private long head;
+  private final RecordCopier copier;
+  private final long wantedSince;
   private long watermark;
   private long declaredThrough;
   private int epochBytes;
 
-  /** A clock's error holds for every record in the ring, however many batches those become. */
-  private int clockError;
+  /** Every record with this clock or an earlier one is published. */
+  private long completeThrough;
 
-  private boolean caughtUp;
-
-  /** Once the head reaches this position, the watermark may move to this time. */
-  private long awaitedTail;
+  /** Once so many slots are published, the records are complete through this time. */
+  private long awaitedCount;
 
   private long awaitedTime;
+
+  /** A clock's error holds for every record that is in the ring when it is found. */
+  private int clockError;
+
+  private long clockErrorUntilCount;
+
+  /** The latest assignment, and whether the application has yet to take it up. */
+  private int assigned;
+
+  private int assignedVersion;
+  private boolean assignedOff;
+  private boolean awaitsApplication;
+
+  /** No batch is made until the application has taken up an assignment. */
+  private boolean begun;
+
   private int planVersion;
+  private long planSince;
   private int oldestPlanInBatch = Integer.MAX_VALUE;
-  private boolean off;
   private boolean offInBatch;
 
-  Encoder(Scribe scribe, Registration node, int epochBytesMax, Consumer<byte[]> sink) {
-    this.scribe = scribe;
-    this.node = node;
-    this.epochBytesMax = epochBytesMax;
+  /**
+   * Begins a node, whose records are those that are claimed from now on.
+   *
+   * @param wantedSince the local time since which events may have gone unrecorded
+   */
+  Encoder(
+      Segment segment,
+      Assignment.Follower application,
+      Identity identity,
+      long trustedFrom,
+      ClusterClock clock,
+      long wantedSince,
+      int spoolBytes,
+      Consumer<byte[]> sink) {
+    this.segment = segment;
+    this.application = application;
+    this.clock = clock;
+    this.wantedSince = wantedSince;
+    this.spoolBytes = spoolBytes;
     this.sink = sink;
-    writer = new BatchWriter(node.node());
-    node.clock().start();
-    watermark = node.clock().now() - 1;
+    ring = new RingReader(segment);
+    losses = new Losses(segment.memory);
+    writer = new BatchWriter(identity.node());
+    copier = new RecordCopier(identity.node(), segment.ringRecords, ring, writer, losses, clock);
+    clock.start(segment);
+    watermark = clock.now() - 1;
     declaredThrough = watermark;
+    completeThrough = watermark;
     awaitedTime = watermark;
-    scribe.register(node);
+    int generation = segment.nextAssignment();
+    node =
+        new Assignment.Node(
+            generation, identity.cluster(), identity.node(), trustedFrom, ring.claimed());
   }
 
-  /** Records under this plan from now on, unless the node is switched off. */
-  void use(CapturePlan plan, KeyedHash hash, boolean switchedOff) {
-    planVersion = plan.version();
-    oldestPlanInBatch = Math.min(oldestPlanInBatch, planVersion);
-    off = switchedOff;
+  /** Tells the application to record under this plan, unless the node is switched off. */
+  void use(CapturePlan plan, KeyedHash hash, boolean off) {
+    assigned = segment.nextAssignment();
+    assignedVersion = plan.version();
+    assignedOff = off;
+    awaitsApplication = true;
     offInBatch |= off;
-    scribe.use(off || exhausted() ? null : new Recording(node, new Catalog(plan, hash)));
+    oldestPlanInBatch = Math.min(oldestPlanInBatch, plan.version());
+    Assignment assignment = new Assignment(assigned, node, plan, hash.keyPrint(), off);
+    copier.expect(assignment, hash);
+    application.follow(assignment);
+    checkApplication();
   }
 
-  /** Owns up to anything that happened before the first plan, which came this long too late. */
-  void confessStart(long lateNanos) {
-    if (scribe.losses.takeMissed()) {
-      long now = node.clock().now();
-      long from = Math.max(0, now - lateNanos / 1000 - 1);
+  private void checkApplication() {
+    if (!awaitsApplication || segment.followed() != assigned) {
+      return;
+    }
+    awaitsApplication = false;
+    planVersion = assignedVersion;
+    planSince = clock.now();
+    if (!begun && losses.takeMissed()) {
+      long now = clock.now();
+      long from = Math.max(0, now - (clock.localNanos() - wantedSince) / 1000 - 1);
       writer.notice(
           new Notice.Loss(from, now, Notice.Scope.ALL, "it ran before it reached a monitor"));
     }
+    begun = true;
   }
 
-  /** Encodes what is published, and returns how many records that was. */
-  int drain(Courtesy courtesy) {
-    Ring ring = node.ring();
+  /** The share of the ring that is in use. */
+  double fullness() {
+    return ring.fullness();
+  }
+
+  /** The time at which the next batch can end. */
+  long sliceEnd() {
+    return ((watermark + 1) / SLICE_MICROS + 1) * SLICE_MICROS;
+  }
+
+  /** Encodes what is published, and makes a batch of each slice that is complete. */
+  void drain(Courtesy courtesy) {
+    checkApplication();
     // The time first: a record that is claimed after the tail is read has no earlier clock.
-    long time = node.clock().now() - 1;
-    long tail = ring.tail();
-    if (Ring.seq(head) >= Ring.seq(awaitedTail)) {
-      awaitedTail = tail;
+    long time = clock.now() - 1;
+    long claimed = ring.claimed();
+    if (ring.taken() >= awaitedCount) {
+      awaitedCount = claimed;
       awaitedTime = time;
     }
-    caughtUp = false;
-    int count = 0;
-    for (int slot; head != tail && (slot = ring.published(head)) >= 0; ) {
-      if (count % GIVE_WAY_EVERY == 0) {
-        courtesy.giveWay();
-      }
-      if (count % Ring.FETCH_AHEAD == 0) {
-        ring.fetchActors(head, tail);
-      }
-      Reading reading = ring.reading(slot);
-      encode(ring, slot, reading);
-      head = Ring.after(head, reading.fields().length);
-      if (++count % RELEASE_EVERY == 0) {
-        ring.release(head);
-      }
-      if (writer.size() >= BATCH_BYTES) {
-        finishBatch(false);
-      }
+    long published = ring.published(claimed);
+    // Nothing is known of what an earlier node left in the ring.
+    while (ring.taken() < Math.min(published, node.firstSlot())) {
+      ring.take();
     }
-    ring.release(head);
-    caughtUp = head == tail;
-    if (caughtUp) {
-      watermark = Math.max(watermark, time);
-    } else if (Ring.seq(head) >= Ring.seq(awaitedTail)) {
-      watermark = Math.max(watermark, awaitedTime);
+    if (begun) {
+      if (published >= awaitedCount) {
+        completeThrough = Math.max(completeThrough, published == claimed ? time : awaitedTime);
+      }
+      finishSlices(published, courtesy);
+      copyUntil(published, courtesy);
     }
-    if (exhausted()) {
-      scribe.use(null);
-      scribe.losses.fromNowOn("it has used up its record ids and must be restarted");
+    ring.release();
+    if (claimed > RingReader.COUNT_MAX) {
+      losses.fromNowOn("it has used up its record ids and must be restarted");
     }
-    return count;
   }
 
-  private boolean exhausted() {
-    return Ring.seq(head) > SEQ_MAX;
+  private void finishSlices(long published, Courtesy courtesy) {
+    for (int empty = 0; sliceEnd() - 1 <= completeThrough; ) {
+      long end = sliceEnd();
+      long cut = published;
+      while (cut > ring.taken() && ring.clockOf(cut - 1) >= end) {
+        cut--;
+      }
+      if (cut == ring.taken() && writer.size() == 0 && ++empty > EMPTY_BATCHES_MAX) {
+        end = earliestClock(published) / SLICE_MICROS * SLICE_MICROS;
+      }
+      copyUntil(cut, courtesy);
+      watermark = end - 1;
+      finishBatch(false);
+    }
+  }
+
+  /** No record that is yet to be copied has an earlier clock than this. */
+  private long earliestClock(long published) {
+    long earliest = completeThrough + 1;
+    for (long count = ring.taken(); count < published; count++) {
+      earliest = Math.min(earliest, ring.clockOf(count));
+    }
+    return earliest;
+  }
+
+  private void copyUntil(long count, Courtesy courtesy) {
+    while (ring.taken() < count) {
+      if (ring.taken() % GIVE_WAY_EVERY == 0) {
+        courtesy.giveWay();
+      }
+      if (writer.size() >= Math.min(BATCH_BYTES_MAX, spoolBytes / 8)) {
+        finishBatch(false);
+      }
+      ring.take();
+      oldestPlanInBatch = Math.min(oldestPlanInBatch, copier.copy());
+    }
   }
 
   /** Whether no thread is in the middle of a record. */
   boolean isDrained() {
-    return head == node.ring().tail();
+    return ring.taken() == ring.claimed();
   }
 
-  void finishBatch(boolean last) {
-    if (offInBatch) {
-      long to = node.clock().now();
-      writer.notice(
-          new Notice.Loss(declaredThrough + 1, to, Notice.Scope.ALL, "it was switched off"));
+  /** Makes a batch of all that has been drained, without waiting for the slice's end. */
+  void finishNow(boolean last) {
+    if (!begun) {
+      awaitsApplication = true;
+      assigned = segment.followed();
+      checkApplication();
     }
-    scribe.losses.take(declaredThrough + 1, node.clock()).forEach(writer::notice);
-    int error = Math.max(clockError, node.clock().takeError());
-    clockError = caughtUp ? 0 : error;
-    byte[] batch = writer.finish(watermark, error, oldestPlanInBatch, last);
+    watermark = completeThrough;
+    finishBatch(last);
+  }
+
+  private void finishBatch(boolean last) {
+    if (offInBatch) {
+      writer.notice(
+          new Notice.Loss(
+              declaredThrough + 1, clock.now(), Notice.Scope.ALL, "it was switched off"));
+    }
+    losses.take(declaredThrough + 1, clock).forEach(writer::notice);
+    byte[] batch = writer.finish(watermark, takeClockError(), oldestPlanInBatch, last);
     declaredThrough = watermark;
-    offInBatch = off;
-    oldestPlanInBatch = planVersion;
+    offInBatch = assignedOff || (offInBatch && awaitsApplication);
+    if (watermark >= planSince - 1) {
+      oldestPlanInBatch = planVersion;
+    }
     // A spool drops whole epochs, so an epoch must be well under its size.
     epochBytes = BatchHeader.read(batch).startsEpoch() ? batch.length : epochBytes + batch.length;
-    if (epochBytes > epochBytesMax) {
+    if (epochBytes > spoolBytes / 4) {
       writer.startEpoch();
     }
     sink.accept(batch);
   }
 
+  private int takeClockError() {
+    int latest = clock.takeError();
+    if (latest >= clockError) {
+      clockError = latest;
+      clockErrorUntilCount = ring.claimed();
+    }
+    int stated = clockError;
+    if (ring.taken() >= clockErrorUntilCount) {
+      clockError = 0;
+    }
+    return stated;
+  }
+
   long watermark() {
     return watermark;
-  }
-
-  private void encode(Ring ring, int slot, Reading reading) {
-    if (ring.abandoned(slot)) {
-      encodePlaceholder();
-      return;
-    }
-    RoleReader role = reading.role();
-    oldestPlanInBatch = Math.min(oldestPlanInBatch, role.catalog.plan.version());
-    KeyedHash hash = role.catalog.hash;
-    ActorState actor = ring.takeActor(slot);
-    actor.useWriter(node.generation());
-    long tick = ring.tick(slot);
-    long record =
-        writer.begin(
-            ring.kind(slot),
-            Stamp.clock(tick),
-            actor,
-            role.role,
-            switch (role.idForm) {
-              case CLEAR -> actor.id;
-              case HASHED -> Objects.requireNonNull(hash.of(actor.id));
-              case WITHHELD -> Values.UNREADABLE;
-            },
-            ring.step(slot),
-            ring.onStrand(slot),
-            ring.previous(slot));
-    int index = Stamp.index(tick);
-    writer.cause(possibleCause(ring.cause(slot), index, record), index).message(reading.shape());
-    boolean[] hashed = reading.hashed();
-    for (int field = 0; field < hashed.length; field++) {
-      int at = ring.valueSlot(head, field);
-      if (hashed[field]) {
-        writer.value(hash.of(ring.values.take(at)));
-      } else if (ring.values.isWhole(at)) {
-        writer.value(ring.values.whole(at));
-      } else {
-        writer.value(ring.values.take(at));
-      }
-    }
-  }
-
-  /** A stamp comes from outside, and one that cannot be right must not spoil the batch. */
-  private long possibleCause(long cause, int index, long record) {
-    if (!Stamp.isRecord(cause)) {
-      return cause;
-    }
-    boolean possible =
-        Stamp.node(cause) == node.node()
-            ? cause < record
-            : Stamp.node(cause) != 0 && index != Stamp.OWN;
-    return possible ? cause : Stamp.UNKNOWN;
-  }
-
-  /** Fills the seq of a record whose thread ran out of stack. */
-  private void encodePlaceholder() {
-    scribe.losses.once("a thread ran out of stack while it recorded");
-    long clock = node.clock().now();
-    writer.begin(RecordKind.ASIDE, clock, new Actor(), Role.THREAD, "", 0, true, Stamp.UNKNOWN);
-    writer.cause(Stamp.UNKNOWN, 0).message(null);
   }
 }

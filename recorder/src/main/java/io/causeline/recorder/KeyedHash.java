@@ -75,6 +75,15 @@ final class KeyedHash {
     return "#" + HexFormat.of().formatHex(mac(key).doFinal(canonical.toArray()), 0, HASH_BYTES);
   }
 
+  /** Hides a code that is not 0 behind another. With no key, it returns the stand-in. */
+  long code(long clear, long standIn) {
+    if (key == null) {
+      return standIn;
+    }
+    canonical.clear();
+    return ByteBuffer.wrap(mac(key).doFinal(canonical.int64(clear).toArray())).getLong() | 1;
+  }
+
   /** Made at first use, since most applications hash nothing and the providers load slowly. */
   private Mac mac(byte[] secret) {
     if (mac == null) {

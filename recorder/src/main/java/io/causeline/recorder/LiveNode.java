@@ -1,7 +1,6 @@
 package io.causeline.recorder;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
@@ -14,16 +13,20 @@ import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sender's side of one recorder, from registration to goodbye. Only the {@link
- * Recorder.Lifecycle} methods, and those that say so, are for other threads.
+ * The sender's side of one recorder, from registration to goodbye. Only the methods that say so are
+ * for other threads.
  */
-final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
+final class LiveNode implements Uplink.Source {
   static final Duration CLOSE_LIMIT = Duration.ofMillis(450);
 
-  private static final long BATCH_EVERY = MILLISECONDS.toNanos(100);
   private static final long DRAIN_EVERY_MIN = MILLISECONDS.toNanos(1);
   private static final long IDLE_EVERY = MILLISECONDS.toNanos(25);
-  private static final long UNWANTED_EVERY = MILLISECONDS.toNanos(1000);
+
+  /** By this long after a slice's end, threads have nearly always published its last records. */
+  private static final long AFTER_SLICE = MILLISECONDS.toNanos(1);
+
+  /** At its end, a node waits this long for a thread that is in the middle of a record. */
+  private static final long STRAGGLER_WAIT = MILLISECONDS.toNanos(250);
 
   /** An idle node sleeps for no longer than this rate would take to fill its ring. */
   private static final long SUDDEN_RECORDS_PER_SECOND = 1_000_000;
@@ -33,25 +36,30 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
 
   private static final SecureRandom TOKENS = new SecureRandom();
 
-  final Scribe scribe = new Scribe();
-
   private final RecorderConfig config;
+  private final Segment segment;
+  private final Assignment.Follower application;
+  private final Losses losses;
   private final Dialer dialer;
   private final Courtesy courtesy;
   private final Spool spool;
   private final Uplink uplink;
   private final @Nullable SpoolFolder folder;
-  private final CountDownLatch firstOutcome = new CountDownLatch(1);
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile @Nullable Long closeBy;
+  private volatile long closingSince;
   private volatile boolean suspended;
-  private volatile boolean wanted;
 
   private KeyedHash hash = KeyedHash.NONE;
   private Identity identity;
-  private int generation;
-  private final long openedAt = System.nanoTime();
+  private final long wantedSince;
   private long earlierClusterUntil;
+
+  /** The node of an earlier sender of this segment, until this one can say that it has ended. */
+  private @Nullable Identity predecessor;
+
+  private @Nullable DeadNode endingPredecessor;
+  private boolean saidUnreachable;
   private long lastBatchAboutPeer = -1;
   private @Nullable ClusterClock clock;
   private @Nullable CapturePlan plan;
@@ -61,15 +69,25 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   private Frame.@Nullable Goodbye goodbye;
   private long drainEvery = DRAIN_EVERY_MIN;
   private final long drainEveryMax;
-  private long drainAt = openedAt;
-  private long batchAt = openedAt;
+  private long drainAt = System.nanoTime();
 
-  LiveNode(RecorderConfig config, Dialer dialer, Courtesy courtesy) throws IOException {
-    this.courtesy = courtesy;
+  LiveNode(
+      RecorderConfig config,
+      Segment segment,
+      Assignment.Follower application,
+      long wantedSince,
+      Dialer dialer,
+      Courtesy courtesy) {
     this.config = config;
+    this.segment = segment;
+    this.application = application;
+    this.wantedSince = wantedSince;
     this.dialer = dialer;
-    long fillNanos = config.ringRecords() * 1_000_000_000L / SUDDEN_RECORDS_PER_SECOND;
-    drainEveryMax = Math.max(IDLE_EVERY, Math.min(BATCH_EVERY, fillNanos));
+    this.courtesy = courtesy;
+    losses = new Losses(segment.memory);
+    predecessor = segment.lastNode(config.name());
+    long fillNanos = segment.ringRecords * 1_000_000_000L / SUDDEN_RECORDS_PER_SECOND;
+    drainEveryMax = Math.max(IDLE_EVERY, fillNanos);
     spool = new Spool(config.spoolBytes());
     identity = unregistered(config.name());
     folder =
@@ -84,42 +102,41 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   }
 
   /** Does what is due, and returns when to come back unless a socket stirs first. */
-  long work(long now) {
+  long work(long now) throws IOException {
     Long deadline = closeBy;
-    if (!wanted) {
-      if (deadline != null) {
-        end();
-      }
-      return now + UNWANTED_EVERY;
-    } else if (suspended) {
+    if (suspended) {
       uplink.mute();
       if (deadline != null) {
         end();
       }
       return now + IDLE_EVERY;
     }
-    if (encoder != null && goodbye == null) {
+    if (encoder != null && clock != null && goodbye == null) {
       if (deadline != null) {
-        finish(encoder, now - (deadline - 4 * LAST_MOMENT) >= 0);
+        finish(encoder, clock, now - closingSince >= STRAGGLER_WAIT);
       } else if (now - drainAt >= 0) {
-        drain(encoder, now);
+        drain(encoder, clock);
       }
     }
     courtesy.giveWay();
     uplink.work(now);
     startIfReady();
-    if (uplink.allFailed() && clock == null) {
-      firstOutcome.countDown();
+    if (uplink.allFailed() && clock == null && !saidUnreachable) {
+      saidUnreachable = true;
+      application.unassign();
     }
-    Registration registration = scribe.registration();
+    if (endingPredecessor != null && !endingPredecessor.work(now)) {
+      endingPredecessor = null;
+    }
     if (deadline != null) {
-      if (uplink.finished() || isCutOff() || now - (deadline - LAST_MOMENT) >= 0) {
+      boolean finished = uplink.finished() && endingPredecessor == null;
+      if (finished || isCutOff() || now - (deadline - LAST_MOMENT) >= 0) {
         end();
       }
       return now + DRAIN_EVERY_MIN;
     }
-    if (folder != null && registration != null) {
-      folder.recover(now, registration);
+    if (folder != null && encoder != null && clock != null) {
+      folder.recover(now, identity.cluster(), clock);
     }
     if (encoder == null) {
       return now + IDLE_EVERY;
@@ -132,18 +149,15 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
     return uplink.allFailed() && !uplink.isConnected() && (encoder == null || goodbye != null);
   }
 
-  private void drain(Encoder from, long now) {
-    int records = from.drain(courtesy);
+  private void drain(Encoder from, ClusterClock time) {
     // Aims to find the ring so empty that a tenfold burst fits.
-    long suited = drainEvery * (config.ringRecords() / 32) / Math.max(1, records);
+    long suited = (long) (drainEvery / 32.0 / from.fullness());
     drainEvery =
         Math.max(DRAIN_EVERY_MIN, Math.min(suited, Math.min(2 * drainEvery, drainEveryMax)));
-    if (now - batchAt >= 0) {
-      batchAt = now + BATCH_EVERY;
-      courtesy.giveWay();
-      from.finishBatch(false);
-    }
-    drainAt = now + Math.min(drainEvery, batchAt - now);
+    long began = System.nanoTime();
+    from.drain(courtesy);
+    long untilSliceEnd = Math.max(0, from.sliceEnd() - time.now()) * 1000;
+    drainAt = began + Math.min(drainEvery, System.nanoTime() - began + untilSliceEnd + AFTER_SLICE);
   }
 
   private void store(byte[] batch) {
@@ -153,7 +167,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
     if (isAboutPeer(batch)) {
       lastBatchAboutPeer = spool.next() - 1;
     } else if (lastBatchAboutPeer > uplink.acked() && lastBatchAboutPeer < spool.oldest()) {
-      scribe.losses.repeatPeer();
+      losses.repeatPeer();
     }
     if (folder != null) {
       folder.keep(spool, uplink.acked(), uplink.isConnected());
@@ -171,46 +185,68 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
 
   private void startIfReady() {
     if (encoder == null && clock != null && plan != null && Pings.isSettled(clock)) {
-      Ring ring = new Ring(config.ringRecords());
       long trustedFrom = earlierClusterUntil == 0 ? 0 : Math.max(earlierClusterUntil, clock.now());
-      Registration registration =
-          new Registration(
-              ++generation, identity.cluster(), identity.node(), trustedFrom, clock, ring);
-      encoder = new Encoder(scribe, registration, spool.capacity() / 4, this::store);
+      if (predecessor != null && predecessor.cluster() != identity.cluster()) {
+        trustedFrom = clock.now();
+      } else if (predecessor != null && folder == null) {
+        endingPredecessor =
+            DeadNode.of(predecessor, dialer, config.monitors(), clock.latestPossible());
+      }
+      if (trustedFrom != 0) {
+        // Node ids mean nothing to another cluster of monitors.
+        losses.takeGone();
+      }
+      predecessor = null;
+      segment.noteNode(identity);
+      encoder =
+          new Encoder(
+              segment,
+              application,
+              identity,
+              trustedFrom,
+              clock,
+              wantedSince,
+              spool.capacity(),
+              this::store);
       encoder.use(plan, hashOfPlan, off);
-      encoder.confessStart(System.nanoTime() - openedAt);
-      firstOutcome.countDown();
     }
   }
 
   /** Makes the last batch, once no thread is in the middle of a record or time runs out. */
-  private void finish(Encoder from, boolean outOfTime) {
-    scribe.use(null);
+  private void finish(Encoder from, ClusterClock time, boolean outOfTime) {
+    application.stop();
     from.drain(courtesy);
-    if (!from.isDrained()) {
+    // A killed JVM may have owed records, such as the step of an actor that could still stash.
+    boolean clean = segment.hasExited();
+    if (clean && !from.isDrained()) {
       if (!outOfTime) {
         return;
       }
-      scribe.losses.once("it exited while a thread was recording");
+      losses.once("it exited while a thread was recording");
     }
-    from.finishBatch(true);
-    goodbye = new Frame.Goodbye(spool.next() - 1, true, from.watermark());
+    from.finishNow(clean);
+    goodbye =
+        new Frame.Goodbye(
+            spool.next() - 1, clean, clean ? from.watermark() : time.latestPossible());
   }
 
   /** Stops for good. A node that has not said goodbye falls silent, which the monitors flag. */
   void end() {
-    scribe.use(null);
+    application.stop();
     uplink.disconnect();
+    if (endingPredecessor != null) {
+      endingPredecessor.disconnect();
+    }
     if (folder != null) {
       if (!uplink.finished()) {
         folder.keep(spool, uplink.acked(), false);
       }
       folder.end(uplink.finished());
     }
-    firstOutcome.countDown();
     ended.countDown();
   }
 
+  /** For any thread. */
   boolean hasEnded() {
     return ended.getCount() == 0;
   }
@@ -235,8 +271,7 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
               welcome.cluster(),
               welcome.node(),
               identity.keyPrint());
-      long skew = config.clockSkewMicros() * 1000;
-      clock = new ClusterClock(() -> System.nanoTime() + skew, welcome.joinedAt());
+      clock = new ClusterClock(config.localNanos(), welcome.joinedAt());
       if (folder != null) {
         folder.begin(identity);
       }
@@ -285,14 +320,12 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
   @Override
   public void disowned() {
     Log.warn("the monitors no longer know " + identity.name() + ", so it joins as a new node");
-    scribe.use(null);
-    scribe.register(null);
+    application.unassign();
     if (encoder != null && clock != null) {
       // What the old node had not delivered is lost with it.
-      scribe.losses.missed();
+      losses.missed();
       earlierClusterUntil = clock.latestPossible();
     }
-    scribe.losses.forgetGone();
     if (folder != null) {
       folder.end(true);
     }
@@ -310,38 +343,16 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
     return goodbye;
   }
 
-  @Override
-  public void connect() {
-    if (!wanted) {
-      // No event can come before the first actor system, so none has been missed.
-      scribe.losses.takeMissed();
-      wanted = true;
-      dialer.selector().wakeup();
-    }
-  }
-
-  @Override
-  public boolean awaitPlan(Duration limit) {
-    await(firstOutcome, System.nanoTime() + limit.toNanos());
-    return scribe.registration() != null;
-  }
-
-  @Override
-  public void suspend(boolean suspend) {
+  /** For any thread. */
+  void suspend(boolean suspend) {
     suspended = suspend;
     dialer.selector().wakeup();
-  }
-
-  @Override
-  public void close() {
-    long deadline = System.nanoTime() + CLOSE_LIMIT.toNanos();
-    beginClosing(deadline);
-    awaitEnd(deadline);
   }
 
   /** For any thread. */
   void beginClosing(long deadline) {
     if (closeBy == null) {
+      closingSince = System.nanoTime();
       closeBy = deadline;
       dialer.selector().wakeup();
     }
@@ -349,15 +360,6 @@ final class LiveNode implements Uplink.Source, Recorder.Lifecycle {
 
   /** For any thread. */
   void awaitEnd(long deadline) {
-    await(ended, deadline);
-  }
-
-  @SuppressWarnings("CheckReturnValue") // Callers go on either way.
-  private static void await(CountDownLatch latch, long deadline) {
-    try {
-      latch.await(deadline - System.nanoTime(), NANOSECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    Application.await(ended, deadline);
   }
 }

@@ -4,6 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes to standard error, since touching a logging framework could change how it is set up. */
 final class Log {
+  static final String PREFIX = "causeline: ";
+
   private static final long REPEAT_AFTER_NANOS = 60_000_000_000L;
 
   private static @Nullable String last;
@@ -16,7 +18,7 @@ final class Log {
     if (!message.equals(last) || now - lastAt > REPEAT_AFTER_NANOS) {
       last = message;
       lastAt = now;
-      System.err.println("causeline: " + message);
+      System.err.println(PREFIX + message);
     }
   }
 }

@@ -1,96 +1,181 @@
 package io.causeline.recorder;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.causeline.wire.Notice;
 import io.causeline.wire.Notice.Scope;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node has to own up to. Any thread raises a flag; the sender lowers it when it ends a batch
- * and declares a loss for that batch's whole time, so no thread has to agree with it on a clock.
+ * What a node has to own up to, in its {@link Segment}. Any thread raises a flag; the sender lowers
+ * it when it ends a batch and declares a loss for that batch's whole time, so no thread has to
+ * agree with it on a clock. Texts only explain a flag, so a race may garble one.
  */
 final class Losses {
-  private static final int GONE_MAX = 4096;
+  private static final int TEXT_WORDS = 128;
+  private static final int GONE_MAX = 1024;
 
-  private final AtomicBoolean stepsDropped = new AtomicBoolean();
-  private final AtomicBoolean eventsDropped = new AtomicBoolean();
-  private final AtomicBoolean missedAtStart = new AtomicBoolean();
-  private final AtomicReference<@Nullable String> other = new AtomicReference<>();
+  private static final int STEPS_DROPPED = Segment.LOSSES;
+  private static final int EVENTS_DROPPED = Segment.LOSSES + 1;
+  private static final int MISSED = Segment.LOSSES + 2;
+  private static final int OTHER = Segment.LOSSES + 3;
+  private static final int BLIND = Segment.LOSSES + 4;
+  private static final int PEER_DEPARTED = Segment.LOSSES + 5;
+  private static final int SOME_GONE = Segment.LOSSES + 6;
+
+  /** A count, and no flag. */
+  private static final int PEERS = Segment.LOSSES + 7;
+
+  private static final int OTHER_TEXT = Segment.LOSSES + 16;
+  private static final int BLIND_TEXT = OTHER_TEXT + TEXT_WORDS;
+  private static final int PEER_TEXT = BLIND_TEXT + TEXT_WORDS;
+
+  /** Pairs of a time and a node. A thread claims the time, and then publishes the node. */
+  private static final int GONE = PEER_TEXT + TEXT_WORDS;
+
+  static final int WORDS = GONE + 2 * GONE_MAX - Segment.LOSSES;
+
   private final Set<String> unmonitored = ConcurrentHashMap.newKeySet();
-  private final AtomicReference<@Nullable String> departedPeer = new AtomicReference<>();
-  private final Map<Integer, Long> gone = new ConcurrentHashMap<>();
   private volatile @Nullable String blindness;
-  private @Nullable String lastPeer;
+  private volatile Memory memory;
+
+  /** For a recorder that has no segment yet. */
+  Losses() {
+    this(Memory.onHeap(Segment.RING));
+  }
+
+  Losses(Memory memory) {
+    this.memory = memory;
+  }
+
+  /** Carries over what can happen before there is an actor system, and so before any peer. */
+  void moveTo(Memory shared) {
+    Losses earlier = new Losses(memory);
+    memory = shared;
+    String lasting = blindness;
+    if (lasting != null) {
+      fromNowOn(lasting);
+    }
+    if (earlier.isRaised(OTHER)) {
+      once(earlier.read(OTHER_TEXT));
+    }
+    if (earlier.isRaised(MISSED)) {
+      missed();
+    }
+  }
 
   void dropped(boolean watched) {
-    raise(watched ? eventsDropped : stepsDropped);
+    raise(watched ? EVENTS_DROPPED : STEPS_DROPPED);
   }
 
   /** Something happened while the node was not recording. */
   void missed() {
-    raise(missedAtStart);
+    raise(MISSED);
   }
 
   /** Reads first, so that threads which all drop at once do not fight over the flag's line. */
-  private static void raise(AtomicBoolean flag) {
-    if (!flag.get()) {
-      flag.set(true);
+  private void raise(int flag) {
+    if (!isRaised(flag)) {
+      memory.setVolatile(flag, 1);
     }
   }
 
+  private boolean isRaised(int flag) {
+    return memory.getVolatile(flag) != 0;
+  }
+
   void once(String reason) {
-    other.set(reason);
+    try {
+      if (!isRaised(OTHER)) {
+        write(OTHER_TEXT, reason);
+      }
+    } finally {
+      raise(OTHER);
+    }
   }
 
   void fromNowOn(String reason) {
     blindness = reason;
+    write(BLIND_TEXT, reason);
+    raise(BLIND);
   }
 
   void unmonitoredPeer(String address, boolean present) {
-    if (present) {
-      unmonitored.add(address);
-    } else if (unmonitored.contains(address)) {
-      departedPeer.set(address);
-      unmonitored.remove(address);
+    if (present && unmonitored.add(address)) {
+      write(PEER_TEXT, address);
+      countPeer(1);
+    } else if (!present && unmonitored.remove(address)) {
+      write(PEER_TEXT, unmonitored.stream().findAny().orElse(address));
+      raise(PEER_DEPARTED);
+      countPeer(-1);
     }
   }
 
+  private void countPeer(int change) {
+    long count;
+    do {
+      count = memory.getVolatile(PEERS);
+    } while (!memory.compareAndSet(PEERS, count, count + change));
+  }
+
+  /** With no room the word is dropped, which only leaves that node's gap open for longer. */
   void peerGone(int node, long clock) {
-    if (gone.size() < GONE_MAX) {
-      gone.putIfAbsent(node, clock);
+    for (int at = GONE; at < GONE + 2 * GONE_MAX && memory.getVolatile(at + 1) != node; at += 2) {
+      if (memory.compareAndSet(at, 0, clock)) {
+        memory.setVolatile(at + 1, node);
+        raise(SOME_GONE);
+        return;
+      }
     }
+  }
+
+  private void write(int at, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    Payload words = new Payload();
+    words.putBytes(Arrays.copyOf(bytes, Math.min(bytes.length, (TEXT_WORDS - 1) * Long.BYTES)));
+    for (int word = words.at - 1; word >= 0; word--) {
+      memory.setRelease(at + word, words.words[word]);
+    }
+  }
+
+  // The rest is the sender's.
+
+  private String read(int at) {
+    Payload words = new Payload();
+    for (int word = 0; word < TEXT_WORDS; word++) {
+      words.putWord(memory.getVolatile(at + word));
+    }
+    words.at = 0;
+    return new String(words.takeBytes(), UTF_8);
+  }
+
+  private boolean lower(int flag) {
+    return isRaised(flag) && memory.compareAndSet(flag, 1, 0);
   }
 
   /** Declares a peer with no agent once more, after the batches that did so were dropped. */
   void repeatPeer() {
-    departedPeer.compareAndSet(null, lastPeer);
-  }
-
-  /** Node ids mean nothing to another cluster of monitors. */
-  void forgetGone() {
-    gone.clear();
+    raise(PEER_DEPARTED);
   }
 
   /** Whether anything was missed since the last call. */
   boolean takeMissed() {
-    return missedAtStart.getAndSet(false);
+    return lower(MISSED);
   }
 
   /** Lowers the flags. The clock is read after that, so each loss ends after its last event. */
   List<Notice> take(long from, ClusterClock clock) {
-    boolean steps = stepsDropped.getAndSet(false);
-    boolean events = eventsDropped.getAndSet(false);
-    String reason = other.getAndSet(null);
-    String lasting = blindness;
-    String peer =
-        unmonitored.isEmpty() ? null : unmonitored.stream().min(String::compareTo).orElse(null);
-    String departed = departedPeer.getAndSet(null);
+    boolean steps = lower(STEPS_DROPPED);
+    boolean events = lower(EVENTS_DROPPED);
+    boolean other = lower(OTHER);
+    boolean blind = isRaised(BLIND);
+    boolean present = isRaised(PEERS);
+    boolean departed = lower(PEER_DEPARTED);
     long to = Math.max(from, clock.now());
 
     List<Notice> notices = new ArrayList<>();
@@ -98,21 +183,29 @@ final class Losses {
       Scope scope = events ? Scope.ALL : Scope.STEPS;
       notices.add(new Notice.Loss(from, to, scope, "the agent's ring was full"));
     }
-    if (reason != null) {
-      notices.add(new Notice.Loss(from, to, Scope.ALL, reason));
+    if (other) {
+      notices.add(new Notice.Loss(from, to, Scope.ALL, read(OTHER_TEXT)));
     }
-    if (lasting != null) {
-      notices.add(new Notice.Loss(from, to, Scope.ALL, lasting));
+    if (blind) {
+      notices.add(new Notice.Loss(from, to, Scope.ALL, read(BLIND_TEXT)));
     }
-    if (peer != null || departed != null) {
-      lastPeer = peer != null ? peer : departed;
-      String named = "peer " + lastPeer + " has no agent, or its agent has not reached a monitor";
-      notices.add(new Notice.Loss(from, to, Scope.PEER, named));
+    if (present || departed) {
+      String reason =
+          "peer " + read(PEER_TEXT) + " has no agent, or it or this node has not reached a monitor";
+      notices.add(new Notice.Loss(from, to, Scope.PEER, reason));
     }
-    for (int node : gone.isEmpty() ? List.<Integer>of() : List.copyOf(gone.keySet())) {
-      Long since = gone.remove(node);
-      if (since != null) {
-        notices.add(new Notice.Gone(node, since));
+    notices.addAll(takeGone());
+    return notices;
+  }
+
+  List<Notice> takeGone() {
+    List<Notice> notices = new ArrayList<>();
+    for (int at = lower(SOME_GONE) ? GONE : Segment.RING; at < Segment.RING; at += 2) {
+      int node = (int) memory.getVolatile(at + 1);
+      if (node != 0) {
+        notices.add(new Notice.Gone(node, memory.getVolatile(at)));
+        memory.setVolatile(at + 1, 0);
+        memory.setVolatile(at, 0);
       }
     }
     return notices;

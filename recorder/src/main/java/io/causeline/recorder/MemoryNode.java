@@ -11,7 +11,6 @@ public final class MemoryNode {
   private static final byte[] HASH_KEY =
       "for tests, and no secret".getBytes(StandardCharsets.UTF_8);
 
-  private final Scribe scribe = new Scribe();
   private KeyedHash hash = new KeyedHash(HASH_KEY);
   private final ClusterClock clock;
   private final Encoder encoder;
@@ -28,8 +27,11 @@ public final class MemoryNode {
       int node, CapturePlan plan, int ringRecords, LongSupplier nanos, Consumer<byte[]> batches) {
     clock = new ClusterClock(nanos, 0);
     setClock();
-    Registration registration = new Registration(1, 1, node, 0, clock, new Ring(ringRecords));
-    encoder = new Encoder(scribe, registration, 1 << 30, batches);
+    Scribe scribe = new Scribe();
+    Segment segment = Segment.onHeap(ringRecords);
+    Application application = new Application(scribe, segment, nanos);
+    Identity identity = new Identity("", 0, 1, node, 0);
+    encoder = new Encoder(segment, application, identity, 0, clock, 0, 1 << 30, batches);
     encoder.use(plan, hash, false);
     recorder =
         new Recorder(
@@ -74,7 +76,14 @@ public final class MemoryNode {
     clock.sample(micros * 1000, micros * 1000, micros, 0);
   }
 
-  /** Makes a batch of all that has been recorded since the last. */
+  /** Makes a batch of each slice of time that has ended, as a real sender does. */
+  public synchronized void flushWholeSlices() {
+    if (!closed) {
+      encoder.drain(new Courtesy());
+    }
+  }
+
+  /** Does the same, and then makes a batch of whatever has been recorded since. */
   public void flush() {
     finish(false);
   }
@@ -83,7 +92,7 @@ public final class MemoryNode {
     if (!closed) {
       closed = last;
       encoder.drain(new Courtesy());
-      encoder.finishBatch(last);
+      encoder.finishNow(last);
     }
   }
 }

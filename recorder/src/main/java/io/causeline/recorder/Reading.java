@@ -1,19 +1,96 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How one kind of event is recorded for one role and one class of message.
- *
- * @param watched whether some rule names the event
- * @param fields one for each of the shape's fields
- * @param hashed for each field, whether it leaves only as a keyed hash
+ * How one kind of event is recorded for one role and one class of message. A record names its
+ * reading by number, and carries its {@link Definition} until one that does so is in the ring.
  */
-record Reading(
-    RoleReader role, boolean watched, @Nullable Shape shape, FieldPath[] fields, boolean[] hashed) {
+final class Reading {
+  private final RoleReader role;
+  private final boolean watched;
+  private final @Nullable Shape shape;
+  private final FieldPath[] fields;
+  private final boolean[] hashed;
+  private final long headerBits;
+  private final boolean hasIdentity;
+  private volatile long @Nullable [] definition;
+  private volatile boolean knownToSender;
+
+  /**
+   * Describes a reading.
+   *
+   * @param watched whether some rule names the event
+   * @param fields one for each of the shape's fields
+   * @param hashed for each field, whether it leaves only as a keyed hash
+   */
+  Reading(
+      RoleReader role,
+      boolean watched,
+      @Nullable Shape shape,
+      FieldPath[] fields,
+      boolean[] hashed) {
+    this.role = role;
+    this.watched = watched;
+    this.shape = shape;
+    this.fields = fields;
+    this.hashed = hashed;
+    headerBits =
+        (long) role.catalog.nextReading() << Ring.READING_SHIFT
+            | (role.catalog.assignment & 0xFFL) << Ring.ASSIGNMENT_SHIFT;
+    hasIdentity = role.role.nature() == Role.Nature.PERSISTENT;
+  }
 
   static Reading withoutFields(RoleReader role, boolean watched, @Nullable Shape shape) {
     return new Reading(role, watched, shape, new FieldPath[0], new boolean[0]);
+  }
+
+  boolean watched() {
+    return watched;
+  }
+
+  @Nullable Shape shape() {
+    return shape;
+  }
+
+  FieldPath[] fields() {
+    return fields;
+  }
+
+  boolean[] hashed() {
+    return hashed;
+  }
+
+  /** Its part of a slot's header. */
+  long headerBits() {
+    return headerBits;
+  }
+
+  /** Whether its records carry a persistent actor's identity. */
+  boolean hasIdentity() {
+    return hasIdentity;
+  }
+
+  boolean isKnownToSender() {
+    return knownToSender;
+  }
+
+  void noteKnownToSender() {
+    knownToSender = true;
+    definition = null;
+  }
+
+  /** The words are kept, since a full ring may refuse them again and again. */
+  long[] definition() {
+    long[] words = definition;
+    if (words == null) {
+      Payload payload = new Payload();
+      payload.putBytes(new Definition(role.role, role.idForm, shape, hashed).encode());
+      words = payload.toArray();
+      definition = words;
+    }
+    return words;
   }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param monitors the {@code host:port} of at least one monitor, which names the rest
  * @param spoolFolder where batches that no monitor has acknowledged outlive a killed JVM
- * @param ringRecords how many records may wait for the sender: a power of two, 74 bytes each
+ * @param ringRecords how many records may wait for the sender: a power of two, 80 bytes each
  * @param spoolBytes how much is kept, off the heap, to be sent again
  * @param clockSkewMicros added to the local clock, for simulations; the recorder measures it away
  */
@@ -98,10 +99,9 @@ public record RecorderConfig(
   /**
    * Picks from options that may be wrong what it takes to tell the monitors of a gap: whatever
    * looks like a monitor's address, the name and the credentials. Its buffers are the smallest.
-   *
-   * @throws IllegalArgumentException if the options name no monitor
+   * Returns null if they name no monitor.
    */
-  public static RecorderConfig salvage(String options) {
+  static @Nullable RecorderConfig salvage(String options) {
     List<String> monitors = new ArrayList<>();
     String name = defaultName();
     Path credentials = null;
@@ -116,9 +116,11 @@ public record RecorderConfig(
         Stream.of(value.split("\\s*\\+\\s*")).filter(MonitorList::isAddress).forEach(monitors::add);
       }
     }
-    return of(name, monitors)
-        .withCredentials(credentials)
-        .withSizes(Ring.RECORDS_MIN, Spool.BYTES_MIN);
+    return monitors.isEmpty()
+        ? null
+        : of(name, monitors)
+            .withCredentials(credentials)
+            .withSizes(Ring.RECORDS_MIN, Spool.BYTES_MIN);
   }
 
   public RecorderConfig withSizes(int ringRecords, int spoolBytes) {
@@ -144,6 +146,12 @@ public record RecorderConfig(
   public RecorderConfig withClockSkew(long micros) {
     return new RecorderConfig(
         name, monitors, credentials, hashKey, spoolFolder, ringRecords, spoolBytes, micros);
+  }
+
+  /** The machine's monotonic clock, with the skew. */
+  LongSupplier localNanos() {
+    long skew = clockSkewMicros * 1000;
+    return () -> System.nanoTime() + skew;
   }
 
   private static String defaultName() {

@@ -2,81 +2,109 @@ package io.causeline.recorder;
 
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A node's records on their way from application threads to the sender. A thread claims a slot,
- * then reads the clock, then fills and publishes the slot. So whoever reads the time and then the
- * tail knows that every record beyond that tail will have a clock no earlier.
+ * A node's records on their way from application threads to the sender's {@link RingReader}. A
+ * thread claims a slot, then reads the clock, then fills and publishes the slot. So whoever reads
+ * the time and then the tail knows that every record beyond that tail will have a clock no earlier.
  *
- * <p>A position is {@code seq << 24 | valueCursor}: one compare-and-set claims both a slot and its
- * room in the ring of field values.
+ * <p>A slot is one cache line, and names no object. The {@link Payload} that does not fit goes to a
+ * second ring, the overflow. A position is {@code count << 24 | overflowCursor}, so that one
+ * compare-and-set claims room in both.
+ *
+ * <pre>
+ * header    lap (10 bits) | overflow words (16) | reading (22) | assignment (8) | flags | kind (5)
+ * tick      the clock and the cause's index
+ * cause
+ * step      the actor's step (47) | its first seq, low part (17)
+ * previous  its first seq, high part (23) | the previous record's seq plus 2; 0 unknown, 1 none
+ * payload   3 words: [the reading's definition] [a persistent identity] fields, the actor's id
+ * </pre>
  */
 final class Ring {
-  /** What {@link #claim} returns when there is no room. */
+  /** What {@link #write} returns when there is no room. */
   static final long FULL = -1;
 
-  static final int FETCH_AHEAD = 64;
   static final int RECORDS_MIN = 1 << 6;
   static final int RECORDS_MAX = 1 << 22;
 
-  private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
+  // The tail and the head lie on cache lines of their own.
+  static final int TAIL = Segment.RING + 16;
+  static final int HEAD = Segment.RING + 32;
+  static final int SLOTS = Segment.RING + 48;
+
+  static final int HEADER = 0;
+  static final int TICK = 1;
+  static final int CAUSE = 2;
+  static final int STEP = 3;
+  static final int PREVIOUS = 4;
+  static final int PAYLOAD = 5;
+  static final int WIDTH = 8;
+  static final int INLINE_WORDS = WIDTH - PAYLOAD;
+
+  static final int KIND_MASK = 0x1F;
+  static final int ON_STRAND = 0x20;
+  static final int ABANDONED = 0x40;
+  static final int DEFINES = 0x80;
+  static final int ASSIGNMENT_SHIFT = 8;
+  static final int READING_SHIFT = 16;
+  static final int OVERFLOW_SHIFT = 38;
+  static final int LAP_SHIFT = 54;
+  static final int FIRST_LOW_BITS = 17;
+  static final int PREVIOUS_BITS = 41;
+
+  private static final int OVERFLOW_WORDS_MAX = (1 << (LAP_SHIFT - OVERFLOW_SHIFT)) - 1;
   private static final int CURSOR_BITS = 24;
   private static final int CURSOR_MASK = (1 << CURSOR_BITS) - 1;
-  private static final int VALUES_PER_RECORD = 2;
 
-  // The tail and the head lie on cache lines of their own.
-  private static final int TAIL = 16;
-  private static final int HEAD = 32;
-
-  // A slot's longs. The header is (seq + 1) << 8 | flags | kind, and is written last.
-  private static final int HEADER = 0;
-  private static final int TICK = 1;
-  private static final int STEP = 2;
-  private static final int PREVIOUS = 3;
-  private static final int CAUSE = 4;
-  private static final int WIDTH = 5;
-  private static final int KIND_MASK = 0x0F;
-  private static final int ON_STRAND = 0x10;
-  private static final int ABANDONED = 0x20;
-
-  final ValueSlots values;
-
+  private final Memory memory;
   private final int capacity;
-  private final long[] ends = new long[48];
-  private final long[] slots;
+  private final int overflowWords;
+  private final int generation;
+  private final long firstSlot;
 
-  /** Each slot's actor and then its reading, which share a cache line. */
-  private final @Nullable Object[] references;
-
-  @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the loads that make it.
-  private int fetched;
+  /** A view for one registration, whose seqs count from this slot. */
+  Ring(Segment segment, int generation, long firstSlot) {
+    memory = segment.memory;
+    capacity = segment.ringRecords;
+    overflowWords = overflowWords(capacity);
+    this.generation = generation;
+    this.firstSlot = firstSlot;
+  }
 
   /** The capacity is a power of two. */
-  Ring(int capacity) {
-    this.capacity = capacity;
-    slots = new long[capacity * WIDTH];
-    references = new Object[2 * capacity];
-    values = new ValueSlots(capacity * VALUES_PER_RECORD);
+  static int words(int capacity) {
+    return SLOTS - Segment.RING + capacity * WIDTH + overflowWords(capacity);
   }
 
-  int capacity() {
-    return capacity;
+  static int overflowWords(int capacity) {
+    return Math.max(1 << 13, 2 * capacity);
   }
 
-  static long seq(long position) {
+  /** How many slots were claimed before this position. */
+  static long count(long position) {
     return position >>> CURSOR_BITS;
   }
 
-  static long after(long position, int valueCount) {
-    return (seq(position) + 1) << CURSOR_BITS | ((position + valueCount) & CURSOR_MASK);
+  static long after(long position, int overflow) {
+    return (count(position) + 1) << CURSOR_BITS | ((position + overflow) & CURSOR_MASK);
   }
 
-  int valueSlot(long position, int field) {
-    return (int) (position + field) & (values.size() - 1);
+  static long overflowBetween(long head, long tail) {
+    return (tail - head) & CURSOR_MASK;
+  }
+
+  static int slotAt(long count, int capacity) {
+    return SLOTS + ((int) count & (capacity - 1)) * WIDTH;
+  }
+
+  /** The header's top bits, which tell this slot's record from the one that was there before. */
+  static long lapOf(long count, int capacity) {
+    return ((count >>> Integer.numberOfTrailingZeros(capacity)) + 1) << LAP_SHIFT;
+  }
+
+  static int overflowAt(long position, int word, int capacity) {
+    return SLOTS + capacity * WIDTH + ((int) (position + word) & (overflowWords(capacity) - 1));
   }
 
   /**
@@ -91,121 +119,80 @@ final class Ring {
       ValueSlots fields,
       long cause,
       int causeIndex,
-      ClusterClock clock) {
-    int valueCount = reading.fields().length;
-    long position = claim(valueCount, reading.watched() ? capacity : capacity - capacity / 4);
+      SharedClock clock) {
+    boolean defines = !reading.isKnownToSender();
+    Payload payload = pack(defines, actor, reading, fields);
+    int overflow = Math.max(0, payload.at - INLINE_WORDS);
+    long position = claim(overflow, reading.watched() ? 4 : 3);
     if (position == FULL) {
       activity.clock = Math.max(activity.clock, clock.now());
       return FULL;
     }
-    long seq = position >>> CURSOR_BITS;
-    int slot = (int) seq & (capacity - 1);
-    int at = slot * WIDTH;
+    long seq = count(position) - firstSlot;
+    int at = slotAt(count(position), capacity);
+    long header = lapOf(count(position), capacity) | (long) overflow << OVERFLOW_SHIFT;
     try {
-      // Under G1 a store of a reference waits for all earlier stores, so the references come last
-      // and the cache misses of everything else overlap.
-      slots[at + STEP] = actor.step;
-      slots[at + PREVIOUS] = activity.latest;
-      slots[at + CAUSE] = cause;
-      for (int field = 0; field < valueCount; field++) {
-        fields.moveTo(field, values, valueSlot(position, field));
+      long first = actor.firstSeq(generation, seq);
+      long previous = activity.latest;
+      previous = Stamp.isRecord(previous) ? Stamp.seq(previous) + 2 : previous + 1;
+      memory.set(at + CAUSE, cause);
+      memory.set(at + STEP, actor.step << FIRST_LOW_BITS | (first & ((1 << FIRST_LOW_BITS) - 1)));
+      memory.set(at + PREVIOUS, first >>> FIRST_LOW_BITS << PREVIOUS_BITS | previous);
+      long[] words = payload.words;
+      memory.set(at + PAYLOAD, words[0]);
+      memory.set(at + PAYLOAD + 1, words[1]);
+      memory.set(at + PAYLOAD + 2, words[2]);
+      for (int word = 0; word < overflow; word++) {
+        memory.set(overflowAt(position, word, capacity), words[INLINE_WORDS + word]);
       }
       activity.clock = Math.max(activity.clock, clock.now());
-      slots[at + TICK] = Stamp.tick(activity.clock, causeIndex);
-      references[2 * slot] = actor;
-      references[2 * slot + 1] = reading;
-      long header = (seq + 1) << 8 | (activity.onStrand ? ON_STRAND : 0) | kind.ordinal();
-      LONGS.setRelease(slots, at + HEADER, header);
-      return seq;
+      memory.set(at + TICK, Stamp.tick(activity.clock, causeIndex));
+      int flags = (defines ? DEFINES : 0) | (activity.onStrand ? ON_STRAND : 0) | kind.ordinal();
+      memory.setRelease(at + HEADER, header | reading.headerBits() | flags);
     } catch (StackOverflowError e) {
-      // A slot that is never published would stop the ring for good. No call can be made here.
-      references[2 * slot + 1] = reading;
-      slots[at + HEADER] = (seq + 1) << 8 | ABANDONED;
+      // A slot that is never published would stop the ring for good. The claim has just made these
+      // same two calls from deeper in the stack, so there is room for them.
+      memory.compareAndSet(at + HEADER, memory.getVolatile(at + HEADER), header | ABANDONED);
       throw e;
     }
+    if (defines) {
+      reading.noteKnownToSender();
+    }
+    return seq;
   }
 
-  long claim(int valueCount, int limit) {
-    while (true) {
-      long head = (long) LONGS.getAcquire(ends, HEAD);
-      long tail = (long) LONGS.getVolatile(ends, TAIL);
-      if (seq(tail) - seq(head) >= limit
-          || ((tail - head) & CURSOR_MASK) + valueCount > (long) limit * VALUES_PER_RECORD) {
-        if (head == (long) LONGS.getVolatile(ends, HEAD)) {
+  private static Payload pack(
+      boolean defines, ActorState actor, Reading reading, ValueSlots fields) {
+    Payload payload = fields.payload;
+    payload.at = 0;
+    if (defines) {
+      payload.putWords(reading.definition());
+    }
+    if (reading.hasIdentity()) {
+      payload.putWord(actor.identity);
+    }
+    for (int field = 0; field < reading.fields().length; field++) {
+      payload.put(fields, field);
+    }
+    actor.putId(payload);
+    return payload;
+  }
+
+  /** Claims a slot and this much overflow, unless either ring would be over so many quarters. */
+  private long claim(int overflow, long quarters) {
+    while (overflow <= OVERFLOW_WORDS_MAX) {
+      long head = memory.getVolatile(HEAD);
+      long tail = memory.getVolatile(TAIL);
+      if (count(tail) - count(head) >= (capacity >> 2) * quarters
+          || overflowBetween(head, tail) + overflow > (overflowWords >> 2) * quarters
+          || count(tail) > RingReader.COUNT_MAX) {
+        if (head == memory.getVolatile(HEAD)) {
           return FULL;
         }
-      } else if (LONGS.compareAndSet(ends, TAIL, tail, after(tail, valueCount))) {
+      } else if (memory.compareAndSet(TAIL, tail, after(tail, overflow))) {
         return tail;
       }
     }
-  }
-
-  // The rest is the sender's.
-
-  long tail() {
-    return (long) LONGS.getVolatile(ends, TAIL);
-  }
-
-  /** Brings the next few records' actors into the cache together, instead of one miss at a time. */
-  void fetchActors(long head, long tail) {
-    int sum = 0;
-    for (long seq = seq(head); seq < Math.min(seq(tail), seq(head) + FETCH_AHEAD); seq++) {
-      if (references[2 * ((int) seq & (capacity - 1))] instanceof ActorState actor) {
-        sum += actor.id.length();
-      }
-    }
-    fetched = sum;
-  }
-
-  /** Frees everything before this position. */
-  void release(long position) {
-    LONGS.setRelease(ends, HEAD, position);
-  }
-
-  /** Returns the slot at this position, or -1 if its record is not published yet. */
-  int published(long position) {
-    int slot = (int) seq(position) & (capacity - 1);
-    long header = (long) LONGS.getAcquire(slots, slot * WIDTH + HEADER);
-    return header >>> 8 == seq(position) + 1 ? slot : -1;
-  }
-
-  boolean abandoned(int slot) {
-    return (slots[slot * WIDTH + HEADER] & ABANDONED) != 0;
-  }
-
-  RecordKind kind(int slot) {
-    return RecordKind.of((int) slots[slot * WIDTH + HEADER] & KIND_MASK);
-  }
-
-  boolean onStrand(int slot) {
-    return (slots[slot * WIDTH + HEADER] & ON_STRAND) != 0;
-  }
-
-  /** The record's clock and its cause's index. */
-  long tick(int slot) {
-    return slots[slot * WIDTH + TICK];
-  }
-
-  long step(int slot) {
-    return slots[slot * WIDTH + STEP];
-  }
-
-  long previous(int slot) {
-    return slots[slot * WIDTH + PREVIOUS];
-  }
-
-  long cause(int slot) {
-    return slots[slot * WIDTH + CAUSE];
-  }
-
-  Reading reading(int slot) {
-    return (Reading) Objects.requireNonNull(references[2 * slot + 1]);
-  }
-
-  /** Empties the slot's reference, so that the ring keeps no stopped actor alive. */
-  ActorState takeActor(int slot) {
-    ActorState actor = (ActorState) Objects.requireNonNull(references[2 * slot]);
-    references[2 * slot] = null;
-    return actor;
+    return FULL;
   }
 }

@@ -13,7 +13,10 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A background thread that drains and ships for any number of recorders. */
+/**
+ * A background thread that drains and ships for any number of recorders. A {@link Shipper} runs one
+ * for a real application, and a simulation runs its own.
+ */
 public final class Sender implements AutoCloseable {
   private static final long IDLE_NANOS = 1_000_000_000;
   private static final int LOOK_UP_THREADS = 3;
@@ -25,6 +28,28 @@ public final class Sender implements AutoCloseable {
   private final Map<Path, CredentialsFolder> credentialsByFolder = new HashMap<>();
   private final Courtesy courtesy = new Courtesy();
   private volatile boolean closed;
+
+  private record InThisJvm(Application application, LiveNode node) implements Recorder.Lifecycle {
+    @Override
+    public void connect() {}
+
+    @Override
+    public boolean awaitPlan(Duration limit) {
+      return application.awaitPlan(limit);
+    }
+
+    @Override
+    public void suspend(boolean suspended) {
+      node.suspend(suspended);
+    }
+
+    @Override
+    public void close() {
+      long deadline = System.nanoTime() + LiveNode.CLOSE_LIMIT.toNanos();
+      node.beginClosing(deadline);
+      node.awaitEnd(deadline);
+    }
+  }
 
   private Sender() throws IOException {
     selector = Selector.open();
@@ -46,19 +71,27 @@ public final class Sender implements AutoCloseable {
     return sender;
   }
 
-  /** Returns at once, and connects in the background. */
-  public Recorder open(RecorderConfig config) throws IOException {
-    Recorder recorder = prepare(config);
-    recorder.connect();
-    return recorder;
+  /** Opens a recorder in this JVM. It returns at once, and connects in the background. */
+  public Recorder open(RecorderConfig config) {
+    Scribe scribe = new Scribe();
+    Segment segment = Segment.onHeap(config.ringRecords());
+    Application application = new Application(scribe, segment, config.localNanos());
+    LiveNode node = attach(config, segment, application, config.localNanos().getAsLong());
+    return new Recorder(scribe, new InThisJvm(application, node));
   }
 
-  /** Opens a recorder that the monitors do not hear of until {@link Recorder#connect}. */
-  public Recorder prepare(RecorderConfig config) throws IOException {
+  /**
+   * Ships what an application writes to a segment.
+   *
+   * @param wantedSince the local time since which its events have gone unrecorded
+   */
+  LiveNode attach(
+      RecorderConfig config, Segment segment, Assignment.Follower application, long wantedSince) {
     Dialer dialer = new Dialer(selector, lookUps, credentials(config.credentials()));
-    LiveNode node = new LiveNode(config, dialer, courtesy);
+    LiveNode node = new LiveNode(config, segment, application, wantedSince, dialer, courtesy);
     nodes.add(node);
-    return new Recorder(node.scribe, node);
+    selector.wakeup();
+    return node;
   }
 
   /** Closes every recorder, within half a second in all, and ends the thread. */
@@ -110,7 +143,7 @@ public final class Sender implements AutoCloseable {
     long due = now;
     try {
       due = node.work(now);
-    } catch (RuntimeException | Error e) {
+    } catch (IOException | RuntimeException | Error e) {
       // A half-written batch cannot be trusted. Silence makes the monitors open a gap.
       node.end();
       Log.warn("the agent has stopped recording " + node.identity().name() + ": " + e);
@@ -121,7 +154,7 @@ public final class Sender implements AutoCloseable {
     return due;
   }
 
-  private static Thread daemon(Runnable task, String name) {
+  static Thread daemon(Runnable task, String name) {
     Thread thread = new Thread(null, task, name, 0, false);
     thread.setDaemon(true);
     return thread;

@@ -1,16 +1,8 @@
 package io.causeline.recorder;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.FinishedBatch;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -22,7 +14,7 @@ final class Spool {
   /** Idle nodes make tiny batches, so their number needs a limit too: about 27 minutes of them. */
   private static final int BATCHES_MAX = 1 << 14;
 
-  /** A spool this small lies on the heap, so that it can be had when nothing else can. */
+  /** A spool this small lies on the heap, so that an application's JVM can have one. */
   static final int BYTES_MIN = 256 << 10;
 
   /** The batches from one number up to another were made by a clock that was off by this much. */
@@ -39,16 +31,9 @@ final class Spool {
   private long next;
   private long end;
 
-  Spool(int capacity) throws IOException {
-    bytes = capacity <= BYTES_MIN ? ByteBuffer.allocate(capacity) : outsideAllLimits(capacity);
-  }
-
-  /** A private mapping is never written to its file, and is neither heap nor direct memory. */
-  private static ByteBuffer outsideAllLimits(int capacity) throws IOException {
-    Path empty = Files.createTempFile("causeline-", ".spool");
-    try (FileChannel file = FileChannel.open(empty, READ, WRITE, DELETE_ON_CLOSE)) {
-      return file.map(FileChannel.MapMode.PRIVATE, 0, capacity);
-    }
+  Spool(int capacity) {
+    bytes =
+        capacity <= BYTES_MIN ? ByteBuffer.allocate(capacity) : ByteBuffer.allocateDirect(capacity);
   }
 
   int capacity() {

@@ -52,11 +52,11 @@ final class SpoolFolder {
     }
   }
 
-  void recover(long now, Registration live) {
+  void recover(long now, long cluster, ClusterClock clock) {
     try {
       if (dead == null && now - searchAt >= 0) {
         searchAt = now + SEARCH_EVERY;
-        dead = adopt(live);
+        dead = adopt(cluster, clock);
       }
       if (dead != null && !dead.work(now)) {
         dead = null;
@@ -68,12 +68,10 @@ final class SpoolFolder {
     }
   }
 
-  private @Nullable DeadNode adopt(Registration live) throws IOException {
-    SpoolFile file = SpoolFile.adopt(folder, live.cluster());
+  private @Nullable DeadNode adopt(long cluster, ClusterClock clock) throws IOException {
+    SpoolFile file = SpoolFile.adopt(folder, cluster);
     // A file that cannot be read stays locked, so it is reported once and hides no other.
-    return file == null
-        ? null
-        : new DeadNode(file, dialer, monitors, live.clock().latestPossible());
+    return file == null ? null : DeadNode.of(file, dialer, monitors, clock.latestPossible());
   }
 
   /** Lets go of the folder, and leaves the node's file there unless nobody needs it. */

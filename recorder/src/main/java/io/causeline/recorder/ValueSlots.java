@@ -11,6 +11,9 @@ final class ValueSlots {
   static final byte CHAR = 4;
   static final byte BOOLEAN = 5;
 
+  /** Where the ring packs these values, with the rest of their record. */
+  final Payload payload = new Payload();
+
   private final byte[] tags;
   private final long[] numbers;
   private final @Nullable Object[] objects;
@@ -36,19 +39,11 @@ final class ValueSlots {
     objects[slot] = value;
   }
 
-  void moveTo(int slot, ValueSlots target, int targetSlot) {
-    if (tags[slot] == OBJECT) {
-      target.putObject(targetSlot, take(slot));
-    } else {
-      target.putPrimitive(targetSlot, tags[slot], numbers[slot]);
-    }
+  byte tag(int slot) {
+    return tags[slot];
   }
 
-  boolean isWhole(int slot) {
-    return tags[slot] == WHOLE;
-  }
-
-  long whole(int slot) {
+  long bits(int slot) {
     return numbers[slot];
   }
 

@@ -17,7 +17,7 @@ class ClusterClockTest {
   void neverFallsAndStaysWithinItsBoundDespiteDriftAndLopsidedDelays(int driftPpm) {
     Random random = new Random(driftPpm);
     roundTrip(100_000, 100_000, driftPpm);
-    clock.start();
+    clock.start(Segment.onHeap(Ring.RECORDS_MIN));
     long last = 0;
     for (int ping = 0; ping < 20_000; ping++) {
       pass(ping % 1000 == 999 ? 60_000_000_000L : 250_000_000, driftPpm);
@@ -35,7 +35,7 @@ class ClusterClockTest {
   @ValueSource(ints = {-83_333, -2_000, 2_000, 83_333})
   void staysWithinItsBoundOnceItHasSeenAFastSlew(int slewPpm) {
     roundTrip(50_000, 50_000, 0);
-    clock.start();
+    clock.start(Segment.onHeap(Ring.RECORDS_MIN));
     for (int ping = 0; ping < 50; ping++) {
       pass(100_000_000, slewPpm);
       long wrongBy = Math.abs(clock.now() - trueNanos / 1000);
@@ -48,7 +48,7 @@ class ClusterClockTest {
   @Test
   void oneSlowRoundTripDoesNotSpoilAGoodMeasurement() {
     roundTrip(50_000, 50_000, 0);
-    clock.start();
+    clock.start(Segment.onHeap(Ring.RECORDS_MIN));
     roundTrip(400_000_000, 50_000, 0);
     assertThat(clock.takeError()).isLessThan(300);
   }
@@ -56,7 +56,7 @@ class ClusterClockTest {
   @Test
   void ownsUpToASuspendedMachine() {
     roundTrip(50_000, 50_000, 0);
-    clock.start();
+    clock.start(Segment.onHeap(Ring.RECORDS_MIN));
     trueNanos += 30_000_000_000L;
     roundTrip(50_000, 50_000, 0);
     assertThat(clock.takeError()).isGreaterThanOrEqualTo(30_000_000);

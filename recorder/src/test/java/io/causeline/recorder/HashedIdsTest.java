@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.BatchReader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Role;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +18,7 @@ class HashedIdsTest {
   private static final class Cart {}
 
   private final Transcript transcript = new Transcript();
+  private final List<byte[]> batches = new ArrayList<>();
   private final StringBuilder sent = new StringBuilder();
   private final MemoryNode node =
       new MemoryNode(
@@ -23,6 +26,7 @@ class HashedIdsTest {
           CapturePlan.EMPTY,
           batch -> {
             transcript.add(batch);
+            batches.add(batch);
             sent.append(new String(batch, ISO_8859_1));
           });
   private final ActorState customer = new ActorState("Customer", SECRET, null, () -> "");
@@ -57,6 +61,31 @@ class HashedIdsTest {
     node.use(hashing(2, "Customer", "Cart"), false);
     assertThat(step(cart).actorId()).startsWith("#");
     assertThat(sent).doesNotContain(SECRET);
+  }
+
+  @Test
+  void aPersistentIdentityIsKeyedIfItsKindIsHashedAndIsNeverSharedWithoutAKey() {
+    node.use(hashing(1, "Cart"), false);
+    assertThat(identityOf(7)).isNotEqualTo(7).isEqualTo(identityOf(7)).isNotEqualTo(identityOf(8));
+    node.dropHashKey();
+    node.use(hashing(2, "Cart"), false);
+    assertThat(identityOf(7)).isNotEqualTo(7).isNotEqualTo(identityOf(8));
+    node.use(hashing(3, "Customer"), false);
+    assertThat(identityOf(7)).isEqualTo(7);
+  }
+
+  private long identityOf(long code) {
+    ActorState cart = new ActorState(null, "cart", Cart.class, () -> "");
+    cart.makePersistent(code);
+    step(cart);
+    BatchReader reader = new BatchReader();
+    long identity = 0;
+    for (byte[] batch : batches) {
+      for (reader.open(batch); reader.next(); ) {
+        identity = reader.identity();
+      }
+    }
+    return identity;
   }
 
   private static ActorState child(ActorState parent, String name) {

@@ -1,9 +1,6 @@
 package io.causeline.wire;
 
-/**
- * One incarnation of an actor, or a thread, as one {@link BatchWriter} knows it. Only the writer's
- * thread touches these fields, so a recorder may extend this with state for application threads.
- */
+/** One incarnation of an actor, or a thread, as one {@link BatchWriter} knows it. */
 public class Actor {
   /** For a persistent actor, a code of its journal and persistence id; otherwise 0. */
   public long identity;
@@ -14,9 +11,9 @@ public class Actor {
   long definedAt;
   int lastRole;
 
-  /** Forgets what one writer knew, before another takes over. */
-  protected final void forgetWriter() {
-    firstSeq = -1;
+  /** Makes this stand for the actor whose first record has this seq, as if it were not known. */
+  public final void reset(long firstRecordSeq) {
+    firstSeq = firstRecordSeq;
     lastSeq = -1;
   }
 }

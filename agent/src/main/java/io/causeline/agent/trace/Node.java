@@ -8,9 +8,6 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Node {
   private static final Set<String> SAID = ConcurrentHashMap.newKeySet();
 
-  /** Why the node is blind, if that was found before the recorder was open. */
-  private static final Set<String> EARLY = ConcurrentHashMap.newKeySet();
-
   @SuppressWarnings("NullAway.Init") // Set before the application starts.
   private static Recorder recorder;
 
@@ -18,7 +15,6 @@ public final class Node {
 
   public static void use(Recorder opened) {
     recorder = opened;
-    EARLY.forEach(Node::unhooked);
   }
 
   public static Recorder recorder() {
@@ -33,12 +29,8 @@ public final class Node {
 
   /** The same, where the hook that would notice an actor system may be one that is missing. */
   public static void unhooked(String reason) {
-    if (recorder == null) {
-      EARLY.add(reason);
-    } else {
-      blind(reason);
-      recorder.connect();
-    }
+    blind(reason);
+    recorder.connect();
   }
 
   /** Called in place of whatever a hook would have thrown. */
@@ -46,7 +38,6 @@ public final class Node {
     try {
       String reason = "a hook failed with " + failure.getClass().getName();
       recorder.loss(reason);
-      recorder.connect();
       // The hook that failed may be the one that notices an actor system.
       recorder.connect();
       Frames.current().top().lose();

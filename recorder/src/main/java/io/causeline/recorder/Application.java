@@ -1,0 +1,82 @@
+package io.causeline.recorder;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.LongSupplier;
+
+/** The application's end of a segment. It makes a scribe record as the sender says. */
+final class Application implements Assignment.Follower {
+  private final Scribe scribe;
+  private final Segment segment;
+  private final SharedClock clock;
+  private final CountDownLatch firstOutcome = new CountDownLatch(1);
+  private boolean exited;
+  private boolean recordsNothing;
+
+  Application(Scribe scribe, Segment segment, LongSupplier localNanos) {
+    this.scribe = scribe;
+    this.segment = segment;
+    clock = segment.clock(localNanos);
+    scribe.losses.moveTo(segment.memory);
+  }
+
+  @Override
+  public synchronized void follow(Assignment assignment) {
+    if (exited) {
+      return;
+    }
+    Assignment.Node node = assignment.node();
+    Registration registration =
+        new Registration(
+            node.generation(),
+            node.cluster(),
+            node.id(),
+            node.trustedFrom(),
+            clock,
+            new Ring(segment, node.generation(), node.firstSlot()));
+    scribe.register(registration);
+    boolean off = assignment.off() || recordsNothing;
+    scribe.use(off ? null : new Recording(registration, new Catalog(assignment)));
+    segment.noteFollowed(assignment.number());
+    firstOutcome.countDown();
+  }
+
+  @Override
+  public synchronized void unassign() {
+    if (!exited) {
+      scribe.use(null);
+      scribe.register(null);
+    }
+    firstOutcome.countDown();
+  }
+
+  /** Takes every later assignment as switched off. */
+  synchronized void recordNothing() {
+    recordsNothing = true;
+  }
+
+  @Override
+  public synchronized void stop() {
+    exited = true;
+    scribe.use(null);
+    segment.noteExit();
+    firstOutcome.countDown();
+  }
+
+  /** Waits for the first assignment, or for word that none is coming. Returns whether it came. */
+  boolean awaitPlan(Duration limit) {
+    await(firstOutcome, System.nanoTime() + limit.toNanos());
+    return scribe.registration() != null;
+  }
+
+  @SuppressWarnings("CheckReturnValue") // Callers go on either way.
+  static void await(CountDownLatch latch, long deadline) {
+    try {
+      latch.await(deadline - System.nanoTime(), NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

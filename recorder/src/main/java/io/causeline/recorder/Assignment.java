@@ -1,0 +1,50 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.CapturePlan;
+
+/**
+ * What a sender tells the application to record, and as which node.
+ *
+ * @param number rises with each assignment, and marks the records that are made under it
+ * @param keyPrint the fingerprint of the key that will hash values; 0 if there is none
+ * @param off whether the operator has switched the node off
+ */
+record Assignment(int number, Node node, CapturePlan plan, long keyPrint, boolean off) {
+
+  /**
+   * A {@link Registration}, as far as the sender decides it.
+   *
+   * @param firstSlot the ring's count of records when the node began
+   */
+  record Node(int generation, long cluster, int id, long trustedFrom, long firstSlot) {}
+
+  /** Whoever is told. It may take up an assignment at once or later. */
+  interface Follower {
+    void follow(Assignment assignment);
+
+    /** The JVM is no node: no monitor has answered, or they no longer know it. */
+    void unassign();
+
+    /** The sender is closing, so nothing may be recorded ever again. */
+    void stop();
+  }
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter().varint(number);
+    out.varint(node.generation).int64(node.cluster).varint(node.id);
+    out.varint(node.trustedFrom).varint(node.firstSlot);
+    return out.blob(plan.encode()).int64(keyPrint).int8(off ? 1 : 0).toArray();
+  }
+
+  static Assignment decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new Assignment(
+        in.count(),
+        new Node(in.count(), in.int64(), in.count(), in.varint(), in.varint()),
+        CapturePlan.decode(in.blob()),
+        in.int64(),
+        in.int8() != 0);
+  }
+}

@@ -1,0 +1,228 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.Values;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a record whose length varies, as words: an actor's id and a message's fields. One
+ * side puts them and the other takes them in the same order. A value's first word has a tag in its
+ * lowest bits, and holds the whole of a whole number or of a text of up to six Latin letters.
+ *
+ * <p>Putting allocates nothing, except for a big number or a text that has to be shortened.
+ */
+final class Payload {
+  private static final int TAG_BITS = 4;
+  private static final int TAG_MASK = (1 << TAG_BITS) - 1;
+  private static final int WHOLE = 0;
+  private static final int LATIN = 1;
+  private static final int UNICODE = 2;
+  private static final int DECIMAL = 3;
+  private static final int WIDE = 4;
+  private static final int DOUBLE = 5;
+  private static final int FLOAT = 6;
+  private static final int UUID_BITS = 7;
+  private static final int CHAR = 8;
+  private static final int BOOLEAN = 9;
+  private static final int NULL = 10;
+  private static final int UNREADABLE = 11;
+
+  /** A text's characters follow its tag and its length. */
+  private static final int TEXT_START = 16;
+
+  long[] words = new long[16];
+
+  /** Where the next word is put or taken. */
+  int at;
+
+  void putWord(long word) {
+    if (at == words.length) {
+      words = Arrays.copyOf(words, 2 * at);
+    }
+    words[at++] = word;
+  }
+
+  void putWords(long[] more) {
+    for (long word : more) {
+      putWord(word);
+    }
+  }
+
+  long[] toArray() {
+    return Arrays.copyOf(words, at);
+  }
+
+  void putBytes(byte[] bytes) {
+    putWord(bytes.length);
+    for (int from = 0; from < bytes.length; from += Long.BYTES) {
+      long word = 0;
+      for (int i = Math.min(bytes.length, from + Long.BYTES) - 1; i >= from; i--) {
+        word = word << 8 | (bytes[i] & 0xFF);
+      }
+      putWord(word);
+    }
+  }
+
+  /** Moves a value here, so that the slots keep no object of the application's. */
+  void put(ValueSlots values, int slot) {
+    long bits = values.bits(slot);
+    switch (values.tag(slot)) {
+      case ValueSlots.WHOLE -> putWhole(bits);
+      case ValueSlots.DOUBLE -> putLong(DOUBLE, bits);
+      case ValueSlots.FLOAT -> putLong(FLOAT, bits);
+      case ValueSlots.CHAR -> putWord(bits << TAG_BITS | CHAR);
+      case ValueSlots.BOOLEAN -> putWord(bits << TAG_BITS | BOOLEAN);
+      default -> put(values.take(slot));
+    }
+  }
+
+  void put(@Nullable Object raw) {
+    if (raw instanceof String text && text.length() <= Values.TEXT_MAX) {
+      putText(text);
+    } else if (raw instanceof Integer || raw instanceof Short) {
+      putWhole(((Number) raw).longValue());
+    } else if (raw instanceof UUID id) {
+      putLong(UUID_BITS, id.getMostSignificantBits());
+      putWord(id.getLeastSignificantBits());
+    } else if (raw instanceof Double || raw instanceof Float) {
+      long bits = Double.doubleToRawLongBits(((Number) raw).doubleValue());
+      putLong(raw instanceof Double ? DOUBLE : FLOAT, bits);
+    } else {
+      putNormal(Values.normalize(raw));
+    }
+  }
+
+  private void putNormal(@Nullable Object value) {
+    if (value instanceof Long whole) {
+      putWhole(whole);
+    } else if (value instanceof String text) {
+      putText(text);
+    } else if (value instanceof Boolean truth) {
+      putWord((truth ? 1 << TAG_BITS : 0) | BOOLEAN);
+    } else if (value instanceof BigDecimal number) {
+      putCharacters(DECIMAL, number.toString());
+    } else {
+      putWord(value == null ? NULL : UNREADABLE);
+    }
+  }
+
+  private void putWhole(long value) {
+    if (value << TAG_BITS >> TAG_BITS == value) {
+      putWord(value << TAG_BITS | WHOLE);
+    } else {
+      putLong(WIDE, value);
+    }
+  }
+
+  private void putLong(int tag, long bits) {
+    putWord(tag);
+    putWord(bits);
+  }
+
+  private void putText(String text) {
+    int start = at;
+    if (putCharacters(LATIN, text) > 0xFF) {
+      at = start;
+      putCharacters(UNICODE, text);
+    }
+  }
+
+  /** Returns every bit that some character has, which tells whether they all fitted. */
+  private int putCharacters(int tag, String text) {
+    int width = widthOf(tag);
+    long word = (long) text.length() << TAG_BITS | tag;
+    int shift = TEXT_START;
+    int seen = 0;
+    for (int i = 0; i < text.length(); i++, shift += width) {
+      if (shift == Long.SIZE) {
+        putWord(word);
+        word = 0;
+        shift = 0;
+      }
+      char character = text.charAt(i);
+      seen |= character;
+      word |= (long) character << shift;
+    }
+    putWord(word);
+    return seen;
+  }
+
+  private static int widthOf(int tag) {
+    return tag == UNICODE ? Character.SIZE : Byte.SIZE;
+  }
+
+  // The rest is the sender's.
+
+  long takeWord() {
+    return words[at++];
+  }
+
+  byte[] takeBytes() {
+    byte[] bytes = new byte[(int) takeWord()];
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = (byte) (words[at + i / Long.BYTES] >>> i % Long.BYTES * Byte.SIZE);
+    }
+    at += (bytes.length + Long.BYTES - 1) / Long.BYTES;
+    return bytes;
+  }
+
+  boolean hasWhole() {
+    return (words[at] & TAG_MASK) == WHOLE;
+  }
+
+  long takeWhole() {
+    return takeWord() >> TAG_BITS;
+  }
+
+  /** Returns the next value, which may not be in its normal form. */
+  @Nullable Object take() {
+    long word = takeWord();
+    return switch ((int) word & TAG_MASK) {
+      case WHOLE -> Long.valueOf(word >> TAG_BITS);
+      case LATIN, UNICODE -> takeCharacters(word);
+      case DECIMAL -> new BigDecimal(takeCharacters(word));
+      case WIDE -> Long.valueOf(takeWord());
+      case DOUBLE -> Double.valueOf(Double.longBitsToDouble(takeWord()));
+      case FLOAT -> Float.valueOf((float) Double.longBitsToDouble(takeWord()));
+      case UUID_BITS -> new UUID(takeWord(), takeWord());
+      case CHAR -> Character.valueOf((char) (word >> TAG_BITS));
+      case BOOLEAN -> Boolean.valueOf(word >> TAG_BITS != 0);
+      case NULL -> null;
+      default -> Values.UNREADABLE;
+    };
+  }
+
+  void skip() {
+    long word = takeWord();
+    int tag = (int) word & TAG_MASK;
+    at +=
+        switch (tag) {
+          case LATIN, UNICODE, DECIMAL ->
+              (TEXT_START + lengthOf(word) * widthOf(tag) - 1) / Long.SIZE;
+          case WIDE, DOUBLE, FLOAT -> 1;
+          case UUID_BITS -> 2;
+          default -> 0;
+        };
+  }
+
+  private static int lengthOf(long textWord) {
+    return ((int) textWord & ((1 << TEXT_START) - 1)) >>> TAG_BITS;
+  }
+
+  private String takeCharacters(long first) {
+    int width = widthOf((int) first & TAG_MASK);
+    char[] text = new char[lengthOf(first)];
+    long word = first;
+    int shift = TEXT_START;
+    for (int i = 0; i < text.length; i++, shift += width) {
+      if (shift == Long.SIZE) {
+        word = takeWord();
+        shift = 0;
+      }
+      text[i] = (char) (word >>> shift & ((1 << width) - 1));
+    }
+    return new String(text);
+  }
+}

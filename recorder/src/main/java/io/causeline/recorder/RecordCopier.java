@@ -1,0 +1,188 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.Actor;
+import io.causeline.wire.BatchWriter;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies one node's records from its ring to its batch writer, and hashes what must be hashed. Each
+ * record says all about its actor, so whatever is kept of actors here is only a cache.
+ */
+final class RecordCopier {
+  /** A thread may still record under an assignment after this many later ones. */
+  private static final int ASSIGNMENTS_KEPT = 4;
+
+  private static final int ACTORS_MAX = 1 << 14;
+
+  /** The readings of one assignment. */
+  private static final class Readings {
+    final int assignment;
+    final int planVersion;
+    final KeyedHash hash;
+    final Map<Role, Role> roles = new HashMap<>();
+    final Map<Shape, Shape> shapes = new HashMap<>();
+    @Nullable Definition[] byNumber = new Definition[64];
+
+    Readings(Assignment assignment, KeyedHash hash) {
+      this.assignment = assignment.number() & 0xFF;
+      planVersion = assignment.plan().version();
+      this.hash = hash;
+    }
+  }
+
+  private static final class KnownActor extends Actor {
+    long first = -1;
+    @Nullable Role role;
+    Object id = "";
+  }
+
+  private final int node;
+  private final RingReader ring;
+  private final BatchWriter writer;
+  private final Losses losses;
+  private final ClusterClock clock;
+  private final @Nullable Readings[] readings = new Readings[ASSIGNMENTS_KEPT];
+  private final @Nullable KnownActor[] actors;
+  private long seq;
+
+  RecordCopier(
+      int node,
+      int ringRecords,
+      RingReader ring,
+      BatchWriter writer,
+      Losses losses,
+      ClusterClock clock) {
+    this.node = node;
+    this.ring = ring;
+    this.writer = writer;
+    this.losses = losses;
+    this.clock = clock;
+    actors = new KnownActor[Math.max(64, Math.min(ACTORS_MAX, ringRecords / 8))];
+  }
+
+  /** Prepares for the records of an assignment, whose values this key hashes. */
+  void expect(Assignment assignment, KeyedHash hash) {
+    readings[assignment.number() % ASSIGNMENTS_KEPT] = new Readings(assignment, hash);
+  }
+
+  /** Copies the record that the ring has just taken, and returns the version of its plan. */
+  int copy() {
+    Readings known = readings[ring.assignment() % ASSIGNMENTS_KEPT];
+    if (ring.isAbandoned()) {
+      return replace("a thread ran out of stack while it recorded");
+    } else if (known == null || known.assignment != ring.assignment()) {
+      return replace("a thread recorded under a plan that had long been replaced");
+    }
+    Definition reading = definition(known);
+    Role role = reading.role;
+    boolean namedByFirst =
+        role.nature() == Role.Nature.PLAIN || role.nature() == Role.Nature.OPAQUE;
+    if (namedByFirst && ring.firstSeq() > seq) {
+      return replace("two threads made an actor's first record at once");
+    }
+    Payload payload = ring.payload;
+    long identity = role.nature() == Role.Nature.PERSISTENT ? payload.takeWord() : 0;
+    KnownActor actor = actor(reading, known.hash, identity);
+    long tick = ring.tick();
+    long record =
+        writer.begin(
+            ring.kind(),
+            Stamp.clock(tick),
+            actor,
+            role,
+            actor.id,
+            ring.step(),
+            ring.onStrand(),
+            ring.previous(node));
+    seq++;
+    int index = Stamp.index(tick);
+    writer.cause(possibleCause(ring.cause(), index, record), index).message(reading.shape);
+    for (boolean hashed : reading.hashed) {
+      if (hashed) {
+        writer.value(known.hash.of(payload.take()));
+      } else if (payload.hasWhole()) {
+        writer.value(payload.takeWhole());
+      } else {
+        writer.value(payload.take());
+      }
+    }
+    return known.planVersion;
+  }
+
+  private Definition definition(Readings known) {
+    int number = ring.reading();
+    if (ring.definesReading()) {
+      if (number >= known.byNumber.length) {
+        known.byNumber = Arrays.copyOf(known.byNumber, 2 * number);
+      }
+      known.byNumber[number] =
+          Definition.decode(ring.payload.takeBytes(), known.roles, known.shapes);
+    }
+    return Objects.requireNonNull(known.byNumber[number]);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal roles of one assignment are one object.
+  private KnownActor actor(Definition reading, KeyedHash hash, long identity) {
+    long first = ring.firstSeq();
+    int slot = (int) (first * 0x9E3779B97F4A7C15L >>> 40) & (actors.length - 1);
+    KnownActor actor = actors[slot];
+    if (actor == null) {
+      actor = new KnownActor();
+      actors[slot] = actor;
+    }
+    if (actor.first != first || actor.role != reading.role) {
+      actor.first = first;
+      actor.role = reading.role;
+      actor.reset(first);
+      actor.id = id(reading, hash);
+      // Anyone could try out likely ids against a code that has no key.
+      boolean secret = identity != 0 && reading.idForm != IdForm.CLEAR;
+      actor.identity = secret ? hash.code(identity, Stamp.record(node, first)) : identity;
+    }
+    return actor;
+  }
+
+  /** The id lies after the fields, so that it need not be read for an actor that is known. */
+  private Object id(Definition reading, KeyedHash hash) {
+    if (reading.idForm == IdForm.WITHHELD) {
+      return Values.UNREADABLE;
+    }
+    Payload payload = ring.payload;
+    int fieldsAt = payload.at;
+    for (int field = 0; field < reading.hashed.length; field++) {
+      payload.skip();
+    }
+    Object id = payload.take();
+    payload.at = fieldsAt;
+    return Objects.requireNonNull(reading.idForm == IdForm.HASHED ? hash.of(id) : id);
+  }
+
+  /** A stamp comes from outside, and one that cannot be right must not spoil the batch. */
+  private long possibleCause(long cause, int index, long record) {
+    if (!Stamp.isRecord(cause)) {
+      return cause;
+    }
+    boolean possible =
+        Stamp.node(cause) == node ? cause < record : Stamp.node(cause) != 0 && index != Stamp.OWN;
+    return possible ? cause : Stamp.UNKNOWN;
+  }
+
+  /** Fills the seq of a record that cannot be used, and owns up to it. */
+  private int replace(String reason) {
+    losses.once(reason);
+    seq++;
+    writer.begin(
+        RecordKind.ASIDE, clock.now(), new Actor(), Role.THREAD, "", 0, true, Stamp.UNKNOWN);
+    writer.cause(Stamp.UNKNOWN, 0).message(null);
+    return Integer.MAX_VALUE;
+  }
+}

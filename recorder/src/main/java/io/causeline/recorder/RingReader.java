@@ -1,0 +1,152 @@
+package io.causeline.recorder;
+
+import static io.causeline.recorder.Ring.FIRST_LOW_BITS;
+import static io.causeline.recorder.Ring.INLINE_WORDS;
+import static io.causeline.recorder.Ring.LAP_SHIFT;
+import static io.causeline.recorder.Ring.OVERFLOW_SHIFT;
+import static io.causeline.recorder.Ring.PREVIOUS_BITS;
+import static io.causeline.recorder.Ring.READING_SHIFT;
+
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+
+/** The sender's end of a {@link Ring}. It takes one record at a time, in the order of claiming. */
+final class RingReader {
+  /** No slot is claimed beyond this one, since a record's id has room for no more. */
+  static final long COUNT_MAX = (1L << 40) - 16;
+
+  private static final int RELEASE_EVERY = 256;
+
+  /** The taken record's payload, from its start. */
+  final Payload payload = new Payload();
+
+  private final Memory memory;
+  private final int capacity;
+  private long head;
+  private int at;
+  private long header;
+
+  /** Goes on where the last reader of this segment stopped. */
+  RingReader(Segment segment) {
+    memory = segment.memory;
+    capacity = segment.ringRecords;
+    head = memory.getVolatile(Ring.HEAD);
+  }
+
+  /** How many records have been taken. */
+  long taken() {
+    return Ring.count(head);
+  }
+
+  /** How many slots have been claimed. */
+  long claimed() {
+    return Ring.count(memory.getVolatile(Ring.TAIL));
+  }
+
+  /** The share of the ring, or of its overflow if that is fuller, that is in use. */
+  double fullness() {
+    long tail = memory.getVolatile(Ring.TAIL);
+    return Math.max(
+        (double) (Ring.count(tail) - taken()) / capacity,
+        (double) Ring.overflowBetween(head, tail) / Ring.overflowWords(capacity));
+  }
+
+  /** The count of the first slot that is not published yet, or the limit if that is lower. */
+  long published(long limit) {
+    long count = taken();
+    while (count < limit && isPublished(count)) {
+      count++;
+    }
+    return count;
+  }
+
+  private boolean isPublished(long count) {
+    long found = memory.getVolatile(Ring.slotAt(count, capacity) + Ring.HEADER);
+    return (found ^ Ring.lapOf(count, capacity)) >>> LAP_SHIFT == 0;
+  }
+
+  /** The clock of a published record that has not been taken. An abandoned one's is 0. */
+  long clockOf(long count) {
+    int slot = Ring.slotAt(count, capacity);
+    boolean abandoned = (memory.get(slot + Ring.HEADER) & Ring.ABANDONED) != 0;
+    return abandoned ? 0 : Stamp.clock(memory.get(slot + Ring.TICK));
+  }
+
+  /** Takes the next record, which must be published. The methods below then describe it. */
+  void take() {
+    if (taken() % RELEASE_EVERY == 0) {
+      release();
+    }
+    at = Ring.slotAt(taken(), capacity);
+    header = memory.get(at + Ring.HEADER);
+    int overflow = bits(OVERFLOW_SHIFT, LAP_SHIFT);
+    payload.at = 0;
+    for (int word = 0; word < INLINE_WORDS; word++) {
+      payload.putWord(memory.get(at + Ring.PAYLOAD + word));
+    }
+    for (int word = 0; word < overflow; word++) {
+      payload.putWord(memory.get(Ring.overflowAt(head, word, capacity)));
+    }
+    payload.at = 0;
+    head = Ring.after(head, overflow);
+  }
+
+  /** Lets the application write over every record that has been taken. */
+  void release() {
+    memory.setRelease(Ring.HEAD, head);
+  }
+
+  boolean isAbandoned() {
+    return (header & Ring.ABANDONED) != 0;
+  }
+
+  boolean definesReading() {
+    return (header & Ring.DEFINES) != 0;
+  }
+
+  boolean onStrand() {
+    return (header & Ring.ON_STRAND) != 0;
+  }
+
+  RecordKind kind() {
+    return RecordKind.of((int) header & Ring.KIND_MASK);
+  }
+
+  /** The lowest byte of the assignment's number. */
+  int assignment() {
+    return bits(Ring.ASSIGNMENT_SHIFT, READING_SHIFT);
+  }
+
+  int reading() {
+    return bits(READING_SHIFT, OVERFLOW_SHIFT);
+  }
+
+  /** The record's clock and its cause's index. */
+  long tick() {
+    return memory.get(at + Ring.TICK);
+  }
+
+  long cause() {
+    return memory.get(at + Ring.CAUSE);
+  }
+
+  long step() {
+    return memory.get(at + Ring.STEP) >>> FIRST_LOW_BITS;
+  }
+
+  /** The seq of the actor's first record, which tells it from every other actor of the node. */
+  long firstSeq() {
+    long low = memory.get(at + Ring.STEP) & ((1 << FIRST_LOW_BITS) - 1);
+    return memory.get(at + Ring.PREVIOUS) >>> PREVIOUS_BITS << FIRST_LOW_BITS | low;
+  }
+
+  /** The previous record's id on this node, {@link Stamp#NONE} or {@link Stamp#UNKNOWN}. */
+  long previous(int node) {
+    long previous = memory.get(at + Ring.PREVIOUS) & ((1L << PREVIOUS_BITS) - 1);
+    return previous < 2 ? previous - 1 : Stamp.record(node, previous - 2);
+  }
+
+  private int bits(int from, int until) {
+    return (int) (header >>> from) & ((1 << (until - from)) - 1);
+  }
+}

@@ -1,0 +1,83 @@
+package io.causeline.recorder;
+
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All the memory that an application's threads share with their sender, which may be in another
+ * process. It outlives a sender, so it also holds what the next one needs to know.
+ *
+ * <pre>
+ * | control | clock | losses | ring |
+ * </pre>
+ */
+final class Segment {
+  static final int CLOCK = 16;
+  static final int LOSSES = 32;
+  static final int RING = LOSSES + Losses.WORDS;
+
+  private static final int ASSIGNED = 0;
+  private static final int FOLLOWED = 1;
+  private static final int EXITED = 2;
+  private static final int TOKEN = 3;
+  private static final int CLUSTER = 4;
+  private static final int NODE = 5;
+
+  final Memory memory;
+  final int ringRecords;
+
+  Segment(Memory memory, int ringRecords) {
+    this.memory = memory;
+    this.ringRecords = ringRecords;
+  }
+
+  static Segment onHeap(int ringRecords) {
+    return new Segment(Memory.onHeap(words(ringRecords)), ringRecords);
+  }
+
+  static int words(int ringRecords) {
+    return RING + Ring.words(ringRecords);
+  }
+
+  SharedClock clock(LongSupplier localNanos) {
+    return new SharedClock(memory, localNanos);
+  }
+
+  /** Numbers the sender's next assignment. No two senders of one segment use the same number. */
+  int nextAssignment() {
+    long number = memory.getVolatile(ASSIGNED) + 1;
+    memory.setVolatile(ASSIGNED, number);
+    return (int) number;
+  }
+
+  /** The number of the latest assignment that the application has taken up. */
+  int followed() {
+    return (int) memory.getVolatile(FOLLOWED);
+  }
+
+  void noteFollowed(int assignment) {
+    memory.setVolatile(FOLLOWED, assignment);
+  }
+
+  /** Whether the application has stopped recording by itself, as a killed one has not. */
+  boolean hasExited() {
+    return memory.getVolatile(EXITED) != 0;
+  }
+
+  void noteExit() {
+    memory.setVolatile(EXITED, 1);
+  }
+
+  void noteNode(Identity node) {
+    memory.setVolatile(NODE, 0);
+    memory.set(TOKEN, node.token());
+    memory.set(CLUSTER, node.cluster());
+    memory.setVolatile(NODE, node.node());
+  }
+
+  /** The node that an earlier sender registered, if there was one. */
+  @Nullable Identity lastNode(String name) {
+    int node = (int) memory.getVolatile(NODE);
+    return node == 0 ? null : new Identity(name, memory.get(TOKEN), memory.get(CLUSTER), node, 0);
+  }
+}

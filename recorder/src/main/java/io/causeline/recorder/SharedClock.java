@@ -1,0 +1,41 @@
+package io.causeline.recorder;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Cluster time in microseconds, for any thread of either process: the machine's monotonic clock
+ * plus the offset that the sender's {@link ClusterClock} has measured.
+ */
+final class SharedClock {
+  private static final int OFFSET_NANOS = Segment.CLOCK;
+  private static final int FLOOR = Segment.CLOCK + 1;
+  private static final int RECENT = Segment.CLOCK + 2;
+
+  private final Memory memory;
+  private final LongSupplier localNanos;
+
+  SharedClock(Memory memory, LongSupplier localNanos) {
+    this.memory = memory;
+    this.localNanos = localNanos;
+  }
+
+  long now() {
+    // The offset is read before the floor, and written after it.
+    long offset = memory.getVolatile(OFFSET_NANOS);
+    return Math.max((localNanos.getAsLong() + offset) / 1000, memory.getVolatile(FLOOR));
+  }
+
+  /** A recent time, which costs no reading of the clock. */
+  long notEarlierThan() {
+    return memory.getVolatile(RECENT);
+  }
+
+  void set(long offsetNanos, long floor) {
+    memory.setVolatile(FLOOR, floor);
+    memory.setVolatile(OFFSET_NANOS, offsetNanos);
+  }
+
+  void setRecent(long time) {
+    memory.setVolatile(RECENT, time);
+  }
+}

@@ -1,0 +1,142 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.Release;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.Security;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The process that encodes and ships one application's records, so that neither that work nor its
+ * compilation happens in the application's JVM. {@link ShipperKeeper} starts it.
+ *
+ * <p>Its input is its {@link Setup}, and ends when the application does, however that happens. Its
+ * output is lines: assignments, and anything else that the application's user should read.
+ */
+public final class Shipper {
+  static final String ASSIGN = "assign ";
+  static final String UNASSIGN = "unassign";
+  static final int EXIT_SHORT_OF_MEMORY = 75;
+
+  /** It leaves when its container has less than this free. */
+  static final long FREE_BYTES_MIN = 16 << 20;
+
+  private static final Duration LINGER = Duration.ofSeconds(10);
+  private static final Duration CHECK_EVERY = Duration.ofMillis(100);
+
+  /**
+   * What a shipper is told. The defaults among the options depend on the application's JVM.
+   *
+   * @param wantedSince the monotonic time since which events have gone unrecorded
+   */
+  record Setup(String options, String name, int ringRecords, int spoolBytes, long wantedSince) {
+    void write(OutputStream to) throws IOException {
+      DataOutputStream out = new DataOutputStream(to);
+      out.writeUTF(Release.NAME);
+      out.writeUTF(options);
+      out.writeUTF(name);
+      out.writeInt(ringRecords);
+      out.writeInt(spoolBytes);
+      out.writeLong(wantedSince);
+      out.flush();
+    }
+
+    static Setup read(DataInputStream in) throws IOException {
+      String release = in.readUTF();
+      if (!release.equals(Release.NAME)) {
+        throw new IOException("the agent's jar is now " + Release.NAME + ", and was " + release);
+      }
+      return new Setup(in.readUTF(), in.readUTF(), in.readInt(), in.readInt(), in.readLong());
+    }
+
+    RecorderConfig config() {
+      return RecorderConfig.parse("name=" + name + "," + options)
+          .withSizes(ringRecords, spoolBytes);
+    }
+  }
+
+  private static final class OverOutput implements Assignment.Follower {
+    @Override
+    public void follow(Assignment assignment) {
+      System.out.println(ASSIGN + Base64.getEncoder().encodeToString(assignment.encode()));
+    }
+
+    @Override
+    public void unassign() {
+      System.out.println(UNASSIGN);
+    }
+
+    /** The application has ended already, or will see that this process has. */
+    @Override
+    public void stop() {}
+  }
+
+  private Shipper() {}
+
+  /** The argument is the segment's file. */
+  public static void main(String[] arguments) {
+    // A signal to the whole process group must leave time to ship the application's last records.
+    Runtime.getRuntime().addShutdownHook(new Thread(Shipper::waitForHalt));
+    int status = 1;
+    try {
+      status = ship(Path.of(arguments[0]));
+    } catch (IOException | RuntimeException | Error e) {
+      Log.warn("the agent's process has failed: " + e);
+    } finally {
+      Runtime.getRuntime().halt(status);
+    }
+  }
+
+  private static int ship(Path file) throws IOException {
+    Setup setup = Setup.read(new DataInputStream(System.in));
+    offerToBeKilledFirst();
+    // Monitors that are restarted may come back at new addresses.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "0");
+    Segment segment = SegmentFile.open(file, setup.ringRecords());
+    Sender sender = Sender.start();
+    LiveNode node = sender.attach(setup.config(), segment, new OverOutput(), setup.wantedSince());
+    new Thread(() -> closeAfterApplication(sender, file), "causeline-input").start();
+    SegmentFile.removeAbandoned(file);
+    MemoryLimit limit = MemoryLimit.find(Path.of("/"));
+    while (!node.hasEnded()) {
+      if (limit != null && limit.free() < FREE_BYTES_MIN) {
+        return EXIT_SHORT_OF_MEMORY;
+      }
+      node.awaitEnd(System.nanoTime() + (limit == null ? LINGER : CHECK_EVERY).toNanos());
+    }
+    return 0;
+  }
+
+  private static void closeAfterApplication(Sender sender, Path file) {
+    try {
+      System.in.readAllBytes();
+    } catch (IOException e) {
+      Log.warn("the agent's process has lost its application: " + e);
+    }
+    SegmentFile.delete(file);
+    sender.close(LINGER);
+  }
+
+  /** When memory runs out, Linux kills the process with the highest score. */
+  private static void offerToBeKilledFirst() {
+    try {
+      Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000", StandardOpenOption.WRITE);
+    } catch (IOException notLinux) {
+      return;
+    }
+  }
+
+  private static void waitForHalt() {
+    while (true) {
+      LockSupport.park();
+    }
+  }
+}

@@ -1,0 +1,269 @@
+package io.causeline.recorder;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a {@link Shipper} running beside the application. Its one thread sleeps on the process's
+ * output. Each process joins as a new node, and ends the node of the one before.
+ *
+ * <p>A JVM that can have no such process records nothing. It then runs a sender of its own with the
+ * smallest buffers, only to tell the monitors that it is a gap.
+ */
+public final class ShipperKeeper implements Recorder.Lifecycle {
+  private static final long PAUSE_MIN = MILLISECONDS.toNanos(100);
+  private static final long PAUSE_MAX = SECONDS.toNanos(30);
+  private static final long SEGMENT_WAIT = SECONDS.toNanos(3);
+  private static final int FAILED_STARTS_MAX = 3;
+
+  private final String options;
+  private final String classPath;
+  private final RecorderConfig config;
+  private final @Nullable String badOption;
+  private final Scribe scribe = new Scribe();
+  private final CountDownLatch segmentMade = new CountDownLatch(1);
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final CountDownLatch ended = new CountDownLatch(1);
+  private volatile @Nullable Application application;
+  private volatile @Nullable SegmentFile file;
+  private volatile @Nullable Process process;
+  private final AtomicBoolean connected = new AtomicBoolean();
+  private final Thread thread = Sender.daemon(this::run, "causeline-keeper");
+
+  /** The monotonic time since which nothing is recorded. Only the keeper's thread changes it. */
+  private long wantedSince;
+
+  private ShipperKeeper(
+      String options, String classPath, RecorderConfig config, @Nullable String badOption) {
+    this.options = options;
+    this.classPath = classPath;
+    this.config = config;
+    this.badOption = badOption;
+  }
+
+  /**
+   * Makes a recorder that takes no memory, thread or process until {@link Recorder#connect}.
+   *
+   * @param options the agent's options
+   * @param classPath where the process finds these classes
+   * @throws IllegalArgumentException if the options are so wrong that they name no monitor
+   */
+  public static Recorder prepare(String options, String classPath) {
+    ShipperKeeper keeper;
+    try {
+      keeper = new ShipperKeeper(options, classPath, RecorderConfig.parse(options), null);
+    } catch (IllegalArgumentException bad) {
+      RecorderConfig salvaged = RecorderConfig.salvage(options);
+      if (salvaged == null) {
+        throw bad;
+      }
+      keeper = new ShipperKeeper(options, classPath, salvaged, bad.getMessage());
+    }
+    return new Recorder(keeper.scribe, keeper);
+  }
+
+  /** Returns once there is a segment, so that whatever is missed from then on is noted in it. */
+  @Override
+  public void connect() {
+    if (connected.compareAndSet(false, true)) {
+      // No event can come before the first actor system, so none has been missed.
+      scribe.losses.takeMissed();
+      wantedSince = System.nanoTime();
+      thread.start();
+    }
+    if (!thread.equals(Thread.currentThread())) {
+      Application.await(segmentMade, System.nanoTime() + SEGMENT_WAIT);
+    }
+  }
+
+  private void run() {
+    try {
+      if ("inside".equals(System.getProperty("causeline.sender"))) {
+        Segment segment = Segment.onHeap(config.ringRecords());
+        sendFromInside(config, segment, use(segment));
+        return;
+      }
+      String failure = badOption == null ? keepShipping() : badOption;
+      if (failure != null) {
+        declareGap("its agent cannot record: " + failure);
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      Log.warn("this JVM is not monitored: " + e);
+    } finally {
+      segmentMade.countDown();
+      ended.countDown();
+    }
+  }
+
+  private Application use(Segment segment) {
+    Application made = new Application(scribe, segment, System::nanoTime);
+    application = made;
+    segmentMade.countDown();
+    return made;
+  }
+
+  /** Returns null once the application has closed, or else why no process can be had. */
+  private @Nullable String keepShipping() {
+    try {
+      MemoryLimit limit = MemoryLimit.find(Path.of("/"));
+      ShipperCommand.requireRoom(limit, Runtime.getRuntime().maxMemory(), config);
+      SegmentFile made = SegmentFile.create(SegmentFile.defaultFolder(), config.ringRecords());
+      file = made;
+      return restartAsNeeded(made, use(made.segment));
+    } catch (IOException | RuntimeException | Error e) {
+      return "its process cannot start: "
+          + (e.getClass() == IOException.class ? e.getMessage() : e);
+    }
+  }
+
+  private @Nullable String restartAsNeeded(SegmentFile shared, Application follower)
+      throws IOException {
+    long pause = PAUSE_MIN;
+    for (int failedStarts = 0; !isClosed(); ) {
+      long startedAt = System.nanoTime();
+      Process started = ShipperCommand.of(classPath, shared.path, config).start();
+      boolean worked = serve(started, follower);
+      int status = exitStatus(started);
+      if (isClosed()) {
+        break;
+      } else if (status == Shipper.EXIT_SHORT_OF_MEMORY) {
+        return "its process has left, since the container was about to run out of memory";
+      }
+      failedStarts = worked ? 0 : failedStarts + 1;
+      if (failedStarts == FAILED_STARTS_MAX) {
+        return "its process keeps ending with status " + status;
+      }
+      Log.warn("the agent's process has ended with status " + status + ", and is started again");
+      pause = System.nanoTime() - startedAt > PAUSE_MAX ? PAUSE_MIN : pause;
+      Application.await(closed, System.nanoTime() + pause);
+      Thread.interrupted();
+      pause = Math.min(PAUSE_MAX, 2 * pause);
+    }
+    return null;
+  }
+
+  /** Does what a process says until its output ends. Returns whether it got as far as a monitor. */
+  private boolean serve(Process started, Application follower) {
+    boolean worked = false;
+    boolean assigned = false;
+    try (BufferedReader output = started.inputReader()) {
+      new Shipper.Setup(
+              options, config.name(), config.ringRecords(), config.spoolBytes(), wantedSince)
+          .write(started.getOutputStream());
+      process = started;
+      if (isClosed()) {
+        endInput(started);
+      }
+      for (String line; (line = output.readLine()) != null; ) {
+        if (line.startsWith(Shipper.ASSIGN)) {
+          byte[] encoded = Base64.getDecoder().decode(line.substring(Shipper.ASSIGN.length()));
+          follower.follow(Assignment.decode(encoded));
+          worked = true;
+          assigned = true;
+        } else if (line.equals(Shipper.UNASSIGN)) {
+          follower.unassign();
+          worked = true;
+        } else {
+          Log.warn(line.startsWith(Log.PREFIX) ? line.substring(Log.PREFIX.length()) : line);
+        }
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      // A process must never see its input end while the application goes on recording.
+      started.toHandle().destroyForcibly();
+      Log.warn("cannot talk to the agent's process: " + e);
+    }
+    if (assigned) {
+      wantedSince = System.nanoTime();
+      follower.unassign();
+    }
+    return worked;
+  }
+
+  private static int exitStatus(Process ending) {
+    try {
+      return ending.waitFor();
+    } catch (InterruptedException byTheApplication) {
+      return exitStatus(ending);
+    }
+  }
+
+  private void declareGap(String reason) throws IOException {
+    Log.warn("this node is unchecked: " + reason);
+    SegmentFile shared = file;
+    Segment segment = shared == null ? Segment.onHeap(Ring.RECORDS_MIN) : shared.segment;
+    Application present = application;
+    Application follower = present == null ? use(segment) : present;
+    deleteFile();
+    scribe.losses.fromNowOn(reason);
+    follower.recordNothing();
+    sendFromInside(config.withSizes(segment.ringRecords, Spool.BYTES_MIN), segment, follower);
+  }
+
+  private void sendFromInside(RecorderConfig sized, Segment segment, Application follower)
+      throws IOException {
+    try (Sender sender = Sender.start()) {
+      sender.attach(sized, segment, follower, wantedSince);
+      while (!isClosed()) {
+        Application.await(closed, System.nanoTime() + PAUSE_MAX);
+        Thread.interrupted();
+      }
+    }
+  }
+
+  @Override
+  public boolean awaitPlan(Duration limit) {
+    Application present = application;
+    return present != null && present.awaitPlan(limit);
+  }
+
+  @Override
+  public void suspend(boolean suspended) {
+    throw new UnsupportedOperationException("only a sender inside a simulation can be suspended");
+  }
+
+  /** The process goes on for a while after this JVM, unless they end together in a container. */
+  @Override
+  public void close() {
+    Application present = application;
+    if (present == null) {
+      return;
+    }
+    long deadline = System.nanoTime() + LiveNode.CLOSE_LIMIT.toNanos();
+    present.stop();
+    closed.countDown();
+    Process running = process;
+    if (running != null) {
+      endInput(running);
+    }
+    Application.await(ended, deadline);
+    deleteFile();
+  }
+
+  private boolean isClosed() {
+    return closed.getCount() == 0;
+  }
+
+  private static void endInput(Process running) {
+    try {
+      running.getOutputStream().close();
+    } catch (IOException hasEndedAlready) {
+      return;
+    }
+  }
+
+  private void deleteFile() {
+    SegmentFile shared = file;
+    if (shared != null) {
+      SegmentFile.delete(shared.path);
+    }
+  }
+}

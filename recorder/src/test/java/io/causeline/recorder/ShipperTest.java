@@ -1,0 +1,175 @@
+package io.causeline.recorder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.Notice;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.protocol.Frame;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The separate process, beside an application that exits, is killed or cannot have one. */
+@EnabledOnOs(OS.LINUX)
+class ShipperTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final String CLASSES = System.getProperty("java.class.path");
+  private static final int STEPS = 1000;
+
+  private final MockMonitor.Cluster cluster = new MockMonitor.Cluster();
+  private final MockMonitor monitor = new MockMonitor(cluster);
+  private final String options = "monitors=" + cluster.members.get(0);
+  private final ActorState actor = new ActorState("Dock", "D-1", null, () -> "");
+
+  ShipperTest() throws IOException {}
+
+  @AfterEach
+  void stop() throws IOException {
+    monitor.close();
+  }
+
+  /** An application that records when it is told to, and then dies with no shutdown at all. */
+  static final class Victim {
+    public static void main(String[] args) throws IOException {
+      Recorder recorder = connected(args[0], CLASSES);
+      System.out.println("ready");
+      System.in.readAllBytes();
+      steps(recorder, new ActorState("Dock", "D-1", null, () -> ""));
+      Runtime.getRuntime().halt(137);
+    }
+
+    private Victim() {}
+  }
+
+  @Test
+  void shipsAKilledJvmsLastRecordsAndThenLeavesNothing() throws Exception {
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    var command = new ProcessBuilder(java, "-cp", CLASSES, Victim.class.getName(), options);
+    // A process that inherited this would not start, since it has its own collector.
+    command.environment().put("JAVA_TOOL_OPTIONS", "-XX:+UseG1GC -XX:MaxDirectMemorySize=64k");
+    Process victim = command.start();
+    try (BufferedReader output = victim.inputReader()) {
+      assertThat(output.readLine()).isEqualTo("ready");
+      ProcessHandle shipper = victim.children().findFirst().orElseThrow();
+      Path file = fileOf(shipper);
+      assertThat(Files.getPosixFilePermissions(file))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+      // Ctrl-C and systemd signal both processes.
+      shipper.destroy();
+      long aliveAt = cluster.now();
+      victim.getOutputStream().close();
+
+      Frame.Goodbye goodbye = awaitGoodbye(1);
+      assertThat(goodbye.clean()).isFalse();
+      assertThat(goodbye.time()).isGreaterThan(aliveAt);
+      assertThat(cluster.transcriptOf(1).entries()).hasSize(STEPS);
+      assertThat(file).doesNotExist();
+      Await.until("it has ended", () -> shipper.info().command().isEmpty());
+    } finally {
+      victim.destroyForcibly();
+    }
+  }
+
+  @Test
+  void aKilledProcessIsReplacedByOneThatEndsItsNode() {
+    Recorder recorder = connected(options, CLASSES);
+    recorder.unmonitoredPeer("old:2552", true);
+    steps(recorder, actor);
+    Await.until("the steps", () -> cluster.transcriptOf(1).entries().size() == STEPS);
+    ProcessHandle first = shipper();
+    Path file = fileOf(first);
+    first.destroyForcibly();
+    Await.until("it is missed", () -> recorder.nodeId() != 1);
+    long missedAt = cluster.now();
+    steps(recorder, actor);
+    Await.until("it is back", () -> recorder.nodeId() == 2);
+    steps(recorder, actor);
+    recorder.close();
+
+    assertThat(awaitGoodbye(1).clean()).isFalse();
+    assertThat(awaitGoodbye(1).time()).isGreaterThan(missedAt);
+    assertThat(awaitGoodbye(2).clean()).isTrue();
+    List<Entry> later = cluster.transcriptOf(2).entries();
+    assertThat(later.size()).isBetween(STEPS, 2 * STEPS);
+    assertThat(later.get(0).previous()).isEqualTo(Stamp.UNKNOWN);
+    assertThat(later.get(later.size() - 1).step()).isEqualTo(3 * STEPS);
+    assertThat(losses(2)).anyMatch(reason -> reason.contains("old:2552"));
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void aProcessThatCannotStartIsAGap(@TempDir Path noClasses) {
+    Recorder recorder = connected(options, noClasses.toString());
+    steps(recorder, actor);
+    recorder.close();
+
+    assertThat(awaitGoodbye(1).clean()).isTrue();
+    assertThat(cluster.transcriptOf(1).entries()).isEmpty();
+    assertThat(losses(1)).anyMatch(reason -> reason.contains("its process keeps ending"));
+  }
+
+  @Test
+  void removesTheFilesOfPairsThatWereKilledTogether(@TempDir Path folder) throws IOException {
+    Path abandoned = Files.write(folder.resolve("causeline-1.ring"), new byte[8]);
+    Path beingMade = Files.createFile(folder.resolve("causeline-2.ring"));
+    Path other = Files.write(folder.resolve("other.ring"), new byte[8]);
+    SegmentFile.removeAbandoned(beingMade);
+    assertThat(abandoned).doesNotExist();
+    assertThat(List.of(beingMade, other)).allMatch(Files::exists);
+  }
+
+  private static Recorder connected(String options, String classPath) {
+    Recorder recorder = ShipperKeeper.prepare(options, classPath);
+    recorder.connect();
+    if (!recorder.awaitPlan(PATIENCE)) {
+      throw new AssertionError("no plan came");
+    }
+    return recorder;
+  }
+
+  private static void steps(Recorder recorder, ActorState actor) {
+    Context context = new Context();
+    for (int step = 0; step < STEPS; step++) {
+      recorder.step(context, actor, "tick", 0, 0);
+    }
+  }
+
+  private static ProcessHandle shipper() {
+    return ProcessHandle.current()
+        .children()
+        .filter(child -> child.info().commandLine().orElse("").contains("UsePerfData"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Path fileOf(ProcessHandle shipper) {
+    try {
+      String line = Files.readString(Path.of("/proc", "" + shipper.pid(), "cmdline"));
+      return Path.of(line.substring(line.lastIndexOf(0, line.length() - 2) + 1, line.length() - 1));
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private List<String> losses(int node) {
+    return cluster.transcriptOf(node).notices().stream()
+        .map(notice -> ((Notice.Loss) notice).reason())
+        .toList();
+  }
+
+  private Frame.Goodbye awaitGoodbye(int node) {
+    Await.until("the goodbye", () -> cluster.goodbyes.containsKey(node));
+    return Objects.requireNonNull(cluster.goodbyes.get(node));
+  }
+}
