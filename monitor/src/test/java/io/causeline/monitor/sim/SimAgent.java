@@ -76,7 +76,7 @@ final class SimAgent {
 
   private boolean work() {
     if (memory != null && running()) {
-      memory.flush();
+      memory.flushWholeSlices();
     }
     if (spool.size() - oldest > spoolBatches) {
       do {
