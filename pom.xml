@@ -84,6 +84,10 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>stress</id>
+      <modules><module>recorder/stress</module></modules>
+    </profile>
     <!-- No release of the formatter runs on both JDK 17 and JDK 25. -->
     <profile>
       <id>jdk-25</id>

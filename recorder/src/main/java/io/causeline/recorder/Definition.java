@@ -4,6 +4,7 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ final class Definition {
 
   /** For each field, whether it leaves only as a keyed hash. */
   final boolean[] hashed;
+
+  /** The role's place among those of its assignment, once this has been decoded. */
+  int roleNumber;
 
   Definition(Role role, IdForm idForm, @Nullable Shape shape, boolean[] hashed) {
     this.role = role;
@@ -37,15 +41,21 @@ final class Definition {
   }
 
   /** A batch's writer tells roles and shapes apart by identity, so equal ones are shared. */
-  static Definition decode(byte[] bytes, Map<Role, Role> roles, Map<Shape, Shape> shapes) {
+  static Definition decode(byte[] bytes, List<Role> roles, Map<Shape, Shape> shapes) {
     ByteReader in = new ByteReader(bytes);
-    Role role = roles.computeIfAbsent(Role.read(in), first -> first);
+    Role role = Role.read(in);
+    if (!roles.contains(role)) {
+      roles.add(role);
+    }
+    int roleNumber = roles.indexOf(role);
     IdForm idForm = in.oneOf(IdForm.values());
     Shape shape = in.int8() == 0 ? null : shapes.computeIfAbsent(Shape.read(in), first -> first);
     boolean[] hashed = new boolean[in.remaining()];
     for (int field = 0; field < hashed.length; field++) {
       hashed[field] = in.int8() != 0;
     }
-    return new Definition(role, idForm, shape, hashed);
+    Definition definition = new Definition(roles.get(roleNumber), idForm, shape, hashed);
+    definition.roleNumber = roleNumber;
+    return definition;
   }
 }

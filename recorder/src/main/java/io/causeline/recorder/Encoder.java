@@ -14,7 +14,6 @@ final class Encoder {
   static final long SLICE_MICROS = 100_000;
 
   private static final int BATCH_BYTES_MAX = 1 << 20;
-  private static final int GIVE_WAY_EVERY = 16;
 
   /** After a pause, one batch stands for all further slices that are empty. */
   private static final int EMPTY_BATCHES_MAX = 20;
@@ -24,6 +23,7 @@ final class Encoder {
   private final Assignment.Follower application;
   private final ClusterClock clock;
   private final int spoolBytes;
+  private final int batchBytesMax;
   private final Consumer<byte[]> sink;
   private final RingReader ring;
   private final Losses losses;
@@ -81,6 +81,7 @@ final class Encoder {
     this.clock = clock;
     this.wantedSince = wantedSince;
     this.spoolBytes = spoolBytes;
+    batchBytesMax = Math.min(BATCH_BYTES_MAX, spoolBytes / 8);
     this.sink = sink;
     ring = new RingReader(segment);
     losses = new Losses(segment.memory);
@@ -150,6 +151,7 @@ final class Encoder {
     long published = ring.published(claimed);
     // Nothing is known of what an earlier node left in the ring.
     while (ring.taken() < Math.min(published, node.firstSlot())) {
+      ring.load(ring.taken() + 1);
       ring.take();
     }
     if (begun) {
@@ -192,14 +194,16 @@ final class Encoder {
 
   private void copyUntil(long count, Courtesy courtesy) {
     while (ring.taken() < count) {
-      if (ring.taken() % GIVE_WAY_EVERY == 0) {
-        courtesy.giveWay();
+      courtesy.giveWay();
+      int loaded = ring.load(count);
+      copier.fetchActors(loaded);
+      for (int record = 0; record < loaded; record++) {
+        if (writer.size() >= batchBytesMax) {
+          finishBatch(false);
+        }
+        ring.take();
+        oldestPlanInBatch = Math.min(oldestPlanInBatch, copier.copy());
       }
-      if (writer.size() >= Math.min(BATCH_BYTES_MAX, spoolBytes / 8)) {
-        finishBatch(false);
-      }
-      ring.take();
-      oldestPlanInBatch = Math.min(oldestPlanInBatch, copier.copy());
     }
   }
 

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 
 /** Words of 64 bits, all 0 at first, on the heap or in a file that two processes map. */
 abstract class Memory {
@@ -18,6 +19,8 @@ abstract class Memory {
   abstract long get(int word);
 
   abstract void set(int word, long value);
+
+  abstract void copy(int word, long[] into, int at, int count);
 
   abstract long getVolatile(int word);
 
@@ -47,6 +50,11 @@ abstract class Memory {
     }
 
     @Override
+    void copy(int word, long[] into, int at, int count) {
+      System.arraycopy(words, word, into, at, count);
+    }
+
+    @Override
     long getVolatile(int word) {
       return (long) WORDS.getVolatile(words, word);
     }
@@ -72,9 +80,11 @@ abstract class Memory {
         MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private final ByteBuffer bytes;
+    private final LongBuffer longs;
 
     Mapped(ByteBuffer direct) {
       bytes = direct.order(ByteOrder.nativeOrder());
+      longs = bytes.asLongBuffer();
     }
 
     @Override
@@ -85,6 +95,11 @@ abstract class Memory {
     @Override
     void set(int word, long value) {
       bytes.putLong(word * Long.BYTES, value);
+    }
+
+    @Override
+    void copy(int word, long[] into, int at, int count) {
+      longs.get(word, into, at, count);
     }
 
     @Override

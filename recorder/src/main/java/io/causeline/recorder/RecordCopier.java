@@ -7,8 +7,10 @@ import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,19 +23,19 @@ final class RecordCopier {
   /** A thread may still record under an assignment after this many later ones. */
   private static final int ASSIGNMENTS_KEPT = 4;
 
-  private static final int ACTORS_MAX = 1 << 14;
+  private static final int ACTORS_MAX = 1 << 11;
 
   /** The readings of one assignment. */
   private static final class Readings {
-    final int assignment;
+    final int number;
     final int planVersion;
     final KeyedHash hash;
-    final Map<Role, Role> roles = new HashMap<>();
+    final List<Role> roles = new ArrayList<>();
     final Map<Shape, Shape> shapes = new HashMap<>();
     @Nullable Definition[] byNumber = new Definition[64];
 
     Readings(Assignment assignment, KeyedHash hash) {
-      this.assignment = assignment.number() & 0xFF;
+      number = assignment.number();
       planVersion = assignment.plan().version();
       this.hash = hash;
     }
@@ -41,7 +43,8 @@ final class RecordCopier {
 
   private static final class KnownActor extends Actor {
     long first = -1;
-    @Nullable Role role;
+    int assignment;
+    int role;
     Object id = "";
   }
 
@@ -53,6 +56,9 @@ final class RecordCopier {
   private final @Nullable Readings[] readings = new Readings[ASSIGNMENTS_KEPT];
   private final @Nullable KnownActor[] actors;
   private long seq;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the loads that make it.
+  private long fetched;
 
   RecordCopier(
       int node,
@@ -74,12 +80,26 @@ final class RecordCopier {
     readings[assignment.number() % ASSIGNMENTS_KEPT] = new Readings(assignment, hash);
   }
 
+  /** Brings the loaded records' actors into the cache together, instead of one miss at a time. */
+  void fetchActors(int loaded) {
+    long sum = 0;
+    for (int record = 0; record < loaded; record++) {
+      KnownActor actor = actors[slotOf(ring.firstSeqOf(record))];
+      sum += actor == null ? 0 : actor.first;
+    }
+    fetched = sum;
+  }
+
+  private int slotOf(long firstSeq) {
+    return (int) (firstSeq * 0x9E3779B97F4A7C15L >>> 40) & (actors.length - 1);
+  }
+
   /** Copies the record that the ring has just taken, and returns the version of its plan. */
   int copy() {
     Readings known = readings[ring.assignment() % ASSIGNMENTS_KEPT];
     if (ring.isAbandoned()) {
       return replace("a thread ran out of stack while it recorded");
-    } else if (known == null || known.assignment != ring.assignment()) {
+    } else if (known == null || (known.number & 0xFF) != ring.assignment()) {
       return replace("a thread recorded under a plan that had long been replaced");
     }
     Definition reading = definition(known);
@@ -91,7 +111,7 @@ final class RecordCopier {
     }
     Payload payload = ring.payload;
     long identity = role.nature() == Role.Nature.PERSISTENT ? payload.takeWord() : 0;
-    KnownActor actor = actor(reading, known.hash, identity);
+    KnownActor actor = actor(reading, known, identity);
     long tick = ring.tick();
     long record =
         writer.begin(
@@ -130,40 +150,38 @@ final class RecordCopier {
     return Objects.requireNonNull(known.byNumber[number]);
   }
 
-  @SuppressWarnings("ReferenceEquality") // Equal roles of one assignment are one object.
-  private KnownActor actor(Definition reading, KeyedHash hash, long identity) {
+  /** Finds the record's actor, and takes its id from the payload. */
+  private KnownActor actor(Definition reading, Readings known, long identity) {
     long first = ring.firstSeq();
-    int slot = (int) (first * 0x9E3779B97F4A7C15L >>> 40) & (actors.length - 1);
-    KnownActor actor = actors[slot];
+    KnownActor actor = actors[slotOf(first)];
     if (actor == null) {
       actor = new KnownActor();
-      actors[slot] = actor;
+      actors[slotOf(first)] = actor;
     }
-    if (actor.first != first || actor.role != reading.role) {
+    if (actor.first != first
+        || actor.role != reading.roleNumber
+        || actor.assignment != known.number) {
       actor.first = first;
-      actor.role = reading.role;
+      actor.role = reading.roleNumber;
+      actor.assignment = known.number;
       actor.reset(first);
-      actor.id = id(reading, hash);
+      actor.id = id(reading, known.hash);
       // Anyone could try out likely ids against a code that has no key.
       boolean secret = identity != 0 && reading.idForm != IdForm.CLEAR;
-      actor.identity = secret ? hash.code(identity, Stamp.record(node, first)) : identity;
+      actor.identity = secret ? known.hash.code(identity, Stamp.record(node, first)) : identity;
+    } else {
+      ring.payload.skip();
     }
     return actor;
   }
 
-  /** The id lies after the fields, so that it need not be read for an actor that is known. */
   private Object id(Definition reading, KeyedHash hash) {
-    if (reading.idForm == IdForm.WITHHELD) {
-      return Values.UNREADABLE;
-    }
-    Payload payload = ring.payload;
-    int fieldsAt = payload.at;
-    for (int field = 0; field < reading.hashed.length; field++) {
-      payload.skip();
-    }
-    Object id = payload.take();
-    payload.at = fieldsAt;
-    return Objects.requireNonNull(reading.idForm == IdForm.HASHED ? hash.of(id) : id);
+    Object id = ring.payload.take();
+    return switch (reading.idForm) {
+      case CLEAR -> Objects.requireNonNull(id);
+      case HASHED -> Objects.requireNonNull(hash.of(id));
+      case WITHHELD -> Values.UNREADABLE;
+    };
   }
 
   /** A stamp comes from outside, and one that cannot be right must not spoil the batch. */

@@ -18,7 +18,7 @@ import io.causeline.wire.Stamp;
  * cause
  * step      the actor's step (47) | its first seq, low part (17)
  * previous  its first seq, high part (23) | the previous record's seq plus 2; 0 unknown, 1 none
- * payload   3 words: [the reading's definition] [a persistent identity] fields, the actor's id
+ * payload   3 words: [the reading's definition] [a persistent identity] the actor's id, fields
  * </pre>
  */
 final class Ring {
@@ -171,10 +171,10 @@ final class Ring {
     if (reading.hasIdentity()) {
       payload.putWord(actor.identity);
     }
+    actor.putId(payload);
     for (int field = 0; field < reading.fields().length; field++) {
       payload.put(fields, field);
     }
-    actor.putId(payload);
     return payload;
   }
 

@@ -15,13 +15,14 @@ final class RingReader {
   /** No slot is claimed beyond this one, since a record's id has room for no more. */
   static final long COUNT_MAX = (1L << 40) - 16;
 
-  private static final int RELEASE_EVERY = 256;
+  private static final int RUN = 64;
 
   /** The taken record's payload, from its start. */
   final Payload payload = new Payload();
 
   private final Memory memory;
   private final int capacity;
+  private final long[] run = new long[RUN * Ring.WIDTH];
   private long head;
   private int at;
   private long header;
@@ -72,18 +73,29 @@ final class RingReader {
     return abandoned ? 0 : Stamp.clock(memory.get(slot + Ring.TICK));
   }
 
-  /** Takes the next record, which must be published. The methods below then describe it. */
+  /**
+   * Copies the next few records' slots, which must be published, so that they can be taken. Returns
+   * how many there are. It also releases the records that were taken before.
+   */
+  int load(long until) {
+    release();
+    int toWrap = capacity - ((int) taken() & (capacity - 1));
+    int count = (int) Math.min(until - taken(), Math.min(RUN, toWrap));
+    memory.copy(Ring.slotAt(taken(), capacity), run, 0, count * Ring.WIDTH);
+    at = -Ring.WIDTH;
+    return count;
+  }
+
+  /** Takes the next record that was loaded. The methods below then describe it. */
   void take() {
-    if (taken() % RELEASE_EVERY == 0) {
-      release();
-    }
-    at = Ring.slotAt(taken(), capacity);
-    header = memory.get(at + Ring.HEADER);
+    at += Ring.WIDTH;
+    header = run[at + Ring.HEADER];
     int overflow = bits(OVERFLOW_SHIFT, LAP_SHIFT);
-    payload.at = 0;
+    long[] words = payload.words;
     for (int word = 0; word < INLINE_WORDS; word++) {
-      payload.putWord(memory.get(at + Ring.PAYLOAD + word));
+      words[word] = run[at + Ring.PAYLOAD + word];
     }
+    payload.at = INLINE_WORDS;
     for (int word = 0; word < overflow; word++) {
       payload.putWord(memory.get(Ring.overflowAt(head, word, capacity)));
     }
@@ -123,26 +135,31 @@ final class RingReader {
 
   /** The record's clock and its cause's index. */
   long tick() {
-    return memory.get(at + Ring.TICK);
+    return run[at + Ring.TICK];
   }
 
   long cause() {
-    return memory.get(at + Ring.CAUSE);
+    return run[at + Ring.CAUSE];
   }
 
   long step() {
-    return memory.get(at + Ring.STEP) >>> FIRST_LOW_BITS;
+    return run[at + Ring.STEP] >>> FIRST_LOW_BITS;
   }
 
   /** The seq of the actor's first record, which tells it from every other actor of the node. */
   long firstSeq() {
-    long low = memory.get(at + Ring.STEP) & ((1 << FIRST_LOW_BITS) - 1);
-    return memory.get(at + Ring.PREVIOUS) >>> PREVIOUS_BITS << FIRST_LOW_BITS | low;
+    return firstSeqOf(at / Ring.WIDTH);
+  }
+
+  /** The same of any record that was loaded, by its place among them. */
+  long firstSeqOf(int loaded) {
+    long low = run[loaded * Ring.WIDTH + Ring.STEP] & ((1 << FIRST_LOW_BITS) - 1);
+    return run[loaded * Ring.WIDTH + Ring.PREVIOUS] >>> PREVIOUS_BITS << FIRST_LOW_BITS | low;
   }
 
   /** The previous record's id on this node, {@link Stamp#NONE} or {@link Stamp#UNKNOWN}. */
   long previous(int node) {
-    long previous = memory.get(at + Ring.PREVIOUS) & ((1L << PREVIOUS_BITS) - 1);
+    long previous = run[at + Ring.PREVIOUS] & ((1L << PREVIOUS_BITS) - 1);
     return previous < 2 ? previous - 1 : Stamp.record(node, previous - 2);
   }
 
