@@ -24,10 +24,11 @@ The price is contention. In a loop that does nothing but record, one thread took
 
 - Plain steps are refused at three quarters full, and events that rules name only when it is full. A thread that is refused
   raises a flag. The sender declares a loss for the whole batch, so no thread has to agree with it on a time.
-- A `StackOverflowError` between claim and publication would stop the ring for good. The handler makes no call: it marks the
-  slot with plain array stores, and the sender writes a placeholder and a loss.
+- A `StackOverflowError` between claim and publication would stop the ring for good. The handler marks the
+  slot as abandoned, and the sender writes a placeholder and a loss.
 - A thread can read the old plan and publish after the new one has begun. Each batch therefore carries the oldest plan
   version among its records, instead of the current one.
 - Fields are read before the claim, since a rule's `name()` method may take any time. Hashing happens on the sender.
 
-`journal/agent-cost.md` has the attempts to make it faster.
+`recorder/stress/run` races threads on the ring under jcstress, in about seven minutes on two cores.
+[shipper-process.md](shipper-process.md) has its layout in shared memory, and `journal/agent-cost.md` has the attempts to make it faster.
