@@ -3,6 +3,7 @@ package io.causeline.conformance;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
@@ -88,6 +89,9 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Outcome outcome = new Verifier(truth, tolerance).check(ruleSet, claims, Disguise.key(), null);
     List<String> faults = new ArrayList<>(outcome.details());
     faults.addAll(monitors.ledger.faults);
+    if (Twist.HARMLESS.containsAll(twists)) {
+      faults.addAll(miscounts(ruleSet, outcome, monitors.ledger));
+    }
     claims.gaps().stream()
         .filter(gap -> isNeedless(gap, ruleSet))
         .limit(1)
@@ -95,7 +99,21 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     return new Result(outcome, faults, claims);
   }
 
-  private boolean isNeedless(Gap gap, RuleSet ruleSet) {
+  /** A sequence's last event may count once, however many sets of values it is a trigger for. */
+private static List<String> miscounts(RuleSet ruleSet, Outcome outcome, Ledger ledger) {
+List<String> faults = new ArrayList<>();
+for (int i = 0; i < ruleSet.rules().size(); i++) {
+Rule rule = ruleSet.rules().get(i);
+long real = outcome.rules().get(i).triggers();
+long counted = ledger.counts.getOrDefault(rule.name(), RuleCounts.NONE).triggers();
+if (counted > real || (counted < real && rule.when().size() == 1)) {
+faults.add("miscounted: %s has %d triggers, not %d".formatted(rule.name(), real, counted));
+}
+}
+return faults;
+}
+
+private boolean isNeedless(Gap gap, RuleSet ruleSet) {
     Set<Twist> harmful = EnumSet.complementOf(EnumSet.copyOf(Twist.HARMLESS));
     harmful.retainAll(twists);
     if (harmful.equals(Set.of(Twist.ONE_KEY_UNREADABLE))) {

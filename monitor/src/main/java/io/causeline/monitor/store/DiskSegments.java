@@ -1,0 +1,115 @@
+package io.causeline.monitor.store;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.causeline.ledger.DiskRoom;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * One file for each segment. No acknowledgement waits for a sync, since two other monitors hold the
+ * batch. A finished segment is synced all the same: with an empty log after a power loss of the
+ * whole cluster, the agents would have to send their whole spools again.
+ */
+public final class DiskSegments implements SegmentFiles {
+  private static final String SUFFIX = ".batches";
+
+  /** Syncs take at most a fifth of the time, so that a slow disk is left to the ledger. */
+  private static final int REST_PER_SYNC = 4;
+
+  private final Path folder;
+  private final DirectWriter direct = new DirectWriter();
+  private final TreeSet<Long> unsynced = new TreeSet<>();
+  private boolean cached = true;
+  private long restsUntil = System.nanoTime();
+
+  public DiskSegments(Path folder) throws IOException {
+    this.folder = Files.createDirectories(folder);
+  }
+
+  @Override
+  public void cache(boolean worthIt) {
+    cached = worthIt;
+  }
+
+  @Override
+  public List<Long> list() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.matches("\\d{1,10}\\" + SUFFIX))
+          .map(name -> Long.parseLong(name.replace(SUFFIX, "")))
+          .sorted()
+          .toList();
+    }
+  }
+
+  @Override
+  public void write(long segment, int offset, ByteBuffer bytes) throws IOException {
+    if (folder.toFile().getUsableSpace() < DiskRoom.bytesToLeave(folder)) {
+      throw new IOException("the rest of the disk is kept for reports");
+    }
+    try (FileChannel file = FileChannel.open(path(segment), CREATE, WRITE)) {
+      long origin = (long) offset - bytes.position();
+      if (!cached) {
+        int head = Math.min(bytes.remaining(), DirectWriter.bytesToBlock(offset));
+        writeUpTo(bytes.position() + head, bytes, file, origin);
+        direct.write(path(segment), origin + bytes.position(), bytes);
+      }
+      writeUpTo(bytes.limit(), bytes, file, origin);
+    }
+    unsynced.add(segment);
+    if (unsynced.first() < segment && System.nanoTime() - restsUntil >= 0) {
+      sync(Objects.requireNonNull(unsynced.pollFirst()));
+    }
+  }
+
+  @Override
+  public void read(long segment, int offset, ByteBuffer into) throws IOException {
+    try (FileChannel file = FileChannel.open(path(segment))) {
+      int start = into.position();
+      int count = 0;
+      while (into.hasRemaining() && count >= 0) {
+        count = file.read(into, (long) offset + into.position() - start);
+      }
+    }
+  }
+
+  @Override
+  public void delete(long segment) throws IOException {
+    unsynced.remove(segment);
+    Files.deleteIfExists(path(segment));
+  }
+
+  /** {@code origin} is the place in the file of the buffer's position 0. */
+  private static void writeUpTo(int end, ByteBuffer bytes, FileChannel file, long origin)
+      throws IOException {
+    while (bytes.position() < end) {
+      int at = bytes.position();
+      bytes.position(at + file.write(bytes.slice(at, end - at), origin + at));
+    }
+  }
+
+  private void sync(long segment) throws IOException {
+    long began = System.nanoTime();
+    try (FileChannel file = FileChannel.open(path(segment), WRITE);
+        FileChannel names = FileChannel.open(folder)) {
+      file.force(false);
+      names.force(true);
+    }
+    long now = System.nanoTime();
+    restsUntil = now + REST_PER_SYNC * (now - began);
+  }
+
+  private Path path(long segment) {
+    return folder.resolve(segment + SUFFIX);
+  }
+}
