@@ -343,6 +343,7 @@ final class Pass {
       worker.visit.forgetBefore = median + 1;
       visitAll(worker, keys, 0, false);
       worker.visit.forgetBefore = 0;
+      rows.compact(row);
     }
     outOfRoom = false;
   }

@@ -1,5 +1,6 @@
 package io.causeline.engine.state;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -165,6 +166,22 @@ public final class Rows {
     at += (int) at == 0 ? 1 : 0;
     due.add(at, key);
     return at & 0xFFFF_FFFFL;
+  }
+
+  /** Moves all rows to the start of the arena, so that small free blocks can hold large rows. */
+  public void compact(Row scratch) {
+    long[] keys = keys();
+    LongArrays.unstableSort(keys, (one, other) -> Integer.compare(blocks.get(one), blocks.get(other)));
+    arena.clear();
+    // In this order no row moves forward, so none is written over before it is read.
+    for (long key : keys) {
+      load(key, scratch);
+      long header = arena.get(scratch.block);
+      int block = arena.allocate((int) (header >>> SIZE_SHIFT) & 63);
+      arena.put(block, header);
+      arena.write(block + 1, scratch.words, scratch.length);
+      blocks.put(key, block);
+    }
   }
 
   /** Moves on to a slice. Timers that are set from now on go off after it. */
