@@ -17,6 +17,7 @@ import io.causeline.rules.RuleException;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new owner starts from a checkpoint, and says again whatever the ledger may lack. */
@@ -89,5 +90,24 @@ class TakeoverTest {
         .extracting(RuleCounts::triggers, RuleCounts::held, RuleCounts::violated)
         .containsExactly(2L, 1L, 1L);
     assertThat(scene.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LIVE", "GONE"})
+  void aSilenceThatEndsWhileNoMonitorRunsIsClosedByTheTaker(Status end) {
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(8));
+    scene.checkpoint(true);
+    Instant silent = scene.now();
+    scene.judgesNothing = true;
+    scene.west.becomes(end);
+    scene.pass(ofSeconds(1));
+    scene.judgesNothing = false;
+    scene.restartMonitors();
+    scene.pass(ofSeconds(3));
+
+    assertThat(scene.gaps())
+        .singleElement()
+        .satisfies(gap -> assertThat(gap.to()).isAfterOrEqualTo(silent));
   }
 }

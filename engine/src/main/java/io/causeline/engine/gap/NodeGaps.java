@@ -7,6 +7,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeGaps {
   private static final long SECOND = 1_000_000;
+  private static final String SILENCE = Gap.DECLARED_LOSS + "silence-";
   private static final int REMEMBERED_MAX = 20_000;
   private static final int REASONS_MAX = 4096;
 
@@ -74,12 +76,7 @@ final class NodeGaps {
       boolean silent = node.status() == NodeState.Status.SILENT;
       Silence known = silences.get(node.id());
       if (known != null && known.to == Long.MAX_VALUE && !(silent && known.since == node.since())) {
-        // This monitor has vouched up to where it is on the strength of the open gap.
-        boolean gone = node.status() == NodeState.Status.GONE;
-        stateSilence(
-            node,
-            new Silence(
-                known.since, gone ? node.since() : Math.max(node.since(), progress.reached())));
+        stateSilence(node, new Silence(known.since, endOfSilence(node)));
       }
       if (silent) {
         stateSilence(node, new Silence(node.since(), Long.MAX_VALUE));
@@ -87,12 +84,44 @@ final class NodeGaps {
     }
   }
 
+  /**
+   * The ledger lists the open gaps with such ids, so a monitor that starts later can close them.
+   */
+  private static String silenceId(int node, long since) {
+    return SILENCE + node + "-" + since;
+  }
+
+  /** Closes a silence's gap if the monitors that opened it were gone when it ended. */
+  private void closeIfOver(String id) {
+    String[] parts = id.substring(SILENCE.length()).split("-");
+    NodeState node = roster.get(Integer.parseInt(parts[0]));
+    long since = Long.parseLong(parts[1]);
+    if (node == null || node.status() != NodeState.Status.SILENT || node.since() != since) {
+      close(
+          id,
+          since + 1,
+          Math.max(since + 1, node == null ? progress.reached() : endOfSilence(node)));
+    }
+  }
+
+  private long endOfSilence(NodeState node) {
+    // This monitor has vouched up to where it is on the strength of the open gap.
+    return node.status() == NodeState.Status.GONE
+        ? node.since()
+        : Math.max(node.since(), progress.reached());
+  }
+
+  /** The ledger keeps all else of a gap as it was. */
+  private void close(String id, long from, long to) {
+    gaps.state(id, List.of(), from, to, "", Gaps.Extent.ofNodes(List.of()), List.of());
+  }
+
   private void stateSilence(NodeState node, Silence silence) {
     silences.put(node.id(), silence);
     String reason = node.name() + " fell silent";
     noteReason(silence.since + 1, reason);
     state(
-        Ids.of("silence", node.id(), silence.since),
+        silenceId(node.id(), silence.since),
         rules,
         silence.since + 1,
         Math.max(silence.since + 1, silence.to),
@@ -143,7 +172,14 @@ final class NodeGaps {
             ? Math.max(run[1], Math.min(roundUp(run[1]), roster.endedAt(hole.node())))
             : run[1] - run[0] > SECOND ? roundUp(run[1]) : run[1];
     state(
-        Ids.of("missing", hole.node(), run[0] / SECOND), rules, run[0], to, reason, List.of(node));
+        ended
+            ? silenceId(hole.node(), run[0] - 1)
+            : Ids.of("missing", hole.node(), run[0] / SECOND),
+        rules,
+        run[0],
+        to,
+        reason,
+        List.of(node));
   }
 
   /** Flags the time that a node took to start capturing for a new rule. */
@@ -172,21 +208,19 @@ final class NodeGaps {
 
   /** Opens and closes the gaps of the losses that nodes have declared. */
   void stateDeclared(Set<String> openInLedger) {
-    declared.stored(openInLedger);
+    Set<String> others = new HashSet<>();
+    for (String id : openInLedger) {
+      if (!id.startsWith(SILENCE)) {
+        others.add(id);
+      } else if (!latest.containsKey(id)) {
+        closeIfOver(id);
+      }
+    }
+    declared.stored(others);
     declared.state(
         (id, from, to, reason, nodes) -> state(id, rules, from, to, reason, nodes),
         !rules.isEmpty());
-    for (String id : declared.takeAbandoned()) {
-      // The ledger keeps all else of a gap as it was.
-      gaps.state(
-          id,
-          List.of(),
-          progress.reached(),
-          progress.reached(),
-          "",
-          Gaps.Extent.ofNodes(List.of()),
-          List.of());
-    }
+    declared.takeAbandoned().forEach(id -> close(id, progress.reached(), progress.reached()));
   }
 
   private void state(

@@ -1,6 +1,5 @@
 package io.causeline.engine.state;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -8,6 +7,7 @@ import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -171,7 +171,8 @@ public final class Rows {
   /** Moves all rows to the start of the arena, so that small free blocks can hold large rows. */
   public void compact(Row scratch) {
     long[] keys = keys();
-    LongArrays.unstableSort(keys, (one, other) -> Integer.compare(blocks.get(one), blocks.get(other)));
+    LongArrays.unstableSort(
+        keys, (one, other) -> Integer.compare(blocks.get(one), blocks.get(other)));
     arena.clear();
     // In this order no row moves forward, so none is written over before it is read.
     for (long key : keys) {
