@@ -3,6 +3,7 @@ package io.causeline.replay;
 import io.causeline.engine.Engine;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.Timing;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -85,6 +86,9 @@ final class LoneEngine implements BatchSink {
       engine.roster(exited, time);
       collect(engine.advance());
     }
+    // Counts trail their verdicts by a moment.
+    engine.roster(exited, time + Timing.PROMISE);
+    collect(engine.advance());
     handOn(Long.MAX_VALUE);
     return new Outcome(
         engine.messages(), counts, gaps.values().stream().map(this::withOpenSuspects).toList());

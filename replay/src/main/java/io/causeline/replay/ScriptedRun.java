@@ -8,6 +8,7 @@ import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
+import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
@@ -91,8 +92,14 @@ final class ScriptedRun {
   /** Moves the clock on. An earlier time is taken as the present, as a hybrid clock takes it. */
   void advanceTo(long micros) {
     // Strides double, so that a day of quiet costs twenty heartbeats.
-    for (long stride = BATCH_MICROS; micros > watermark + stride; stride *= 2) {
+    long stride = BATCH_MICROS;
+    for (; micros > watermark + stride; stride *= 2) {
       flush(watermark + stride, false);
+    }
+    // A batch is kept for as long as the slice in which it begins, so that must be near its
+    // records.
+    if (stride > 2 * BATCH_MICROS && micros > watermark + BATCH_MICROS) {
+      flush(Slices.firstMicro(Slices.of(micros)) - 1, false);
     }
     now = Math.max(now, micros);
   }

@@ -97,10 +97,9 @@ final class NodeGaps {
     NodeState node = roster.get(Integer.parseInt(parts[0]));
     long since = Long.parseLong(parts[1]);
     if (node == null || node.status() != NodeState.Status.SILENT || node.since() != since) {
-      close(
-          id,
-          since + 1,
-          Math.max(since + 1, node == null ? progress.reached() : endOfSilence(node)));
+      long end = Math.max(since + 1, node == null ? progress.reached() : endOfSilence(node));
+      silences.putIfAbsent(Integer.parseInt(parts[0]), new Silence(since, end));
+      close(id, since + 1, end);
     }
   }
 
