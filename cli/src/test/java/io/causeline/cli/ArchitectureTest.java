@@ -1,5 +1,7 @@
 package io.causeline.cli;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -9,6 +11,8 @@ import java.time.Clock;
 import java.time.Instant;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** It lives in this module because every other is on its class path. */
 class ArchitectureTest {
@@ -26,6 +30,38 @@ class ArchitectureTest {
   @Test
   void theEnginesPartsDependOneWay() {
     slices().matching("io.causeline.engine.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** Slices' owners and keys' owners meet only in messages, and verdicts know of no monitor. */
+  @ParameterizedTest(name = "{0} uses only {1}")
+  @CsvSource({
+    "host, ''",
+    "plan, host",
+    "protocol, plan",
+    "pieces, host protocol",
+    "slice, host plan protocol pieces",
+    "loss, plan protocol",
+    "state, host plan protocol",
+    "order, host plan protocol loss",
+    "chain, plan protocol order",
+    "gap, host plan protocol loss order",
+    "judge, host plan protocol loss state order chain gap",
+    "owner, host plan protocol loss state order gap judge"
+  })
+  void eachPartOfTheEngineUsesOnlyTheStagesBeforeIt(String part, String allowed) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(engineParts(part))
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(modules("engine"))
+                .and(resideOutsideOfPackages(engineParts(part + " " + allowed))))
+        .check(CLASSES);
+  }
+
+  private static String[] engineParts(String names) {
+    return modules(
+        Stream.of(names.split(" ")).map(name -> "engine." + name).toArray(String[]::new));
   }
 
   @Test

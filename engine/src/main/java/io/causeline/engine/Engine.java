@@ -183,7 +183,7 @@ public final class Engine {
           }
         }
         merged.add(monitor.keys.tick(situation));
-        busy |= monitor.slices.tick(situation()) | monitor.keys.hasWork() | monitor.sent;
+        busy |= monitor.slices.tick(situation()) || monitor.keys.hasWork() || monitor.sent;
       }
     }
     long needed = monitors.stream().mapToLong(monitor -> monitor.keys.needsFrom()).min().orElse(0);

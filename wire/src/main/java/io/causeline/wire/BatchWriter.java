@@ -3,7 +3,6 @@ package io.causeline.wire;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ public final class BatchWriter {
   private final IdentityHashMap<Role, Integer> roles = new IdentityHashMap<>();
   private final IdentityHashMap<Shape, Integer> shapes = new IdentityHashMap<>();
   private final List<Role> rolesInOrder = new ArrayList<>();
-  private final Map<Object, byte[]> definitions = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, byte[]> definitions = new IdentityHashMap<>();
   private final List<Notice> notices = new ArrayList<>();
   private long number;
   private long nextSeq;

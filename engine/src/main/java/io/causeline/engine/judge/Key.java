@@ -41,7 +41,10 @@ final class Key {
   private final GraphMaker graphs;
   private @Nullable Graph graph;
 
-  /** By the id of a history's first slot. Each is good only where {@link #seenIn} is this visit. */
+  /**
+   * By the id of a history's first slot. Each is good only where {@link Lifetime#seenIn} is this
+   * visit.
+   */
   private Lifetime[] lifetimes = new Lifetime[0];
 
   private long visit;

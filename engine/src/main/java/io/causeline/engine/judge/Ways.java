@@ -112,8 +112,11 @@ final class Ways {
   private Way byEffects(Trial trial, Ruling ruling, int stepsShown) {
     Graph graph = key.graph();
     Vertex trigger = graph.findForChain(key.record(trial.cell), trial.clock);
-    boolean cutShort = trigger == null;
-    for (ActorPattern actor : trigger == null ? List.<ActorPattern>of() : owing(trial)) {
+    if (trigger == null) {
+      return new Way(new LongArrayList(), List.of(), true, false);
+    }
+    boolean cutShort = false;
+    for (ActorPattern actor : owing(trial)) {
       boolean[] metUnknownId = {false};
       Effects.Way way =
           Effects.wayTo(

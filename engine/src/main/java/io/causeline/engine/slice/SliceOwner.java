@@ -27,6 +27,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,7 @@ public final class SliceOwner {
   private Plan plan = new Plan();
   private int linking;
   private Runnable wake = () -> {};
-  private volatile long messages;
+  private final AtomicLong messages = new AtomicLong();
 
   public SliceOwner(EngineConfig config, PieceSource source, Post post) {
     this.config = config;
@@ -92,7 +93,7 @@ public final class SliceOwner {
 
   /** How many messages the slices that were linked here for checking have held. */
   public long messages() {
-    return messages;
+    return messages.get();
   }
 
   /** Takes one turn, and returns whether another is due at once. It throws what linking threw. */
@@ -281,7 +282,7 @@ public final class SliceOwner {
     }
     slice.take(done.linked, now);
     kept.noteDecoded(done.linked.records().heapBytes());
-    messages += slice.counted ? 0 : done.linked.messages();
+    messages.addAndGet(slice.counted ? 0 : done.linked.messages());
     slice.counted = true;
   }
 }
