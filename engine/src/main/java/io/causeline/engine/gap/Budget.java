@@ -11,13 +11,17 @@ public final class Budget {
   private final long creditMicros;
   private long paidOffAt;
 
+  /** A partition that is taking old slices again must not pay for what the others spent later. */
+  private long latest;
+
   public Budget(long perSecond, int secondsAtOnce) {
     this.perSecond = perSecond;
     this.creditMicros = secondsAtOnce * SECOND;
   }
 
   public boolean isSpent(long now) {
-    return paidOffAt > now + creditMicros;
+    latest = Math.max(latest, now);
+    return paidOffAt > latest + creditMicros;
   }
 
   /** Counts one use, allowed or not, so that none is allowed while they come too fast. */
@@ -29,12 +33,13 @@ public final class Budget {
 
   /** Spends even what is not there, up to a second's worth. */
   public void overspend(long amount, long now) {
-    if (!isSpent(now + SECOND)) {
+    if (paidOffAt <= Math.max(latest, now) + SECOND + creditMicros) {
       spend(amount, now);
     }
   }
 
   public void spend(long amount, long now) {
-    paidOffAt = Math.max(paidOffAt, now) + amount * SECOND / perSecond;
+    latest = Math.max(latest, now);
+    paidOffAt = Math.max(paidOffAt, latest) + amount * SECOND / perSecond;
   }
 }

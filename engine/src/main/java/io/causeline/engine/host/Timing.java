@@ -31,6 +31,9 @@ public final class Timing {
   /** A request to another monitor is made again after this long. */
   public static final long RETRY = PROMISE / 10;
 
+  /** A request is repeated sooner where that costs little, since verdicts wait for it. */
+  public static final long QUICK_RETRY = RETRY * 3 / 10;
+
   /** A trigger waits this long for its event before its actor's steps are counted. */
   public static final long STEPS_COUNTED_AFTER = 2 * Slices.MICROS;
 
@@ -45,6 +48,7 @@ public final class Timing {
         List.of(
             Slices.MICROS,
             STEPS_COUNTED_AFTER,
+            QUICK_RETRY,
             CLOCK_ERROR_MAX,
             RETRY,
             MONITOR_SILENT,

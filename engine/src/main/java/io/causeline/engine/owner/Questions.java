@@ -26,6 +26,9 @@ import java.util.Map;
 final class Questions {
   private static final int EXTENTS_ASKED_AT_ONCE = 2_000;
 
+  /** With more questions open, a late answer more likely means load than a lost message. */
+  private static final int FEW_QUESTIONS = 200;
+
   /** The part of a question that one monitor is asked. */
   private static final class Part {
     final Waiting waiting;
@@ -34,6 +37,7 @@ final class Questions {
     final String monitor;
     final long firstAskedAt;
     final long askedAt;
+    int repeats;
 
     Part(
         Waiting waiting,
@@ -102,13 +106,15 @@ final class Questions {
         (monitor, slices) -> {
           Question part = question.about(slices.toLongArray());
           waiting.unanswered++;
-          byTicket.put(
-              nextTicket, new Part(waiting, lookup, part, monitor, firstAskedAt, situation.now()));
-          part.write(
-              (ofKeys ? toKeys : toSlices)
-                  .begin(monitor, Messages.Part.QUESTION)
-                  .varint(nextTicket++));
+          Part asked = new Part(waiting, lookup, part, monitor, firstAskedAt, situation.now());
+          byTicket.put(nextTicket, asked);
+          write(asked, nextTicket++);
         });
+  }
+
+  private void write(Part part, long ticket) {
+    Letters letters = part.question.kind() == Question.Kind.OVERLAP ? toKeys : toSlices;
+    part.question.write(letters.begin(part.monitor, Messages.Part.QUESTION).varint(ticket));
   }
 
   void answered(ByteReader in, VertexReader vertices) {
@@ -146,6 +152,17 @@ final class Questions {
       }
       settle(part.waiting);
     }
+    if (byTicket.size() <= FEW_QUESTIONS) {
+      byTicket.forEach((ticket, part) -> repeatIfDue(part, ticket, now));
+    }
+  }
+
+  /** The ticket stays, so an answer that was only slow still counts. */
+  private void repeatIfDue(Part part, long ticket, long now) {
+    if (now - part.askedAt >= Timing.QUICK_RETRY << part.repeats) {
+      part.repeats++;
+      write(part, ticket);
+    }
   }
 
   private boolean isSettled(ExtentsWanted wanted, Situation situation) {
@@ -156,9 +173,10 @@ final class Questions {
       settle(wanted.waiting);
       return true;
     }
+    long patience = wanted.slices.size() <= FEW_QUESTIONS ? Timing.QUICK_RETRY : Timing.RETRY;
     for (int at = 0; at < Math.min(wanted.slices.size(), EXTENTS_ASKED_AT_ONCE); at++) {
       long slice = wanted.slices.getLong(at);
-      if (now - extentsAskedAt.get(slice) >= Timing.RETRY) {
+      if (now - extentsAskedAt.get(slice) >= patience) {
         extentsAskedAt.put(slice, now);
         var request = new Request(Request.Purpose.FINDING_RECORDS, slice, 0);
         request.write(toSlices.begin(situation.owners().ofSlice(slice), Messages.Part.REQUEST));

@@ -79,7 +79,7 @@ final class Supply {
                         || cursors.floorKey(entry.getKey()) == null
                         || entry.getKey() - cursors.floorKey(entry.getKey())
                             >= config.slicesAhead));
-    wanted.forEach((slice, partitions) -> ask(slice, partitions, situation, letters));
+    wanted.forEach((slice, partitions) -> ask(slice, partitions, cursors.containsKey(slice), situation, letters));
   }
 
   /** After a skip, slices that were asked for must not be linked for nothing. */
@@ -99,7 +99,7 @@ final class Supply {
     }
   }
 
-  private void ask(long slice, long partitions, Situation situation, Letters letters) {
+  private void ask(long slice, long partitions, boolean awaited, Situation situation, Letters letters) {
     Order order = orders.computeIfAbsent(slice, unused -> new Order());
     long missing = partitions & ~delivered(order);
     if (missing == 0) {
@@ -107,8 +107,8 @@ final class Supply {
     }
     String owner = situation.owners().ofSlice(slice);
     long waited = situation.now() - Math.max(order.askedAt, Slices.lastMicro(slice));
-    boolean again =
-        !owner.equals(order.askedOf) || waited >= Math.min(order.attempts, 2) * Timing.RETRY;
+    long patience = awaited ? Timing.QUICK_RETRY : Math.min(order.attempts, 2) * Timing.RETRY;
+    boolean again = !owner.equals(order.askedOf) || waited >= patience;
     long asking = again ? missing : missing & ~order.asked;
     if (asking != 0) {
       new Request(purpose, slice, asking).write(letters.begin(owner, Messages.Part.REQUEST));

@@ -1,5 +1,6 @@
 package io.causeline.monitor.peer;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,7 +54,15 @@ public final class NodeMarks {
 
   /** The marks of the nodes that have not ended. It forgets the others. */
   public List<Mark> ofRunningNodes(View view) {
-    marks.keySet().removeIf(id -> hasEnded(view.node(id)));
+    // A node that is not in the roster has just joined, or has ended long ago.
+    long longAgo = view.rosterTime() - Timing.PROMISE;
+    marks
+        .values()
+        .removeIf(
+            mark ->
+                view.node(mark.node) == null
+                    ? mark.watermark < longAgo
+                    : hasEnded(view.node(mark.node)));
     return List.copyOf(marks.values());
   }
 

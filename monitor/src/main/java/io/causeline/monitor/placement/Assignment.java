@@ -15,7 +15,6 @@ public final class Assignment implements Owners {
   private final String self;
   private final PartitionOrder partitions;
   private final List<String> workers;
-  private final Set<String> live;
   private final Set<String> storing;
   private final Set<String> diskFails;
 
@@ -23,13 +22,11 @@ public final class Assignment implements Owners {
       String self,
       PartitionOrder partitions,
       List<String> workers,
-      Set<String> live,
       Set<String> storing,
       Set<String> diskFails) {
     this.self = self;
     this.partitions = partitions;
     this.workers = workers;
-    this.live = live;
     this.storing = storing;
     this.diskFails = diskFails;
   }
@@ -37,7 +34,7 @@ public final class Assignment implements Owners {
   /** Before anything is known of the others. */
   public static Assignment initial(String self, List<String> members) {
     return new Assignment(
-        self, new PartitionOrder(members), List.of(), Set.of(self), Set.of(), Set.of());
+        self, new PartitionOrder(members), List.of(), Set.of(), Set.of());
   }
 
   /** The assignment among these live monitors, which is this object if nothing has changed. */
@@ -47,23 +44,22 @@ public final class Assignment implements Owners {
     Set<String> nowFailing = names(all, Standing::diskFails);
     if (sameMembers
         && assigned.equals(workers)
-        && all.keySet().equals(live)
         && nowStoring.equals(storing)
         && nowFailing.equals(diskFails)) {
       return this;
     }
     PartitionOrder order = sameMembers ? partitions : new PartitionOrder(members);
-    return new Assignment(self, order, assigned, Set.copyOf(all.keySet()), nowStoring, nowFailing);
+    return new Assignment(self, order, assigned, nowStoring, nowFailing);
   }
 
   @Override
   public String ofSlice(long slice) {
     List<String> members = partitions.members();
     String first = members.get(Math.floorMod(slice, members.size()));
-    if (links(first)) {
+    if (isLive(first)) {
       return first;
     }
-    return SliceOrder.of(slice, members).stream().filter(this::links).findFirst().orElse(self);
+    return SliceOrder.of(slice, members).stream().filter(this::isLive).findFirst().orElse(self);
   }
 
   @Override
@@ -77,9 +73,10 @@ public final class Assignment implements Owners {
     return order.get(0);
   }
 
+  /** One that was taken out for being slow must not be asked about the slices that it linked. */
   @Override
   public boolean isLive(String monitor) {
-    return live.contains(monitor);
+    return storing.contains(monitor) && workers.contains(monitor);
   }
 
   /** The live monitors that take pieces, in the order in which they should hold a slice's. */
@@ -111,10 +108,6 @@ public final class Assignment implements Owners {
         .filter(member -> storing.contains(member) && !diskFails.contains(member))
         .limit(Standing.COPIES)
         .toList();
-  }
-
-  private boolean links(String member) {
-    return storing.contains(member) && workers.contains(member);
   }
 
   private static Set<String> names(Map<String, Standing> all, Predicate<Standing> test) {
