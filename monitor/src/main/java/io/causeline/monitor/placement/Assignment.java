@@ -17,6 +17,8 @@ public final class Assignment implements Owners {
   private final List<String> workers;
   private final Set<String> storing;
   private final Set<String> diskFails;
+  private final List<String> owners = new ArrayList<>();
+  private final List<List<String>> keepers = new ArrayList<>();
 
   private Assignment(
       String self,
@@ -29,6 +31,17 @@ public final class Assignment implements Owners {
     this.workers = workers;
     this.storing = storing;
     this.diskFails = diskFails;
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      List<String> order = partitions.order(partition);
+      String owner = order.stream().filter(workers::contains).findFirst().orElse(order.get(0));
+      owners.add(owner);
+      keepers.add(
+          Stream.concat(Stream.of(owner), order.stream())
+              .distinct()
+              .filter(member -> storing.contains(member) && !diskFails.contains(member))
+              .limit(Standing.COPIES)
+              .toList());
+    }
   }
 
   /** Before anything is known of the others. */
@@ -64,13 +77,7 @@ public final class Assignment implements Owners {
 
   @Override
   public String ofPartition(int partition) {
-    List<String> order = partitions.order(partition);
-    for (String member : order) {
-      if (workers.contains(member)) {
-        return member;
-      }
-    }
-    return order.get(0);
+    return owners.get(partition);
   }
 
   /** One that was taken out for being slow must not be asked about the slices that it linked. */
@@ -97,17 +104,12 @@ public final class Assignment implements Owners {
 
   /** Whether this monitor should judge a partition. */
   public boolean owns(int partition) {
-    return workers.contains(self) && ofPartition(partition).equals(self);
+    return ofPartition(partition).equals(self) && workers.contains(self);
   }
 
   /** The monitors that should have a partition's checkpoints: its owner, and two backups. */
   public List<String> keepers(int partition) {
-    String owner = ofPartition(partition);
-    return Stream.concat(Stream.of(owner), partitions.order(partition).stream())
-        .distinct()
-        .filter(member -> storing.contains(member) && !diskFails.contains(member))
-        .limit(Standing.COPIES)
-        .toList();
+    return keepers.get(partition);
   }
 
   private static Set<String> names(Map<String, Standing> all, Predicate<Standing> test) {
