@@ -125,7 +125,16 @@ final class MonitorCommand implements Callable<Integer> {
     String host = Objects.requireNonNullElse(bind, address.host());
     MonitorConfig config =
         new MonitorConfig(
-            dir, address, host, members, credentials, webhooks, logBytes, Duration.ofMinutes(logMinutes), stateBytes, threads);
+            dir,
+            address,
+            host,
+            members,
+            credentials,
+            webhooks,
+            logBytes,
+            Duration.ofMinutes(logMinutes),
+            stateBytes,
+            threads);
     if (credentials != null) {
       RoleFolder.require(Access.MONITOR, credentials);
     }

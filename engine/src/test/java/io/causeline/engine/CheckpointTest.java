@@ -1,27 +1,29 @@
 package io.causeline.engine;
 
-import io.causeline.engine.Freight.Ack;
-import java.util.Arrays;
 import static io.causeline.engine.Freight.CONFIRMED;
-import io.causeline.engine.Scene.Entity;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import io.causeline.wire.Keys;
-import java.util.List;
 import static io.causeline.engine.Freight.PAID;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.causeline.engine.Freight.Release;
-import io.causeline.report.Report;
-import io.causeline.rules.RuleException;
-import io.causeline.engine.Scene.Sent;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.causeline.engine.Freight.chain;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.report.Report;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A checkpoint holds an ack and an open match whose slices have long expired. */
 class CheckpointTest {
   private static final int PARTITION = Keys.partition("paid", List.of(7L));

@@ -1,6 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.engine.host.EngineConfig;
 import static io.causeline.engine.Freight.CONFIRMED;
 import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.shipments;
@@ -13,6 +12,7 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.NodeState.Status;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;

@@ -9,7 +9,6 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.report.Gap;
-import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
 import java.time.Instant;

@@ -13,7 +13,6 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState.Status;
-import io.causeline.report.OpenSince;
 import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;

@@ -1,6 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.engine.host.EngineConfig;
 import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.chain;
 import static java.time.Duration.ofMillis;
@@ -12,6 +11,7 @@ import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.Report;

@@ -14,9 +14,7 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.report.Gap;
 import io.causeline.rules.RuleException;
-import io.causeline.wire.Keys;
 import java.time.Instant;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,18 +99,18 @@ class RuleChangeTest {
   @ParameterizedTest(name = "within {0}")
   @ValueSource(strings = {"5 steps or 1h", "5 steps"})
   void anOpenMatchGetsAGapThoughItsRuleEndsDuringATakeover(String window) throws RuleException {
-    
+
     Scene scene = new Scene(CONFIRMED.replace("5 steps or 1h", window));
     scene.east.start("Dock", 1).wakes().sends(new Release(7));
     Instant released = scene.now();
     scene.pass(ofSeconds(10));
     scene.checkpoint(true);
- scene.judgesNothing = true;
+    scene.judgesNothing = true;
     scene.pass(ofSeconds(1));
     scene.apply(CONFIRMED.replace("5 steps or 1h", "9 steps"));
     scene.pass(ofSeconds(60));
     scene.judgesNothing = false;
- scene.restartMonitors();
+    scene.restartMonitors();
     scene.pass(ofSeconds(2));
 
     assertThat(scene.isUnderGap("confirmed", 7, released)).isTrue();

@@ -1,12 +1,11 @@
 package io.causeline.engine;
 
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.InstalledRule;
-import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
@@ -31,6 +30,7 @@ import io.causeline.wire.Keys;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Two real recorders and two monitors on a clock that the test moves. It plays the ledger too. */
 final class Scene {
@@ -155,8 +156,14 @@ final class Scene {
     findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
     cleared.addAll(findings.cleared());
     openSince = openSince.mergedWith(findings.openSince());
-    findings.checkedThrough().forEach((partition, through) -> checkedThrough[partition] = Math.max(checkedThrough[partition], through));
-    engine.stored(openSince, Map.copyOf(counts),
+    findings
+        .checkedThrough()
+        .forEach(
+            (partition, through) ->
+                checkedThrough[partition] = Math.max(checkedThrough[partition], through));
+    engine.stored(
+        openSince,
+        Map.copyOf(counts),
         gaps.values().stream()
             .filter(gap -> gap.to() == null && gap.isOfDeclaredLoss())
             .map(Gap::id)

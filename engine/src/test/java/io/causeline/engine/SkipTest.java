@@ -1,23 +1,25 @@
 package io.causeline.engine;
 
-import io.causeline.engine.Freight.Ack;
-import java.util.ArrayList;
 import static io.causeline.engine.Freight.CONFIRMED;
-import io.causeline.engine.Freight.Confirm;
-import io.causeline.engine.Scene.Entity;
-import java.time.Instant;
-import java.util.List;
 import static io.causeline.engine.Freight.PAID;
+import static io.causeline.engine.Freight.shipments;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
-import io.causeline.engine.Scene.Sent;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
-import static io.causeline.engine.Freight.shipments;
+
 /** Time that overload puts aside is under a gap at once, and is checked late. */
 class SkipTest {
   @Test

@@ -1,22 +1,24 @@
 package io.causeline.engine;
 
 import static io.causeline.engine.Freight.CONFIRMED;
-import io.causeline.engine.Freight.Confirm;
-import io.causeline.engine.Scene.Entity;
-import java.time.Instant;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.causeline.engine.Freight.Release;
-import io.causeline.report.RuleCounts;
-import io.causeline.rules.RuleException;
-import io.causeline.engine.Scene.Sent;
-import io.causeline.report.NodeState.Status;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+import static io.causeline.engine.Freight.shipments;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
-import static io.causeline.engine.Freight.shipments;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Confirm;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.report.NodeState.Status;
+import io.causeline.report.RuleCounts;
+import io.causeline.rules.RuleException;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A new owner starts from a checkpoint, and says again whatever the ledger may lack. */
 class TakeoverTest {
   private final Scene scene = new Scene(CONFIRMED);

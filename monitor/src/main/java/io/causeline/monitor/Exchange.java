@@ -1,24 +1,25 @@
 package io.causeline.monitor;
 
-import io.causeline.wire.BatchHeader;
-import io.causeline.wire.ByteWriter;
-import io.causeline.monitor.peer.ClusterClock;
-import java.util.HashMap;
-import io.causeline.monitor.peer.Heartbeat;
-import java.util.List;
-import java.util.Map;
 import io.causeline.ledger.Member;
-import io.causeline.monitor.peer.NodeMarks;
-import io.causeline.report.NodeState;
+import io.causeline.ledger.View;
 import io.causeline.monitor.leader.Outages;
-import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.leader.Silence;
 import io.causeline.monitor.leader.Staffing;
+import io.causeline.monitor.leader.Watchdog;
+import io.causeline.monitor.peer.ClusterClock;
+import io.causeline.monitor.peer.Heartbeat;
+import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
-import io.causeline.ledger.View;
-import io.causeline.monitor.leader.Watchdog;
+import io.causeline.report.NodeState;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.ByteWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * The regular work of the thread on which messages arrive: heartbeats, the time, acknowledgements
  * and the leader's duties. It never waits for the disk or the engine, so a monitor that lags in

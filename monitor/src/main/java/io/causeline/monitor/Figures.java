@@ -1,6 +1,5 @@
 package io.causeline.monitor;
 
-import java.util.HashMap;
 import com.sun.management.OperatingSystemMXBean;
 import io.causeline.ledger.RenewedCredentials;
 import io.causeline.monitor.net.Transport;
@@ -9,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +23,7 @@ final class Figures {
   private final File dir;
   private final @Nullable RenewedCredentials credentials;
 
-  Figures(
-      Path dir,
-      @Nullable RenewedCredentials credentials,
-      Transport transport) {
+  Figures(Path dir, @Nullable RenewedCredentials credentials, Transport transport) {
     this.transport = transport;
     this.dir = dir.toFile();
     this.credentials = credentials;

@@ -1,6 +1,7 @@
 package io.causeline.monitor;
 
 import java.util.ArrayDeque;
+
 /** Measures how busy the two halves of the engine have been in the last two seconds. */
 final class LoadMeter {
   private static final long WINDOW_MICROS = 2_000_000;

@@ -1,11 +1,12 @@
 package io.causeline.monitor;
 
-import io.causeline.monitor.checkpoint.ChainFiles;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.monitor.checkpoint.ChainFiles;
+import io.causeline.monitor.store.SegmentFiles;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
-import java.util.Map;
-import io.causeline.monitor.store.SegmentFiles;
+
 /** The threads, clocks and disks that a monitor's stages run on. A simulation has its own. */
 public interface Machine {
 

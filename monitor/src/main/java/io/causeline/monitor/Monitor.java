@@ -1,17 +1,11 @@
 package io.causeline.monitor;
 
-import io.causeline.monitor.store.PieceStore;
-import io.causeline.monitor.peer.Surroundings;
-import io.causeline.monitor.peer.Topic;
 import io.causeline.api.ApiConfig;
 import io.causeline.api.ApiServer;
-import io.causeline.engine.Engine;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.RaftLedger;
 import io.causeline.ledger.RenewedCredentials;
-import io.causeline.monitor.check.Rulebook;
-import io.causeline.monitor.check.SpillingState;
 import io.causeline.monitor.net.AgentConnection;
 import io.causeline.monitor.net.Delivery;
 import io.causeline.monitor.net.PeerNetwork;
@@ -20,7 +14,9 @@ import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.PeerLinks;
 import io.causeline.monitor.peer.Peers;
-import io.causeline.report.Times;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.monitor.peer.Topic;
+import io.causeline.monitor.store.PieceStore;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -28,9 +24,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /** One running monitor: it gives the {@link Stages} a real machine, network and ledger. */
@@ -93,7 +87,8 @@ public final class Monitor implements AutoCloseable {
     PeerNetwork network =
         new PeerNetwork(
             transport, peers.self(), Topic.PROTOCOL_VERSION, workers.pool("names", 2), counters);
-    PeerLinks links = (peer, topic, body) -> network.send(peer, topic.type(), body, delivery(topic));
+    PeerLinks links =
+        (peer, topic, body) -> network.send(peer, topic.type(), body, delivery(topic));
     var around =
         new Surroundings(RealMachine::monotonicMicros, clock, ledger, peers, links, counters);
     var figures = new Figures(config.dir(), tls, transport);
@@ -105,8 +100,7 @@ public final class Monitor implements AutoCloseable {
     network.listen(
         host,
         config.self().peerPort(),
-        (peer, type, body) ->
-            stages.received(peer, Topic.of(type), body));
+        (peer, type, body) -> stages.received(peer, Topic.of(type), body));
     transport.repeat(
         Exchange.TICK_MICROS,
         () -> {
@@ -118,8 +112,7 @@ public final class Monitor implements AutoCloseable {
     stages.start();
 
     var http = new InetSocketAddress(host, config.self().httpPort());
-    var backend =
-        new MonitorBackend(around, new StatusPage(stages, network));
+    var backend = new MonitorBackend(around, new StatusPage(stages, network));
     keep(ApiServer.start(new ApiConfig(http, credentials, config.webhooks()), backend));
   }
 
@@ -150,7 +143,10 @@ public final class Monitor implements AutoCloseable {
                     config.bindHost())));
     // A leader that has not yet learnt the cluster's time must not bring in its own wall clock.
     timeBeforeClock =
-        () -> ledger.view().rosterTime() > 0 ? ledger.view().rosterTime() : RealMachine.wallClockMicros();
+        () ->
+            ledger.view().rosterTime() > 0
+                ? ledger.view().rosterTime()
+                : RealMachine.wallClockMicros();
     return ledger;
   }
 

@@ -1,6 +1,5 @@
 package io.causeline.monitor;
 
-import io.causeline.monitor.peer.Surroundings;
 import io.causeline.api.Backend;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
@@ -8,6 +7,7 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
+import io.causeline.monitor.peer.Surroundings;
 import io.causeline.report.NodeState;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;

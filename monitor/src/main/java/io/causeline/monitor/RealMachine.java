@@ -1,17 +1,18 @@
 package io.causeline.monitor;
 
-import io.causeline.monitor.checkpoint.ChainFiles;
-import io.causeline.monitor.peer.Counters;
-import io.causeline.monitor.checkpoint.DiskChains;
-import io.causeline.monitor.store.DiskSegments;
 import io.causeline.engine.host.EngineConfig;
-import java.util.concurrent.Executor;
+import io.causeline.monitor.check.SpillingState;
+import io.causeline.monitor.checkpoint.ChainFiles;
+import io.causeline.monitor.checkpoint.DiskChains;
+import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.store.DiskSegments;
+import io.causeline.monitor.store.SegmentFiles;
+import io.causeline.report.Times;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Map;
-import io.causeline.monitor.store.SegmentFiles;
-import io.causeline.monitor.check.SpillingState;
-import io.causeline.report.Times;
+import java.util.concurrent.Executor;
+
 /** This process's threads, clocks and disk. */
 final class RealMachine implements Machine, AutoCloseable {
   private final MonitorConfig config;

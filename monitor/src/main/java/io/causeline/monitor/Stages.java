@@ -1,32 +1,33 @@
 package io.causeline.monitor;
 
+import io.causeline.engine.host.Post;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.owner.KeyOwner;
+import io.causeline.engine.slice.SliceOwner;
+import io.causeline.ledger.View;
+import io.causeline.monitor.check.KeyStage;
+import io.causeline.monitor.check.Rulebook;
+import io.causeline.monitor.check.SliceStage;
+import io.causeline.monitor.checkpoint.Keeper;
+import io.causeline.monitor.intake.Intake;
+import io.causeline.monitor.intake.Relay;
+import io.causeline.monitor.leader.Pulse;
+import io.causeline.monitor.peer.Heartbeat;
+import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.monitor.peer.Peers;
+import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.placement.Assignment;
-import io.causeline.wire.BatchHeader;
 import io.causeline.monitor.store.Fetch;
 import io.causeline.monitor.store.FetchServer;
 import io.causeline.monitor.store.Fetcher;
-import io.causeline.monitor.peer.Heartbeat;
-import io.causeline.monitor.intake.Intake;
-import io.causeline.monitor.checkpoint.Keeper;
-import io.causeline.engine.owner.KeyOwner;
-import io.causeline.monitor.check.KeyStage;
-import java.util.Map;
-import io.causeline.monitor.peer.NodeMarks;
-import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.store.PieceStore;
-import io.causeline.engine.host.Post;
-import io.causeline.monitor.leader.Pulse;
-import io.causeline.monitor.intake.Relay;
-import io.causeline.monitor.check.Rulebook;
-import io.causeline.engine.slice.SliceOwner;
-import io.causeline.monitor.check.SliceStage;
+import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Slices;
-import io.causeline.monitor.peer.Standing;
+import java.util.Map;
 import java.util.function.Supplier;
-import io.causeline.monitor.peer.Surroundings;
-import io.causeline.engine.host.Timing;
-import io.causeline.monitor.peer.Topic;
-import io.causeline.ledger.View;
+
 /** Joins a monitor's stages, and routes the messages of other monitors to them. */
 public final class Stages {
   private static final long STORE_TICK_MICROS = 200_000;

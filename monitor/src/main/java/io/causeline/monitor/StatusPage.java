@@ -1,38 +1,36 @@
 package io.causeline.monitor;
 
-import io.causeline.monitor.peer.ChainTip;
-import io.causeline.monitor.peer.Heartbeat;
-import io.causeline.engine.host.InstalledRule;
-import io.causeline.monitor.checkpoint.Keeper;
-import java.util.LinkedHashMap;
-import io.causeline.monitor.peer.NodeMarks;
-import io.causeline.wire.Slices;
-import io.causeline.monitor.peer.Surroundings;
-import io.causeline.monitor.peer.Topic;
-import io.causeline.monitor.leader.Watchdog;
 import io.causeline.api.Status;
 import io.causeline.api.Switch;
+import io.causeline.engine.host.InstalledRule;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
+import io.causeline.monitor.checkpoint.Keeper;
+import io.causeline.monitor.leader.Watchdog;
 import io.causeline.monitor.net.PeerNetwork;
+import io.causeline.monitor.peer.ChainTip;
+import io.causeline.monitor.peer.Heartbeat;
+import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.monitor.peer.Topic;
 import io.causeline.report.NodeState;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Release;
+import io.causeline.wire.Slices;
 import io.causeline.wire.protocol.Frames;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts together this monitor's view of the cluster, without waiting for anything. */
@@ -58,7 +56,8 @@ final class StatusPage {
     return new Status(
         peers.self(),
         Release.NAME,
-        Map.of("ledger", Format.CURRENT, "monitors", Topic.PROTOCOL_VERSION, "agents", Frames.VERSION),
+        Map.of(
+            "ledger", Format.CURRENT, "monitors", Topic.PROTOCOL_VERSION, "agents", Frames.VERSION),
         Times.instant(now),
         view.clusterId() == 0 ? null : Times.instant(Watchdog.checkedThrough(view)),
         problem(view),

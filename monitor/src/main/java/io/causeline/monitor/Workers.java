@@ -1,8 +1,5 @@
 package io.causeline.monitor;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import io.causeline.monitor.peer.Counters;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
@@ -14,8 +11,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A monitor's threads, apart from the network's. Every failure goes to {@link Counters#bug}. */
 final class Workers implements AutoCloseable {
@@ -99,7 +98,8 @@ final class Workers implements AutoCloseable {
         woken.set(false);
         long due = began + guarded(turn) * 1_000;
         while (!closed) {
-          long left = (woken.get() ? Math.min(due, began + WAKE_NANOS_MIN) : due) - System.nanoTime();
+          long left =
+              (woken.get() ? Math.min(due, began + WAKE_NANOS_MIN) : due) - System.nanoTime();
           if (left <= 0) {
             break;
           }

@@ -79,7 +79,9 @@ final class Supply {
                         || cursors.floorKey(entry.getKey()) == null
                         || entry.getKey() - cursors.floorKey(entry.getKey())
                             >= config.slicesAhead));
-    wanted.forEach((slice, partitions) -> ask(slice, partitions, cursors.containsKey(slice), situation, letters));
+    wanted.forEach(
+        (slice, partitions) ->
+            ask(slice, partitions, cursors.containsKey(slice), situation, letters));
   }
 
   /** After a skip, slices that were asked for must not be linked for nothing. */
@@ -99,7 +101,8 @@ final class Supply {
     }
   }
 
-  private void ask(long slice, long partitions, boolean awaited, Situation situation, Letters letters) {
+  private void ask(
+      long slice, long partitions, boolean awaited, Situation situation, Letters letters) {
     Order order = orders.computeIfAbsent(slice, unused -> new Order());
     long missing = partitions & ~delivered(order);
     if (missing == 0) {

@@ -8,9 +8,9 @@ public interface PieceSource {
   PieceIndex index();
 
   /**
-   * Asks the other monitors for these nodes' pieces of a slice, and returns whether all
-   * that could have some have answered. It is called again and again while the slice waits, and
-   * never waits itself.
+   * Asks the other monitors for these nodes' pieces of a slice, and returns whether all that could
+   * have some have answered. It is called again and again while the slice waits, and never waits
+   * itself.
    */
   boolean fetchMissing(long slice, List<NodeState> missing);
 

@@ -1,13 +1,15 @@
 package io.causeline.engine.gap;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.causeline.engine.host.InstalledRule;
-import java.util.List;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.order.Roster;
+import io.causeline.engine.protocol.Remark;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class NodeGapsTest {
   private final Progress progress = new Progress();
   private final Gaps gaps = new Gaps(progress);

@@ -1,16 +1,17 @@
 package io.causeline.monitor.check;
 
-import io.causeline.monitor.placement.Assignment;
-import io.causeline.monitor.peer.Counters;
-import io.causeline.monitor.checkpoint.Keeper;
-import io.causeline.engine.owner.KeyOwner;
-import org.jspecify.annotations.Nullable;
 import io.causeline.engine.host.Situation;
-import io.causeline.monitor.peer.Standing;
-import java.util.function.Supplier;
-import io.causeline.monitor.peer.Surroundings;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.owner.KeyOwner;
 import io.causeline.ledger.View;
+import io.causeline.monitor.checkpoint.Keeper;
+import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.monitor.placement.Assignment;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs the half of the engine that judges keys, and takes its findings to the ledger. One thread
  * calls {@link #tick}.

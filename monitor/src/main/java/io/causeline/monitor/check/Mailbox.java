@@ -1,9 +1,10 @@
 package io.causeline.monitor.check;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
+
 /**
  * Holds messages for one half of the engine until its next turn, within a limit. The engine asks
  * again for whatever is dropped. Any thread may add, and one takes.

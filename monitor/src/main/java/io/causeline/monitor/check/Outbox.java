@@ -1,22 +1,23 @@
 package io.causeline.monitor.check;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
+import io.causeline.engine.host.Timing;
+import io.causeline.ledger.Ledger;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
-import java.util.HashMap;
-import io.causeline.ledger.Ledger;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.causeline.report.OpenSince;
-import java.util.Queue;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.wire.Slices;
-import io.causeline.engine.host.Timing;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Takes findings to the ledger, a few writes at a time, and merges those that come meanwhile. No
  * violation goes unsaid: when too much is waiting, the engine takes no more slices.

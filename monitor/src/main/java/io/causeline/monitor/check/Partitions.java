@@ -1,19 +1,20 @@
 package io.causeline.monitor.check;
 
-import java.util.ArrayDeque;
-import io.causeline.monitor.placement.Assignment;
 import io.causeline.engine.host.Checkpoint;
-import java.util.concurrent.CompletableFuture;
-import io.causeline.monitor.peer.Counters;
-import java.util.stream.IntStream;
-import io.causeline.monitor.checkpoint.Keeper;
-import io.causeline.engine.owner.KeyOwner;
-import io.causeline.wire.Keys;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.owner.KeyOwner;
+import io.causeline.monitor.checkpoint.Keeper;
+import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.placement.Assignment;
+import io.causeline.wire.Keys;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Keeps the engine holding the partitions that are this monitor's, and takes their checkpoints. */
 final class Partitions {
   private static final long CHECKPOINT_MICROS = Timing.PROMISE / 2;
@@ -126,7 +127,9 @@ final class Partitions {
   private void adopt(KeyOwner engine, Partition partition, Situation situation, boolean restoring) {
     if (partition.restored == null) {
       partition.restored =
-          restoring ? keeper.restore(partition.number) : CompletableFuture.completedFuture(List.of());
+          restoring
+              ? keeper.restore(partition.number)
+              : CompletableFuture.completedFuture(List.of());
     }
     if (partition.restored.isDone()) {
       List<byte[]> checkpoints = partition.restored.join();

@@ -1,11 +1,11 @@
 package io.causeline.monitor.check;
 
-import io.causeline.engine.host.EndedRule;
-import io.causeline.engine.host.InstalledRule;
-import io.causeline.engine.host.RuleEdition;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import io.causeline.engine.host.EndedRule;
+import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.RuleEdition;
 import io.causeline.ledger.RuleSet.Installed;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.Counters;
@@ -28,8 +28,7 @@ public final class Rulebook {
   private final Executor compiler;
   private final Counters counters;
   private int followed;
-  private volatile Edition current =
-      new Edition(RuleEdition.NONE, CapturePlan.EMPTY.encode());
+  private volatile Edition current = new Edition(RuleEdition.NONE, CapturePlan.EMPTY.encode());
 
   /**
    * One version of the rules.

@@ -1,12 +1,13 @@
 package io.causeline.monitor.check;
 
-import io.causeline.monitor.placement.Assignment;
-import org.jspecify.annotations.Nullable;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
-import java.util.function.Supplier;
-import io.causeline.monitor.peer.Surroundings;
 import io.causeline.ledger.View;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.monitor.placement.Assignment;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Tells one half of the engine what is known of the cluster. One thread uses it. */
 final class Situations {
   /** The longest wait between two turns of the engine. */

@@ -1,12 +1,13 @@
 package io.causeline.monitor.check;
 
-import io.causeline.monitor.placement.Assignment;
-import io.causeline.monitor.peer.Counters;
-import org.jspecify.annotations.Nullable;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.slice.SliceOwner;
-import java.util.function.Supplier;
+import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Surroundings;
+import io.causeline.monitor.placement.Assignment;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Runs the half of the engine that links slices. One thread calls {@link #tick}. */
 public final class SliceStage {
   private final Surroundings around;

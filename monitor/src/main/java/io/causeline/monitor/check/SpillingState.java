@@ -1,12 +1,12 @@
 package io.causeline.monitor.check;
 
-import io.causeline.engine.host.StateMemory;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.causeline.engine.host.StateMemory;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Counters.Count;
 import java.io.IOException;

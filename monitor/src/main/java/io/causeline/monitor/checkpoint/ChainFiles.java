@@ -1,6 +1,7 @@
 package io.causeline.monitor.checkpoint;
 
 import java.io.IOException;
+
 /** The disk under the chains, with one file for each partition. Any call may be slow or fail. */
 public interface ChainFiles {
 

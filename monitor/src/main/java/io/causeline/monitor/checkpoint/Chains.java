@@ -1,15 +1,16 @@
 package io.causeline.monitor.checkpoint;
 
-import java.util.ArrayList;
+import io.causeline.engine.host.Timing;
 import io.causeline.monitor.peer.ChainTip;
 import io.causeline.monitor.peer.Counters;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.causeline.wire.Keys;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.causeline.monitor.peer.Surroundings;
-import io.causeline.engine.host.Timing;
+import io.causeline.wire.Keys;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** The chains on this monitor's disk. One thread uses it, and any may read the tips. */
 final class Chains {
   private final ChainFiles files;

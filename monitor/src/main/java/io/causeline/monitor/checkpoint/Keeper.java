@@ -1,29 +1,30 @@
 package io.causeline.monitor.checkpoint;
 
-import java.util.ArrayList;
+import io.causeline.engine.host.Checkpoint;
+import io.causeline.engine.host.Timing;
+import io.causeline.ledger.View;
+import io.causeline.monitor.peer.ChainTip;
+import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.peer.Peers;
+import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.wire.ByteReader;
-import io.causeline.monitor.peer.ChainTip;
-import io.causeline.engine.host.Checkpoint;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Slices;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import io.causeline.monitor.peer.Counters;
-import java.util.HashMap;
-import io.causeline.wire.Keys;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.causeline.monitor.peer.Peers;
-import java.util.Queue;
-import io.causeline.wire.Slices;
-import io.causeline.monitor.peer.Standing;
 import java.util.function.Supplier;
-import io.causeline.monitor.peer.Surroundings;
-import io.causeline.engine.host.Timing;
-import io.causeline.monitor.peer.Topic;
-import java.util.TreeMap;
-import io.causeline.ledger.View;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Writes this monitor's checkpoints, copies those that it is a backup of, and restores partitions.
  * It has a thread of its own, so that a slow disk stalls no checking. That thread calls {@link

@@ -1,11 +1,12 @@
 package io.causeline.monitor.checkpoint;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
-import io.causeline.monitor.peer.ChainTip;
 import io.causeline.engine.host.Checkpoint;
+import io.causeline.monitor.peer.ChainTip;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
+
 /**
  * One checkpoint in a chain. It is stored as its length and checksum, and then the cluster's id,
  * the chain's id, its offset in the chain, its two times and its bytes. So bytes of another chain,
@@ -21,7 +22,9 @@ record Link(ChainTip tip, long checkedThrough, ByteBuffer content) {
     int length = FIELD_BYTES + checkpoint.bytes().length;
     ByteBuffer out = ByteBuffer.allocate(PREFIX_BYTES + length).putInt(length).putInt(0);
     out.putLong(cluster).putLong(chain).putInt(offset);
-    out.putLong(checkpoint.nextSlice()).putLong(checkpoint.checkedThrough()).put(checkpoint.bytes());
+    out.putLong(checkpoint.nextSlice())
+        .putLong(checkpoint.checkedThrough())
+        .put(checkpoint.bytes());
     return out.putInt(Integer.BYTES, checksum(out.slice(PREFIX_BYTES, length))).array();
   }
 

@@ -1,16 +1,18 @@
 package io.causeline.monitor.checkpoint;
 
+import io.causeline.engine.host.Timing;
+import io.causeline.monitor.peer.ChainTip;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.monitor.peer.Topic;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
-import io.causeline.monitor.peer.ChainTip;
 import io.causeline.wire.Keys;
-import io.causeline.monitor.peer.Surroundings;
-import io.causeline.engine.host.Timing;
-import io.causeline.monitor.peer.Topic;
 import io.causeline.wire.WireException;
+
 /**
  * Brings what this monitor lacks of a peer's chain into memory, a part at a time. A request is the
- * partition, the chain, an offset and a length. Its answer repeats the first three before the bytes.
+ * partition, the chain, an offset and a length. Its answer repeats the first three before the
+ * bytes.
  */
 final class Pull {
   private static final int PART_BYTES = 2 << 20;

@@ -1,23 +1,24 @@
 package io.causeline.monitor.intake;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import io.causeline.engine.host.Timing;
+import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Stamp;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.causeline.monitor.peer.NodeMarks;
-import io.causeline.wire.Stamp;
-import io.causeline.monitor.peer.Standing;
 import java.util.function.Supplier;
-import io.causeline.monitor.peer.Surroundings;
-import io.causeline.engine.host.Timing;
-import io.causeline.monitor.peer.Topic;
+
 /** Takes each batch to its holders, and keeps it until enough of them have confirmed it. */
 public final class Relay {
   /** Short enough for a second try to be confirmed before the agent moves on. */
@@ -135,7 +136,8 @@ public final class Relay {
     List<String> holders = assignment.get().holders(piece.header.slice());
     holders.removeAll(piece.heldBy);
     holders.sort(Comparator.comparing(piece.sentTo::contains));
-    int wanted = piece.header.spansSlices() ? holders.size() : Standing.COPIES - piece.heldBy.size();
+    int wanted =
+        piece.header.spansSlices() ? holders.size() : Standing.COPIES - piece.heldBy.size();
     for (String to : holders.subList(0, Math.max(0, Math.min(wanted, holders.size())))) {
       piece.sentTo.add(to);
       if (!to.equals(around.peers().self())) {

@@ -1,9 +1,10 @@
 package io.causeline.monitor.intake;
 
-import io.causeline.wire.BatchHeader;
-import io.causeline.monitor.peer.NodeMarks;
-import io.causeline.wire.Slices;
 import io.causeline.engine.host.Timing;
+import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Slices;
+
 /**
  * Follows where an agent is in its spool, to tell whether its pieces of a slice are still to come,
  * must be asked for again, or are lost. Times are cluster time, but for {@code now}.

@@ -1,13 +1,14 @@
 package io.causeline.monitor.leader;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
+import io.causeline.ledger.View;
+import io.causeline.monitor.peer.Surroundings;
 import io.causeline.report.Findings;
+import io.causeline.wire.Slices;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
-import io.causeline.wire.Slices;
-import io.causeline.monitor.peer.Surroundings;
-import io.causeline.ledger.View;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Keeps the ledger's time fresh. A slice can be sealed only once the ledger has passed its end,
  * since a node may have joined in it, so the leader writes just after every second slice's end.

@@ -1,15 +1,16 @@
 package io.causeline.monitor.leader;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashMap;
-import io.causeline.ledger.Ledger;
-import java.util.Map;
-import io.causeline.monitor.peer.NodeMarks;
-import io.causeline.report.NodeState;
-import io.causeline.monitor.peer.Peers;
-import java.util.Set;
 import io.causeline.engine.host.Timing;
+import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
+import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.monitor.peer.Peers;
+import io.causeline.report.NodeState;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
 /**
  * Says which nodes are silent, back, exited or gone. A wrong "silent" costs a gap, so a node is
  * blamed only if this monitor could have heard of it.

@@ -1,18 +1,19 @@
 package io.causeline.monitor.leader;
 
+import io.causeline.ledger.Ledger;
+import io.causeline.ledger.View;
+import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.Surroundings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
-import io.causeline.ledger.Ledger;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.causeline.monitor.peer.Standing;
-import io.causeline.monitor.peer.Surroundings;
 import java.util.TreeMap;
-import io.causeline.ledger.View;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Decides which monitors share the checking. Every verdict waits for every worker, so one that is
  * dead, cut off or much slower than the rest is taken out at once. One that returns is put back
@@ -60,8 +61,7 @@ public final class Staffing {
     fitSince.keySet().retainAll(fit.keySet());
     fit.keySet().forEach(name -> fitSince.putIfAbsent(name, now));
     List<String> chosen = new ArrayList<>(fit.keySet());
-    chosen.removeIf(
-        name -> !workers.contains(name) && !idle && !hasBeenCalm(name, now));
+    chosen.removeIf(name -> !workers.contains(name) && !idle && !hasBeenCalm(name, now));
     // With most of the workers gone, as after a restart of all, waiting would cost more.
     return 2 * chosen.size() > fit.size() ? chosen : List.copyOf(fit.keySet());
   }

@@ -1,15 +1,13 @@
 package io.causeline.monitor.leader;
 
-import io.causeline.engine.host.InstalledRule;
-import io.causeline.monitor.peer.NodeMarks;
-import io.causeline.engine.host.RuleEdition;
-import io.causeline.engine.host.Timing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.causeline.engine.Engine;
+import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.RuleEdition;
+import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
-import io.causeline.monitor.check.Rulebook;
+import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;

@@ -2,10 +2,11 @@ package io.causeline.monitor.peer;
 
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Keys;
 import java.util.Collections;
 import java.util.Comparator;
-import io.causeline.wire.Keys;
 import java.util.List;
+
 /**
  * How much a monitor has of a partition's chain: a whole checkpoint, and the changes after it. Two
  * chains with one id have the same bytes, as far as the shorter goes.

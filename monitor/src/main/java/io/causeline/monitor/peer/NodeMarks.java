@@ -1,14 +1,15 @@
 package io.causeline.monitor.peer;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.ledger.View;
+import io.causeline.report.NodeState;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.List;
 import java.util.Map;
-import io.causeline.report.NodeState;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import io.causeline.ledger.View;
+
 /**
  * How far each node's batches are safely held. Marks only move forward and every monitor passes
  * them on, so they outlive the intake that made them. One thread changes them, and any may read.

@@ -5,8 +5,8 @@ package io.causeline.monitor.peer;
 public interface PeerLinks {
 
   /**
-   * Keeps the order of one thread's messages but for heartbeats and confirmations, and drops some if the peer is down
-   * or slow. The body must not change afterwards.
+   * Keeps the order of one thread's messages but for heartbeats and confirmations, and drops some
+   * if the peer is down or slow. The body must not change afterwards.
    */
   void send(String peer, Topic topic, byte[] body);
 }

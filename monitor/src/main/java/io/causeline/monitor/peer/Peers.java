@@ -1,10 +1,10 @@
 package io.causeline.monitor.peer;
 
-import java.util.Objects;
 import io.causeline.engine.host.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,8 @@ public final class Peers {
    *
    * @param confirmedAt when this monitor sent the latest heartbeat that the peer has echoed
    */
-  public record Peer(String name, Heartbeat latest, Heartbeat.Details details, long heardAt, long confirmedAt) {
+  public record Peer(
+      String name, Heartbeat latest, Heartbeat.Details details, long heardAt, long confirmedAt) {
     public Standing standing() {
       return latest.standing();
     }

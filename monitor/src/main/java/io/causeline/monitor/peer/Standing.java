@@ -1,10 +1,11 @@
 package io.causeline.monitor.peer;
 
-import java.util.ArrayList;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Keys;
+import java.util.ArrayList;
 import java.util.List;
+
 /**
  * How one monitor stands. Times are microseconds of cluster time, and a set of partitions has one
  * bit for each.

@@ -1,10 +1,11 @@
 package io.causeline.monitor.peer;
 
-import io.causeline.ledger.Ledger;
-import java.util.function.LongSupplier;
-import io.causeline.report.NodeState;
 import io.causeline.engine.host.Timing;
+import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
+import io.causeline.report.NodeState;
+import java.util.function.LongSupplier;
+
 /**
  * What all stages of a monitor share. All their time and messages come through here, so a
  * simulation can run them unchanged.

@@ -1,7 +1,8 @@
 package io.causeline.monitor.peer;
 
-import java.util.List;
 import io.causeline.wire.WireException;
+import java.util.List;
+
 /** What a message between monitors is about. Any message may be lost. */
 public enum Topic {
   HEARTBEAT,

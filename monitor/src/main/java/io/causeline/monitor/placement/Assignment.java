@@ -1,15 +1,18 @@
 package io.causeline.monitor.placement;
 
+import io.causeline.engine.host.Owners;
+import io.causeline.ledger.View;
+import io.causeline.monitor.peer.Standing;
+import io.causeline.wire.Keys;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.causeline.engine.host.Owners;
-import java.util.function.Predicate;
 import java.util.Set;
-import io.causeline.monitor.peer.Standing;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import io.causeline.ledger.View;
+
 /** Which monitor does what, as one monitor sees it at one moment. Any thread may use it. */
 public final class Assignment implements Owners {
   private final String self;
@@ -46,8 +49,7 @@ public final class Assignment implements Owners {
 
   /** Before anything is known of the others. */
   public static Assignment initial(String self, List<String> members) {
-    return new Assignment(
-        self, new PartitionOrder(members), List.of(), Set.of(), Set.of());
+    return new Assignment(self, new PartitionOrder(members), List.of(), Set.of(), Set.of());
   }
 
   /** The assignment among these live monitors, which is this object if nothing has changed. */

@@ -1,6 +1,5 @@
 package io.causeline.monitor.placement;
 
-import io.causeline.monitor.peer.Standing;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,7 +10,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
- * Puts the monitors in an order for each partition. The first worker judges it, and the next two live monitors keep copies of its checkpoints.
+ * Puts the monitors in an order for each partition. The first worker judges it, and the next two
+ * live monitors keep copies of its checkpoints.
  *
  * <p>It is rendezvous hashing with quotas. Each rank is shared out evenly among the partitions that
  * agree on the ranks before it, so the work of one or two dead monitors falls evenly on the rest.

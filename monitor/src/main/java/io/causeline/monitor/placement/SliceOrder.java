@@ -2,6 +2,7 @@ package io.causeline.monitor.placement;
 
 import java.util.ArrayList;
 import java.util.List;
+
 /**
  * Puts the monitors in an order for each slice. They take turns to be first, and those behind take
  * turns as well, so the slices of dead monitors fall evenly on the rest.

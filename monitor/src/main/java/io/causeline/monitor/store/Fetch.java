@@ -3,6 +3,7 @@ package io.causeline.monitor.store;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.util.List;
+
 /**
  * Asks a monitor for some nodes' pieces of a slice.
  *
@@ -13,7 +14,8 @@ public record Fetch(long slice, boolean fromSpools, List<Wanted> nodes) {
   /**
    * One node whose pieces are not all with the asker.
    *
-   * @param notBefore no batch with a lower number belongs to the slice; only with {@code fromSpools}
+   * @param notBefore no batch with a lower number belongs to the slice; only with {@code
+   *     fromSpools}
    * @param held the numbers of the slice's pieces that the asker has
    */
   public record Wanted(int node, long notBefore, List<Long> held) {}

@@ -1,16 +1,17 @@
 package io.causeline.monitor.store;
 
-import java.util.ArrayList;
-import io.causeline.monitor.peer.Counters;
-import java.util.concurrent.Executor;
-import java.util.HashMap;
-import java.util.List;
-import java.util.function.LongSupplier;
-import java.util.Map;
 import io.causeline.engine.pieces.Piece;
-import java.util.Set;
+import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
 /** Answers the other monitors' fetches, and this one's own that are meant for the spools. */
 public final class FetchServer {
   private final Surroundings around;

@@ -1,25 +1,26 @@
 package io.causeline.monitor.store;
 
-import java.util.ArrayList;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.pieces.Piece;
+import io.causeline.engine.pieces.PieceIndex;
+import io.causeline.engine.pieces.PieceSource;
+import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.placement.Assignment;
+import io.causeline.report.NodeState;
 import io.causeline.wire.BatchHeader;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import io.causeline.report.NodeState;
-import org.jspecify.annotations.Nullable;
-import io.causeline.engine.pieces.Piece;
-import io.causeline.engine.pieces.PieceIndex;
-import io.causeline.engine.pieces.PieceSource;
 import java.util.Set;
-import io.causeline.monitor.peer.Standing;
-import java.util.function.Supplier;
-import io.causeline.monitor.peer.Surroundings;
-import io.causeline.engine.host.Timing;
-import io.causeline.monitor.peer.Topic;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gets the pieces that a slice lacks: from the other monitors, likeliest first, and then from the
  * agents' spools. It acts only when the slice's owner calls, so it stops when the slice is sealed.
@@ -163,7 +164,8 @@ public final class Fetcher implements PieceSource {
     }
     Map<Integer, Long> next = fromSpools ? nextBatches(index(), slice, held.keySet()) : Map.of();
     List<Fetch.Wanted> nodes = new ArrayList<>();
-    held.forEach((node, has) -> nodes.add(new Fetch.Wanted(node, next.getOrDefault(node, 0L), has)));
+    held.forEach(
+        (node, has) -> nodes.add(new Fetch.Wanted(node, next.getOrDefault(node, 0L), has)));
     return new Fetch(slice, fromSpools, nodes);
   }
 

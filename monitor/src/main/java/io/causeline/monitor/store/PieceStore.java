@@ -1,12 +1,13 @@
 package io.causeline.monitor.store;
 
-import io.causeline.wire.BatchHeader;
-import java.nio.ByteBuffer;
-import io.causeline.monitor.peer.Counters;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import io.causeline.engine.pieces.PieceIndex;
+import io.causeline.monitor.peer.Counters;
+import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Slices;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The pieces that this monitor holds. One thread adds them, one does the upkeep, which a slow disk
  * may hold up, and any may read.

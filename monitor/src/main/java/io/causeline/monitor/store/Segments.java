@@ -1,18 +1,19 @@
 package io.causeline.monitor.store;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import io.causeline.wire.BatchHeader;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
-import io.causeline.engine.host.Timing;
+import io.causeline.wire.BatchHeader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Batches in the order of their arrival: the newest in a fixed amount of memory, and all of them on
  * disk as far as the disk keeps up. No lock is held during I/O, so appending never waits for it.

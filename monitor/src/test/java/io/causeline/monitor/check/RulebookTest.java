@@ -1,10 +1,10 @@
 package io.causeline.monitor.check;
 
-import io.causeline.engine.host.EndedRule;
-import io.causeline.engine.host.InstalledRule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.causeline.engine.host.EndedRule;
+import io.causeline.engine.host.InstalledRule;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.RuleSet.Installed;
 import io.causeline.ledger.View;
@@ -28,7 +28,9 @@ class RulebookTest {
 
     rulebook.follow(view(latest, earlier, 250));
 
-    assertThat(rulebook.current().rules().rules()).extracting(InstalledRule::serial).containsExactly(2, 5);
+    assertThat(rulebook.current().rules().rules())
+        .extracting(InstalledRule::serial)
+        .containsExactly(2, 5);
     assertThat(rulebook.current().rules().ended())
         .extracting(EndedRule::serial, EndedRule::endedAt)
         .containsExactlyInAnyOrder(tuple(3, 300L), tuple(4, 400L));
@@ -59,6 +61,8 @@ class RulebookTest {
 
     rulebook.follow(view(file(2, on("new", 2)), List.of(unreadable), 150));
 
-    assertThat(rulebook.current().rules().ended()).extracting(EndedRule::endedAt).containsExactly(200L);
+    assertThat(rulebook.current().rules().ended())
+        .extracting(EndedRule::endedAt)
+        .containsExactly(200L);
   }
 }

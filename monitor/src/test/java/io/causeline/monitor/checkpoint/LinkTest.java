@@ -1,15 +1,17 @@
 package io.causeline.monitor.checkpoint;
 
-import java.util.Arrays;
-import io.causeline.monitor.peer.ChainTip;
-import io.causeline.engine.host.Checkpoint;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.host.Checkpoint;
+import io.causeline.monitor.peer.ChainTip;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class LinkTest {
   private static final long CLUSTER = 7;
 

@@ -1,12 +1,14 @@
 package io.causeline.monitor.leader;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.causeline.monitor.peer.ChainTip;
+import io.causeline.monitor.peer.Standing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.causeline.monitor.peer.Standing;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class StaffingTest {
   private static final long SECOND = 1_000_000;
   private static final List<String> ALL = List.of("a", "b", "c", "d", "e");
@@ -58,7 +60,13 @@ class StaffingTest {
     live.put(
         name,
         new Standing(
-            true, true, false, load, List.of(unheard), Standing.Judging.NONE, ChainTip.NONE_OF_ANY));
+            true,
+            true,
+            false,
+            load,
+            List.of(unheard),
+            Standing.Judging.NONE,
+            ChainTip.NONE_OF_ANY));
   }
 
   private List<String> after(int seconds) {

@@ -1,8 +1,8 @@
 package io.causeline.monitor.sim;
 
-import io.causeline.wire.Slices;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
+import io.causeline.wire.Slices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

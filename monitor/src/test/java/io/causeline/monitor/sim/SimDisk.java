@@ -2,15 +2,12 @@ package io.causeline.monitor.sim;
 
 import io.causeline.monitor.checkpoint.ChainFiles;
 import io.causeline.monitor.store.SegmentFiles;
-import io.causeline.ledger.View;
-import io.causeline.wire.Keys;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** A monitor's disk, in memory. It can fill up, and lose what was not synced. */
 public final class SimDisk implements SegmentFiles, ChainFiles {
@@ -23,7 +20,9 @@ public final class SimDisk implements SegmentFiles, ChainFiles {
     full = isFull;
   }
 
-  /** Cuts the last segments short, and each chain as far as it is not synced, as a power loss may. */
+  /**
+   * Cuts the last segments short, and each chain as far as it is not synced, as a power loss may.
+   */
   void losePower(Dice dice) {
     chains.replaceAll(
         (partition, bytes) -> {

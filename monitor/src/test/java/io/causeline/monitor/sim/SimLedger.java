@@ -1,7 +1,5 @@
 package io.causeline.monitor.sim;
 
-import java.util.Objects;
-import io.causeline.monitor.leader.Watchdog;
 import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
@@ -9,6 +7,7 @@ import io.causeline.ledger.Archive;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.SimStore;
 import io.causeline.ledger.View;
+import io.causeline.monitor.leader.Watchdog;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;

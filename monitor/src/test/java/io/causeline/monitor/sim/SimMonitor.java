@@ -1,24 +1,25 @@
 package io.causeline.monitor.sim;
 
-import java.util.ArrayDeque;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.monitor.Exchange;
+import io.causeline.monitor.Machine;
+import io.causeline.monitor.Stages;
 import io.causeline.monitor.checkpoint.ChainFiles;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters;
-import io.causeline.engine.host.EngineConfig;
-import io.causeline.monitor.Exchange;
-import java.util.concurrent.Executor;
-import java.util.HashMap;
-import java.nio.LongBuffer;
-import java.util.function.LongSupplier;
-import io.causeline.monitor.Machine;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.causeline.monitor.peer.Peers;
-import io.causeline.monitor.store.PieceStore;
-import io.causeline.monitor.store.SegmentFiles;
-import io.causeline.monitor.Stages;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
+import io.causeline.monitor.store.PieceStore;
+import io.causeline.monitor.store.SegmentFiles;
+import java.nio.LongBuffer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
 /** A machine that runs a monitor's real stages and engine, with its own clocks and disk. */
 final class SimMonitor {
   private static final Stages.Limits LIMITS =

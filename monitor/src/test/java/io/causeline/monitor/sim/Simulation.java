@@ -1,6 +1,5 @@
 package io.causeline.monitor.sim;
 
-import io.causeline.wire.Slices;
 import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 import static io.causeline.monitor.sim.Timeline.START;
@@ -10,6 +9,7 @@ import io.causeline.monitor.peer.Standing;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Slices;
 import java.util.List;
 import java.util.Objects;
 

@@ -1,15 +1,13 @@
 package io.causeline.monitor.store;
 
-import io.causeline.monitor.peer.Counters;
-import io.causeline.engine.pieces.Piece;
-import io.causeline.wire.Slices;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.causeline.engine.pieces.Piece;
+import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.sim.SimDisk;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
+import io.causeline.wire.Slices;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
