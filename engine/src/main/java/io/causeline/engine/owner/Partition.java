@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Partition {
   /** Open matches are counted for {@link OpenSince} less often the more keys there are. */
-  private static final long CENSUS_MICROS_PER_KEY = 120;
+  private static final long CENSUS_MICROS_PER_KEY = 1_000;
 
   final int number;
   final Long2ObjectLinkedOpenHashMap<String> suspects;
