@@ -44,8 +44,8 @@ public final class GapBook {
   }
 
   /** Call it before the outlines of a turn. */
-  public void followRoster() {
-    nodeGaps.followRoster();
+  public void followRoster(long rosterTime) {
+nodeGaps.followRoster(rosterTime);
   }
 
   /** Takes an outline that a partition has taken. Taking one twice does no harm. */

@@ -40,6 +40,7 @@ final class NodeGaps {
   private List<InstalledRule> installed = List.of();
   private List<String> rules = List.of();
   private List<NodeState> followed = List.of();
+private long present;
 
   /** A silence as the ledger has it. {@code to} is {@code Long.MAX_VALUE} while it lasts. */
   private record Silence(long since, long to) {}
@@ -67,7 +68,8 @@ final class NodeGaps {
 
   /** Opens and closes the gap of each silence as the ledger says, so that all monitors agree. */
   @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
-  void followRoster() {
+  void followRoster(long rosterTime) {
+present = rosterTime;
     if (followed == roster.all()) {
       return;
     }
@@ -100,15 +102,15 @@ final class NodeGaps {
       close(
           id,
           since + 1,
-          Math.max(since + 1, node == null ? progress.reached() : endOfSilence(node)));
+          Math.max(since + 1, node == null ? present : endOfSilence(node)));
     }
   }
 
   private long endOfSilence(NodeState node) {
-    // This monitor has vouched up to where it is on the strength of the open gap.
+    // Any monitor, living or not, may have vouched up to now on the strength of the open gap.
     return node.status() == NodeState.Status.GONE
         ? node.since()
-        : Math.max(node.since(), progress.reached());
+        : Math.max(node.since(), present);
   }
 
   /** The ledger keeps all else of a gap as it was. */

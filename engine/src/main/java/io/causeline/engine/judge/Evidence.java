@@ -243,13 +243,13 @@ final class Evidence {
     return false;
   }
 
-  /** The clock of the latest root among an event's causes, or 0. */
+  /** The clock of the latest root among an event's causes, or 0. One that waited is a root too. */
   private long latestRoot(int cell) {
     Vertex event = key.graph().findForChain(key.record(cell), row.clock(cell));
     return event == null
         ? 0
         : Causes.nearest(key.graph(), event, Chain.EVENTS_MAX).stream()
-            .filter(cause -> cause.kind() == RecordKind.ROOT && cause.cause == Stamp.NONE)
+            .filter(cause -> cause.kind() == RecordKind.ROOT )
             .mapToLong(root -> root.clock)
             .max()
             .orElse(0);

@@ -238,7 +238,7 @@ public final class KeyOwner {
       }
     }
     tally.stored(situation.counts());
-    gaps.followRoster();
+    gaps.followRoster(situation.rosterTime());
   }
 
   private void read(Letter letter, long now) {

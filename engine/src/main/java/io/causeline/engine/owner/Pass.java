@@ -1,5 +1,7 @@
 package io.causeline.engine.owner;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
@@ -66,6 +68,10 @@ final class Pass {
   private int sweepReasons;
   private long sweptAt;
   private boolean hadHole;
+
+/** The nodes that were silent in the last slice. */
+private final IntSet silent = new IntOpenHashSet(0);
+
   private @Nullable String skipReason;
   private boolean outOfRoom;
   private boolean closed;
@@ -209,8 +215,8 @@ final class Pass {
     coverage.clocks.add(Slices.lastMicro(outline.extent().lastSlice()), outline.clockError());
     // A piece that was not read may have held records that are later than its slice.
     long latestEarlier = outline.extent().latestEarlier();
-    if (latestEarlier >= start && (hadHole || skipReason != null)) {
-      coverage.forget(start, latestEarlier);
+    if (latestEarlier >= start && (hadHole || skipReason != null || anyIsBack(outline, start))) {
+coverage.forget(start, latestEarlier);
       coverage.add(Remark.of(Remark.Kind.LOST_STEPS, 0, start, latestEarlier, ""));
       String reason =
           skipReason != null ? skipReason : "records of a node are missing: they did not arrive";
@@ -218,11 +224,22 @@ final class Pass {
     }
     skipReason = null;
     hadHole = false;
-    for (Remark remark : outline.remarks()) {
-      coverage.add(remark);
-      hadHole |= remark.kind() == Remark.Kind.MISSING_PIECES && !isSilence(remark);
-    }
-  }
+silent.clear();
+for (Remark remark : outline.remarks()) {
+coverage.add(remark);
+if (remark.kind() == Remark.Kind.MISSING_PIECES && isSilence(remark)) {
+silent.add(remark.node());
+} else if (remark.kind() == Remark.Kind.MISSING_PIECES) {
+hadHole = true;
+}
+}
+}
+
+/** Whether a node's silence ends here. Its gap may not reach as far as its unread pieces do. */
+private boolean anyIsBack(Outline outline, long start) {
+return !silent.isEmpty() && silent.intStream().anyMatch(node -> roster.endedAt(node) >= start
+&& outline.remarks().stream().noneMatch(remark -> remark.kind() == Remark.Kind.MISSING_PIECES && remark.node() == node));
+}
 
   /** A node that is silent or gone has a gap until it is back, or for all the rest of its life. */
   private boolean isSilence(Remark hole) {
@@ -350,7 +367,7 @@ final class Pass {
 
   /** What a pass needs, beside its rows, to go on as this one would. */
   void writePosition(ByteWriter out) {
-    out.varint(nextSlice).varint(judgedThrough()).int8(hadHole || skipReason != null ? 1 : 0);
+    out.varint(nextSlice).varint(judgedThrough()).int8(hadHole || skipReason != null || !silent.isEmpty() ? 1 : 0);
   }
 
   void restorePosition(boolean afterHole) {

@@ -53,7 +53,7 @@ final class Ledger {
       if (gaps.isEmpty()
           && !reports.containsKey(report.id())
           && Times.micros(report.settledAt()) <= allCheckedThrough()) {
-        faults.add("checkedThrough ran ahead: of report " + report.id());
+        faults.add("checkedThrough ran ahead: to %s, of report %s at %s".formatted(Times.instant(allCheckedThrough()), report.id(), Times.instant(now)));
       }
       sightings.add(Sighting.of(now, reports.merge(report.id(), report, Report::grownBy)));
     }
