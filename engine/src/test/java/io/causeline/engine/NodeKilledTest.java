@@ -183,7 +183,8 @@ class NodeKilledTest {
     scene.pass(ofSeconds(30));
 
     assertThat(scene.isUnderGap("picked-up", 1, booked)).isTrue();
-    assertThat(scene.counts("picked-up").unchecked()).isEqualTo(1);
+    assertThat(shipments(scene.reports())).containsExactly(1L);
+    assertThat(scene.counts("picked-up").open()).isZero();
     long openSince = scene.openSince().get("picked-up", Keys.partition("picked-up", List.of(1L)));
     assertThat(Times.instant(openSince)).isAfter(scene.now().minusSeconds(5));
   }

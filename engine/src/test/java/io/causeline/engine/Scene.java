@@ -45,7 +45,8 @@ final class Scene {
   private static final int MONITORS = 2;
   private static final long START = 1_000_000_000;
   private static final long ROUND_MICROS = 100_000;
-  private static final long ROUND_MICROS_MAX = 20_000_000;
+  private static final long ROUND_MICROS_MAX = 1_200_000_000;
+  private static final long CLOCKS_SET_EVERY = 20_000_000;
 
   final Engine engine;
   final Node east;
@@ -122,7 +123,12 @@ final class Scene {
     for (long passed = 0; now < end; ) {
       long round =
           Math.min(end - now, Math.max(ROUND_MICROS, Math.min(ROUND_MICROS_MAX, passed / 20)));
-      now += round;
+      long left = round;
+      for (; left > CLOCKS_SET_EVERY; left -= CLOCKS_SET_EVERY) {
+        now += CLOCKS_SET_EVERY;
+        nodes.forEach(node -> node.agent.setClock());
+      }
+      now += left;
       passed += round;
       round();
     }

@@ -30,6 +30,9 @@ final class TriggerLifecycle {
   /** However short its chain, a report costs every monitor and reader this much. */
   private static final int EVENTS_CHARGED_MIN = 50;
 
+  /** The heavier a flood, the fewer of its reports are made, so that readers soon reach its gap. */
+  private static final int REFUSAL_CHARGE = 5;
+
   private static final int SUSPECTS_REMEMBERED = 256;
 
   final Judge judge;
@@ -105,14 +108,26 @@ final class TriggerLifecycle {
 
   /** Gives up on a trigger, under a gap. */
   long abandon(Check check, int use, Doubt doubt) {
-    flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
+    if (!isReportedInFull(check, use)) {
+      flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
+    }
     return DONE;
+  }
+
+  /** Whether a trigger can have only one violation, and stays only so that its report may grow. */
+  private boolean isReportedInFull(Check check, int use) {
+    return TriggerState.of(row.use(use)) == TriggerState.REPORTED
+        && check.relation != Relation.CONCURRENT_WITH
+        && check.earlier.isEmpty()
+        && check.trigger.selector.alternatives().size() == 1;
   }
 
   /** Flags an open match if a loss may have hidden what settles it. It reads no record. */
   void flagIfExposed(Check check, int use) {
     Doubt doubt =
-        TriggerState.of(row.use(use)).isUnderGap() ? null : judge.exposure(check, row.cellOf(use));
+        TriggerState.of(row.use(use)).isUnderGap() || isReportedInFull(check, use)
+            ? null
+            : judge.exposure(check, row.cellOf(use));
     if (doubt != null) {
       flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
     }
@@ -214,12 +229,14 @@ final class TriggerLifecycle {
       boolean flood = said == Notes.ABSENT && budget.isSpent(key.moment.frontier());
       Report report = flood ? null : evidence.report(id, trial, ruling, matches, settledAt);
       if (report == null && said == Notes.ABSENT) {
+        budget.overspend(flood ? limits.charge(REFUSAL_CHARGE) : 0, key.moment.frontier());
         flag(trial, flood ? Doubt.FLOOD : Doubt.EVIDENCE, null);
         return false;
       }
       row.notes.put(trial.record, code, digest);
       if (report != null) {
-        budget.spend(Math.max(EVENTS_CHARGED_MIN, report.events().size()), key.moment.frontier());
+        int events = Math.max(EVENTS_CHARGED_MIN, report.events().size());
+        budget.spend(limits.charge(events), key.moment.frontier());
         key.scope.output.reports.add(report);
       }
       if (change(check, trial.use, TriggerState.Change.BROKEN)
@@ -275,7 +292,10 @@ final class TriggerLifecycle {
   private @Nullable Map<String, Object> keyOf(Trial trial, Doubt doubt) {
     Check check = trial.check;
     long now = key.moment.frontier();
-    boolean alike = (doubt == Doubt.LOSS || doubt == Doubt.FORGOTTEN) && check.losesAllKeysAlike();
+    // A skip touches every open match, just when the monitors can least afford long lists.
+    boolean alike =
+        key.coverage.wasSkipped(now - Timing.PROMISE, now)
+            || ((doubt == Doubt.LOSS || doubt == Doubt.FORGOTTEN) && check.losesAllKeysAlike());
     if (limits.keys.isSpent(now)
         || doubt == Doubt.BUDGET
         || (alike && !limits.of(check).alikeKeys().isRare(now))) {
