@@ -190,6 +190,10 @@ public final class KeyOwner {
     if (config.skipsWhenLate && !all.isEmpty()) {
       long covered = all.stream().mapToLong(partition -> partition.covered).min().orElseThrow();
       skipTo(lateness.review(situation.rosterTime(), Math.max(covered, frontier()), frontier()));
+      for (Partition partition : all) {
+        partition.pass.answersOverdueBefore =
+            lateness.answersOverdueBefore(partition.covered, partition.pass.moment.frontier());
+      }
     }
     work(jobs(all, situation));
     Findings findings = collect(all, situation);

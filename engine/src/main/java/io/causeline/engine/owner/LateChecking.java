@@ -96,7 +96,9 @@ final class LateChecking {
     if (copy == null) {
       return false;
     } else if (late != null) {
-      if (late.nextSlice >= partition.pass.nextSlice) {
+      // A late pass with keys that still wait for old answers would hold the present up.
+      if (late.nextSlice >= partition.pass.nextSlice
+ && late.judgedThrough() >= partition.pass.judgedThrough() - CALM_MICROS) {
         replace(partition, copy, late);
       }
       return false;

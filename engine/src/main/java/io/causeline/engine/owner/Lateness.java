@@ -6,7 +6,7 @@ import io.causeline.wire.Slices;
 /**
  * The one rule for overload. A monitor whose partitions are {@link Timing#OVERLOADED} behind, and
  * will not have caught up in as long again, puts the time in between aside and goes on from the
- * present.
+ * present. What an outage has made late gets the same time from its end.
  */
 final class Lateness {
   private static final long MEASURED_OVER = 3 * Timing.RETRY / 2;
@@ -14,6 +14,12 @@ final class Lateness {
   /** Monitors that fall behind together go on from the same slice, so it is linked only once. */
   private static final long SKIPS_TO_MULTIPLE_OF = 2 * Timing.RETRY;
 
+  /** Keys that hold a partition up go without answers just before time would be put aside. */
+  private static final long ANSWERS_OVERDUE = Timing.OVERLOADED - Timing.RETRY / 2;
+
+  private long resumedAt;
+  private long lastPresent;
+  private long lastFrontier;
   private long earlierAt;
   private long earlierLag;
   private long latestAt;
@@ -28,15 +34,21 @@ final class Lateness {
    */
   long review(long present, long covered, long frontier) {
     long lag = present - frontier;
+    // After an outage the present leaps, and with a restored partition the frontier goes back.
+    boolean leapt = present - lastPresent > 2 * MEASURED_OVER;
+    resumedAt = leapt ? present : resumedAt;
+    if (leapt || frontier < lastFrontier) {
+      latestAt = 0;
+    }
+    lastPresent = present;
+    lastFrontier = frontier;
     if (present - latestAt >= MEASURED_OVER) {
-      // After an outage the present leaps, and the pace is measured afresh.
-      boolean leapt = present - latestAt > 2 * MEASURED_OVER;
-      earlierAt = leapt ? 0 : latestAt;
+      earlierAt = latestAt;
       earlierLag = latestLag;
       latestAt = present;
       latestLag = lag;
     }
-    if (earlierAt == 0 || present - covered < Timing.OVERLOADED) {
+    if (earlierAt == 0 || present - Math.max(covered, resumedAt) < Timing.OVERLOADED) {
       return 0;
     }
     double gainPerMicro = (double) (earlierLag - lag) / (double) (present - earlierAt);
@@ -46,5 +58,11 @@ final class Lateness {
     earlierAt = 0;
     latestAt = 0;
     return Slices.of(present - present % SKIPS_TO_MULTIPLE_OF);
+  }
+
+  /** A partition's keys that have waited for answers since before this time must go without. */
+  long answersOverdueBefore(long covered, long frontier) {
+    long overdue = lastPresent - ANSWERS_OVERDUE;
+    return Math.max(covered, resumedAt) < overdue ? Math.min(overdue, frontier - Timing.RETRY) : 0;
   }
 }

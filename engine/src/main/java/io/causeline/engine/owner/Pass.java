@@ -50,6 +50,9 @@ final class Pass {
   long nextSlice;
   Moment moment;
 
+  /** Keys that hold it back to before this time get no more answers. */
+  long answersOverdueBefore;
+
   private final EngineConfig config;
   private final Roster roster;
   private final Long2ObjectLinkedOpenHashMap<Waiting> waiting =

@@ -76,7 +76,8 @@ final class Questions {
     // An answer to an earlier process of this monitor must not be taken for one to this.
     nextTicket = Math.max(nextTicket, situation.now() << 8);
     waiting.unanswered++;
-    for (Lookup lookup : waiting.graph.open()) {
+    waiting.allAnswered &= !waiting.isOverdue();
+    for (Lookup lookup : waiting.allAnswered ? waiting.graph.open() : List.<Lookup>of()) {
       if (lookup.question == null) {
         waiting.unanswered++;
         extentsWanted.add(
@@ -142,10 +143,11 @@ final class Questions {
         .removeIf(
             part ->
                 (now - part.askedAt >= Math.max(Timing.RETRY, part.askedAt - part.firstAskedAt)
-                        || !situation.owners().isLive(part.monitor))
+                        || part.waiting.isOverdue()
+ || !situation.owners().isLive(part.monitor))
                     && overdue.add(part));
     for (Part part : overdue) {
-      if (now - part.firstAskedAt >= Timing.ANSWER_AWAITED) {
+      if (now - part.firstAskedAt >= Timing.ANSWER_AWAITED || part.waiting.isOverdue()) {
         part.waiting.allAnswered = false;
       } else if (!part.waiting.pass.isClosed()) {
         send(part.waiting, part.lookup, part.question, part.firstAskedAt, situation);
@@ -168,7 +170,7 @@ final class Questions {
   private boolean isSettled(ExtentsWanted wanted, Situation situation) {
     long now = situation.now();
     wanted.slices.removeIf((long slice) -> directory.knows(slice));
-    if (wanted.slices.isEmpty() || now - wanted.since >= Timing.ANSWER_AWAITED) {
+    if (wanted.slices.isEmpty() || now - wanted.since >= Timing.ANSWER_AWAITED || wanted.waiting.isOverdue()) {
       wanted.waiting.allAnswered &= wanted.slices.isEmpty();
       settle(wanted.waiting);
       return true;

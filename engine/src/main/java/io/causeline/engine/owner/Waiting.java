@@ -26,4 +26,8 @@ final class Waiting {
     this.reasons = reasons;
     this.graph = graph;
   }
+
+  boolean isOverdue() {
+    return moment.previousFrontier() < pass.answersOverdueBefore;
+  }
 }
