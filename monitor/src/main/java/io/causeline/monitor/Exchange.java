@@ -98,7 +98,9 @@ public final class Exchange {
       stages.reassign(view, live);
     }
     stages.relay.tick();
-    stages.intake.tick(view, storing);
+    // A monitor that has lost its disk learns from the others where the agents should go on.
+    long withMarks = live.values().stream().filter(Standing::storing).count();
+    stages.intake.tick(view, storing && withMarks >= peers.majority());
     lead(view, live, leads && view.health().ready() && clock.known());
     sendHeartbeats(view);
   }

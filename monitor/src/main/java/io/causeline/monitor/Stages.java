@@ -32,6 +32,9 @@ import java.util.function.Supplier;
 public final class Stages {
   private static final long STORE_TICK_MICROS = 200_000;
 
+  /** A takeover starts from a checkpoint, and searches back from there. */
+  private static final long REPLAY_MICROS_MAX = 2 * Timing.PROMISE;
+
   final Surroundings around;
   final NodeMarks marks = new NodeMarks();
   final Rulebook rulebook;
@@ -210,7 +213,7 @@ public final class Stages {
     if (view.clusterId() == 0) {
       return STORE_TICK_MICROS / 4;
     }
-    long needed = earlier(view.overallCheckedThrough(), keys.judging());
+    long needed = earlier(view.overallCheckedThrough() - REPLAY_MICROS_MAX, keys.judging());
     for (Peers.Peer peer : around.peers().live()) {
       needed = earlier(needed, peer.standing().judging());
     }

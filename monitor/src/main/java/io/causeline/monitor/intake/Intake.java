@@ -135,8 +135,8 @@ public final class Intake implements FetchServer.Spools {
   }
 
   /** Sends the acknowledgements and plans that have become due. */
-  public void tick(View view, boolean storing) {
-    started |= storing && around.clock().known() && hasCompiled(view);
+  public void tick(View view, boolean mayStart) {
+    started |= mayStart && around.clock().known() && hasCompiled(view);
     for (Session session : List.copyOf(sessions.values())) {
       Runnable welcome = session.postponed;
       session.postponed = null;

@@ -49,17 +49,18 @@ public final class Silence {
   public void judge(View view, long now, long monotonic) {
     boolean mayBlame = monotonic - deafUntil > GRACE_MICROS && peers.inTouchFor(GRACE_MICROS);
     long checked = view.overallCheckedThrough();
+    boolean afterOutage = now - checked > Timing.OVERDUE || monotonic - deafUntil < Timing.OVERDUE;
     for (NodeState node : view.roster()) {
       if (NodeMarks.hasEnded(node)) {
         advances.remove(node.id());
       } else if (!beingWritten.contains(node.id())) {
-        judge(node, marks.of(node.id()), mayBlame, checked, now);
+        judge(node, marks.of(node.id()), mayBlame, afterOutage, checked, now);
       }
     }
   }
 
   private void judge(
-      NodeState node, NodeMarks.Mark mark, boolean mayBlame, long checked, long now) {
+      NodeState node, NodeMarks.Mark mark, boolean mayBlame, boolean afterOutage, long checked, long now) {
     long heard = Math.max(mark.watermark(), node.joinedAt());
     Advance advance = advances.get(node.id());
     if (advance == null || advance.watermark() != heard) {
@@ -80,7 +81,7 @@ public final class Silence {
       } else if (silent
           && node.status() == NodeState.Status.LIVE
           // After an outage, which no silence can undo, a node gets the time to send its backlog.
-          && !(arriving && now - checked > Timing.OVERDUE)) {
+          && !(arriving && afterOutage)) {
         // The node was waited for until now, so it was heard through what has been checked.
         long since = mark.watermark() > 0 ? heard : Math.max(heard, checked);
         declare(node, NodeState.Status.SILENT, since);
