@@ -12,7 +12,6 @@ import io.causeline.wire.Values;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +55,7 @@ final class Records {
 
   private int actorCount;
   private int firstPiece;
+  private long pieceBytes;
 
   Records(RecordTypes types) {
     this.types = types;
@@ -68,6 +68,7 @@ final class Records {
     first = pieces.starts[from];
     bytes = new byte[to - from][];
     actorCount = 0;
+    pieceBytes = 0;
     int count = pieces.starts[to] - first;
     if (nexts.length < count) {
       int room = to - from == 1 ? count : count + count / 8;
@@ -78,12 +79,12 @@ final class Records {
   }
 
   long heapBytes() {
-    long pieceBytes = Stream.of(bytes).mapToLong(piece -> piece == null ? 0 : piece.length).sum();
     return pieceBytes + 44L * nexts.length + 8L * actors.length;
   }
 
   void setBytes(int piece, byte[] batch) {
     bytes[piece - firstPiece] = batch;
+    pieceBytes += batch.length;
   }
 
   int addActor(long identity, int piece, int idOffset) {
