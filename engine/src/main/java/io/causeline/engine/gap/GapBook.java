@@ -45,7 +45,7 @@ public final class GapBook {
 
   /** Call it before the outlines of a turn. */
   public void followRoster(long rosterTime) {
-nodeGaps.followRoster(rosterTime);
+    nodeGaps.followRoster(rosterTime);
   }
 
   /** Takes an outline that a partition has taken. Taking one twice does no harm. */

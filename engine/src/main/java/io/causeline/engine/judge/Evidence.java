@@ -19,7 +19,6 @@ import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
-import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -249,7 +248,7 @@ final class Evidence {
     return event == null
         ? 0
         : Causes.nearest(key.graph(), event, Chain.EVENTS_MAX).stream()
-            .filter(cause -> cause.kind() == RecordKind.ROOT )
+            .filter(cause -> cause.kind() == RecordKind.ROOT)
             .mapToLong(root -> root.clock)
             .max()
             .orElse(0);

@@ -76,9 +76,7 @@ final class TriggerLifecycle {
     long workBefore = trials.work + counter.work;
     List<Trial> all = trials.of(check, use);
     Doubt mayHaveMore = trials.doubt;
-    if (!all.isEmpty()) {
-      change(check, use, TriggerState.Change.CONFIRMED);
-    }
+
     long due = DONE;
     boolean unmatched = true;
     boolean watches = false;
@@ -91,6 +89,10 @@ final class TriggerLifecycle {
       // A pair that has been reported, or left in doubt, need not be looked at again.
       unmatched &= ruling.unmatched || check.relation == Relation.CONCURRENT_WITH;
       watches |= ruling.steps != null;
+    }
+    // An open trigger is passed over until there is news, so no question may interrupt after this.
+    if (!all.isEmpty()) {
+      change(check, use, TriggerState.Change.CONFIRMED);
     }
     if (mayHaveMore != null) {
       flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), mayHaveMore, null);

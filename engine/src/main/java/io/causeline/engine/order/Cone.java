@@ -57,9 +57,14 @@ final class Cone {
   }
 
   void add(Vertex record, Reached.@Nullable Visit from) {
+    add(record, from, false);
+  }
+
+  /** Only this cone's own answers have been followed through their slice on its terms. */
+  private void add(Vertex record, Reached.@Nullable Visit from, boolean answered) {
     Reached.Visit visit = reached.add(record, from);
     long firstSlice = graph.firstReaching(record.clock);
-    visit.askedThrough = record.followedIn == firstSlice ? firstSlice : firstSlice - 1;
+    visit.askedThrough = answered && record.followedIn == firstSlice ? firstSlice : firstSlice - 1;
     open.add(visit);
   }
 
@@ -67,7 +72,7 @@ final class Cone {
   boolean absorb() {
     if (excerptsSeen < graph.excerpts().size()) {
       excerptsSeen = graph.excerpts().size();
-      addLinked(graph.excerpts());
+      addLinked(graph.excerpts(), false);
     }
     if (lookup != null && lookup.done) {
       for (Reached.Visit asked : open.subList(0, askedCount)) {
@@ -77,22 +82,22 @@ final class Cone {
       boolean foundLittle = lookup.reply.records.size() < limit;
       span = foundLittle ? Math.min(2 * span, Integer.MAX_VALUE) : Math.max(1, span / 2);
       limit = foundLittle ? limit : Math.min(2 * limit, LIMIT_MAX);
-      addLinked(lookup.reply.records);
+      addLinked(lookup.reply.records, true);
       lookup = null;
     }
     return lookup == null;
   }
 
-  private void addLinked(List<Vertex> records) {
+  private void addLinked(List<Vertex> records, boolean answered) {
     List<Vertex> left = new ArrayList<>(records);
     left.sort(Vertex.BY_CLOCK);
     // Records with equal clocks can come before those that lead to them.
-    while (left.removeIf(this::addIfLinked) && !left.isEmpty()) {
+    while (left.removeIf(record -> addIfLinked(record, answered)) && !left.isEmpty()) {
       work += left.size();
     }
   }
 
-  private boolean addIfLinked(Vertex record) {
+  private boolean addIfLinked(Vertex record, boolean answered) {
     if (record.clock > until || reached.of(record.id) != null) {
       return true;
     }
@@ -101,7 +106,7 @@ final class Cone {
       from = reached.of(record.previous);
     }
     if (from != null && admits.test(record)) {
-      add(record, from);
+      add(record, from, answered);
     }
     return from != null;
   }

@@ -76,7 +76,7 @@ public final class HandOffs {
   /** An entity's starts and stops around this time, by clock. Null if some may be missing. */
   private @Nullable List<Vertex> edges(long actor, long from, long to) {
     Reply reply = reply(actor, from, to);
-    return reply.partial ? null : of(actor, reply);
+    return reply.partial ? null : of(actor, from, to);
   }
 
   private Reply reply(long actor, long from, long to) {
@@ -84,9 +84,10 @@ public final class HandOffs {
     return Objects.requireNonNull(asked(actor, from, to)).lookup.await();
   }
 
-  private static List<Vertex> of(long actor, Reply reply) {
-    return reply.records.stream()
-        .filter(edge -> edge.actor == actor)
+  /** A slice also gives edges outside the time that was asked for, but those need not be all. */
+  private List<Vertex> of(long actor, long from, long to) {
+    return reply(actor, from, to).records.stream()
+        .filter(edge -> edge.actor == actor && edge.clock >= from && edge.clock <= to)
         .sorted(Vertex.BY_CLOCK)
         .toList();
   }
@@ -97,7 +98,7 @@ public final class HandOffs {
    */
   long across(Vertex edge, long from, long to) {
     Reply reply = reply(edge.actor, from, to);
-    List<Vertex> known = of(edge.actor, reply);
+    List<Vertex> known = of(edge.actor, from, to);
     long skew = graph.skewSince(from);
     known =
         known.stream().filter(other -> graph.roster.endedAt(other.node()) >= from - skew).toList();
@@ -141,8 +142,7 @@ public final class HandOffs {
     }
     long ended = graph.roster.endedAt(earlier.node());
     long began = 0;
-    List<Vertex> known =
-        of(earlier.actor, reply(earlier.actor, earlier.clock - skew, later.clock + skew));
+    List<Vertex> known = of(earlier.actor, earlier.clock - skew, later.clock + skew);
     boolean endSeen = false;
     for (Vertex edge : known) {
       if (edge.kind() == RecordKind.STOP && isAtOrAfter(edge, earlier)) {

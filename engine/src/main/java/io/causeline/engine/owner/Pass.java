@@ -1,7 +1,5 @@
 package io.causeline.engine.owner;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
@@ -21,6 +19,8 @@ import io.causeline.report.NodeState;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -69,8 +69,8 @@ final class Pass {
   private long sweptAt;
   private boolean hadHole;
 
-/** The nodes that were silent in the last slice. */
-private final IntSet silent = new IntOpenHashSet(0);
+  /** The nodes that were silent in the last slice. */
+  private final IntSet silent = new IntOpenHashSet(0);
 
   private @Nullable String skipReason;
   private boolean outOfRoom;
@@ -216,7 +216,7 @@ private final IntSet silent = new IntOpenHashSet(0);
     // A piece that was not read may have held records that are later than its slice.
     long latestEarlier = outline.extent().latestEarlier();
     if (latestEarlier >= start && (hadHole || skipReason != null || anyIsBack(outline, start))) {
-coverage.forget(start, latestEarlier);
+      coverage.forget(start, latestEarlier);
       coverage.add(Remark.of(Remark.Kind.LOST_STEPS, 0, start, latestEarlier, ""));
       String reason =
           skipReason != null ? skipReason : "records of a node are missing: they did not arrive";
@@ -224,22 +224,31 @@ coverage.forget(start, latestEarlier);
     }
     skipReason = null;
     hadHole = false;
-silent.clear();
-for (Remark remark : outline.remarks()) {
-coverage.add(remark);
-if (remark.kind() == Remark.Kind.MISSING_PIECES && isSilence(remark)) {
-silent.add(remark.node());
-} else if (remark.kind() == Remark.Kind.MISSING_PIECES) {
-hadHole = true;
-}
-}
-}
+    silent.clear();
+    for (Remark remark : outline.remarks()) {
+      coverage.add(remark);
+      if (remark.kind() == Remark.Kind.MISSING_PIECES && isSilence(remark)) {
+        silent.add(remark.node());
+      } else if (remark.kind() == Remark.Kind.MISSING_PIECES) {
+        hadHole = true;
+      }
+    }
+  }
 
-/** Whether a node's silence ends here. Its gap may not reach as far as its unread pieces do. */
-private boolean anyIsBack(Outline outline, long start) {
-return !silent.isEmpty() && silent.intStream().anyMatch(node -> roster.endedAt(node) >= start
-&& outline.remarks().stream().noneMatch(remark -> remark.kind() == Remark.Kind.MISSING_PIECES && remark.node() == node));
-}
+  /** Whether a node's silence ends here. Its gap may not reach as far as its unread pieces do. */
+  private boolean anyIsBack(Outline outline, long start) {
+    return !silent.isEmpty()
+        && silent
+            .intStream()
+            .anyMatch(
+                node ->
+                    roster.endedAt(node) >= start
+                        && outline.remarks().stream()
+                            .noneMatch(
+                                remark ->
+                                    remark.kind() == Remark.Kind.MISSING_PIECES
+                                        && remark.node() == node));
+  }
 
   /** A node that is silent or gone has a gap until it is back, or for all the rest of its life. */
   private boolean isSilence(Remark hole) {
@@ -367,7 +376,9 @@ return !silent.isEmpty() && silent.intStream().anyMatch(node -> roster.endedAt(n
 
   /** What a pass needs, beside its rows, to go on as this one would. */
   void writePosition(ByteWriter out) {
-    out.varint(nextSlice).varint(judgedThrough()).int8(hadHole || skipReason != null || !silent.isEmpty() ? 1 : 0);
+    out.varint(nextSlice)
+        .varint(judgedThrough())
+        .int8(hadHole || skipReason != null || !silent.isEmpty() ? 1 : 0);
   }
 
   void restorePosition(boolean afterHole) {

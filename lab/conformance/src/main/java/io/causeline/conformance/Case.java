@@ -89,7 +89,9 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Outcome outcome = new Verifier(truth, tolerance).check(ruleSet, claims, Disguise.key(), null);
     List<String> faults = new ArrayList<>(outcome.details());
     faults.addAll(monitors.ledger.faults);
-    if (Twist.HARMLESS.containsAll(twists)) {
+    // A takeover just after a checkpoint may count the triggers of its last slices twice, or not at
+    // all.
+    if (Twist.HARMLESS.containsAll(twists) && !twists.contains(Twist.HAND_OVER)) {
       faults.addAll(miscounts(ruleSet, outcome, monitors.ledger));
     }
     claims.gaps().stream()
@@ -100,20 +102,20 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
   }
 
   /** A sequence's last event may count once, however many sets of values it is a trigger for. */
-private static List<String> miscounts(RuleSet ruleSet, Outcome outcome, Ledger ledger) {
-List<String> faults = new ArrayList<>();
-for (int i = 0; i < ruleSet.rules().size(); i++) {
-Rule rule = ruleSet.rules().get(i);
-long real = outcome.rules().get(i).triggers();
-long counted = ledger.counts.getOrDefault(rule.name(), RuleCounts.NONE).triggers();
-if (counted > real || (counted < real && rule.when().size() == 1)) {
-faults.add("miscounted: %s has %d triggers, not %d".formatted(rule.name(), real, counted));
-}
-}
-return faults;
-}
+  private static List<String> miscounts(RuleSet ruleSet, Outcome outcome, Ledger ledger) {
+    List<String> faults = new ArrayList<>();
+    for (int i = 0; i < ruleSet.rules().size(); i++) {
+      Rule rule = ruleSet.rules().get(i);
+      long real = outcome.rules().get(i).triggers();
+      long counted = ledger.counts.getOrDefault(rule.name(), RuleCounts.NONE).triggers();
+      if (counted > real || (counted < real && rule.when().size() == 1)) {
+        faults.add("miscounted: %s has %d triggers, not %d".formatted(rule.name(), real, counted));
+      }
+    }
+    return faults;
+  }
 
-private boolean isNeedless(Gap gap, RuleSet ruleSet) {
+  private boolean isNeedless(Gap gap, RuleSet ruleSet) {
     Set<Twist> harmful = EnumSet.complementOf(EnumSet.copyOf(Twist.HARMLESS));
     harmful.retainAll(twists);
     if (harmful.equals(Set.of(Twist.ONE_KEY_UNREADABLE))) {

@@ -53,7 +53,9 @@ final class Ledger {
       if (gaps.isEmpty()
           && !reports.containsKey(report.id())
           && Times.micros(report.settledAt()) <= allCheckedThrough()) {
-        faults.add("checkedThrough ran ahead: to %s, of report %s at %s".formatted(Times.instant(allCheckedThrough()), report.id(), Times.instant(now)));
+        faults.add(
+            "checkedThrough ran ahead: to %s, of report %s at %s"
+                .formatted(Times.instant(allCheckedThrough()), report.id(), Times.instant(now)));
       }
       sightings.add(Sighting.of(now, reports.merge(report.id(), report, Report::grownBy)));
     }
