@@ -1,43 +1,55 @@
 package io.causeline.monitor.placement;
 
+import io.causeline.engine.host.Owners;
+import io.causeline.ledger.View;
+import io.causeline.monitor.peer.Standing;
+import io.causeline.wire.Keys;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.causeline.engine.host.Owners;
-import java.util.function.Predicate;
 import java.util.Set;
-import io.causeline.monitor.peer.Standing;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import io.causeline.ledger.View;
+
 /** Which monitor does what, as one monitor sees it at one moment. Any thread may use it. */
 public final class Assignment implements Owners {
   private final String self;
   private final PartitionOrder partitions;
   private final List<String> workers;
-  private final Set<String> live;
   private final Set<String> storing;
   private final Set<String> diskFails;
+  private final List<String> owners = new ArrayList<>();
+  private final List<List<String>> keepers = new ArrayList<>();
 
   private Assignment(
       String self,
       PartitionOrder partitions,
       List<String> workers,
-      Set<String> live,
       Set<String> storing,
       Set<String> diskFails) {
     this.self = self;
     this.partitions = partitions;
     this.workers = workers;
-    this.live = live;
     this.storing = storing;
     this.diskFails = diskFails;
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      List<String> order = partitions.order(partition);
+      String owner = order.stream().filter(workers::contains).findFirst().orElse(order.get(0));
+      owners.add(owner);
+      keepers.add(
+          Stream.concat(Stream.of(owner), order.stream())
+              .distinct()
+              .filter(member -> storing.contains(member) && !diskFails.contains(member))
+              .limit(Standing.COPIES)
+              .toList());
+    }
   }
 
   /** Before anything is known of the others. */
   public static Assignment initial(String self, List<String> members) {
-    return new Assignment(
-        self, new PartitionOrder(members), List.of(), Set.of(self), Set.of(), Set.of());
+    return new Assignment(self, new PartitionOrder(members), List.of(), Set.of(), Set.of());
   }
 
   /** The assignment among these live monitors, which is this object if nothing has changed. */
@@ -47,39 +59,33 @@ public final class Assignment implements Owners {
     Set<String> nowFailing = names(all, Standing::diskFails);
     if (sameMembers
         && assigned.equals(workers)
-        && all.keySet().equals(live)
         && nowStoring.equals(storing)
         && nowFailing.equals(diskFails)) {
       return this;
     }
     PartitionOrder order = sameMembers ? partitions : new PartitionOrder(members);
-    return new Assignment(self, order, assigned, Set.copyOf(all.keySet()), nowStoring, nowFailing);
+    return new Assignment(self, order, assigned, nowStoring, nowFailing);
   }
 
   @Override
   public String ofSlice(long slice) {
     List<String> members = partitions.members();
     String first = members.get(Math.floorMod(slice, members.size()));
-    if (links(first)) {
+    if (isLive(first)) {
       return first;
     }
-    return SliceOrder.of(slice, members).stream().filter(this::links).findFirst().orElse(self);
+    return SliceOrder.of(slice, members).stream().filter(this::isLive).findFirst().orElse(self);
   }
 
   @Override
   public String ofPartition(int partition) {
-    List<String> order = partitions.order(partition);
-    for (String member : order) {
-      if (workers.contains(member)) {
-        return member;
-      }
-    }
-    return order.get(0);
+    return owners.get(partition);
   }
 
+  /** One that was taken out for being slow must not be asked about the slices that it linked. */
   @Override
   public boolean isLive(String monitor) {
-    return live.contains(monitor);
+    return storing.contains(monitor) && workers.contains(monitor);
   }
 
   /** The live monitors that take pieces, in the order in which they should hold a slice's. */
@@ -100,21 +106,12 @@ public final class Assignment implements Owners {
 
   /** Whether this monitor should judge a partition. */
   public boolean owns(int partition) {
-    return workers.contains(self) && ofPartition(partition).equals(self);
+    return ofPartition(partition).equals(self) && workers.contains(self);
   }
 
   /** The monitors that should have a partition's checkpoints: its owner, and two backups. */
   public List<String> keepers(int partition) {
-    String owner = ofPartition(partition);
-    return Stream.concat(Stream.of(owner), partitions.order(partition).stream())
-        .distinct()
-        .filter(member -> storing.contains(member) && !diskFails.contains(member))
-        .limit(Standing.COPIES)
-        .toList();
-  }
-
-  private boolean links(String member) {
-    return storing.contains(member) && workers.contains(member);
+    return keepers.get(partition);
   }
 
   private static Set<String> names(Map<String, Standing> all, Predicate<Standing> test) {
