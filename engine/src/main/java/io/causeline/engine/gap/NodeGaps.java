@@ -40,7 +40,7 @@ final class NodeGaps {
   private List<InstalledRule> installed = List.of();
   private List<String> rules = List.of();
   private List<NodeState> followed = List.of();
-private long present;
+  private long present;
 
   /** A silence as the ledger has it. {@code to} is {@code Long.MAX_VALUE} while it lasts. */
   private record Silence(long since, long to) {}
@@ -69,7 +69,7 @@ private long present;
   /** Opens and closes the gap of each silence as the ledger says, so that all monitors agree. */
   @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
   void followRoster(long rosterTime) {
-present = rosterTime;
+    present = rosterTime;
     if (followed == roster.all()) {
       return;
     }
@@ -107,9 +107,7 @@ present = rosterTime;
 
   private long endOfSilence(NodeState node) {
     // Any monitor, living or not, may have vouched up to now on the strength of the open gap.
-    return node.status() == NodeState.Status.GONE
-        ? node.since()
-        : Math.max(node.since(), present);
+    return node.status() == NodeState.Status.GONE ? node.since() : Math.max(node.since(), present);
   }
 
   /** The ledger keeps all else of a gap as it was. */
