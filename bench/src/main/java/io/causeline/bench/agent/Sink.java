@@ -30,6 +30,10 @@ public final class Sink implements AutoCloseable {
         when Station sends DockRelease(shipment: s)
         must be preceded by Station sends CaptureAck(shipment: s) within 1m
       }
+      rule approved-once {
+        when any sends Approve(order.id: o)
+        must not be preceded by any sends Approve(order.id: o) within 1m
+      }
       """;
 
   /** Everything on the wire above TCP: batches, their framing, and pings. */

@@ -1,0 +1,41 @@
+package io.causeline.bench.agent;
+
+import io.causeline.bench.agent.app.Continuations;
+import io.causeline.bench.agent.app.Hops;
+import io.causeline.bench.agent.app.Orders;
+import io.causeline.bench.agent.app.Outside;
+import io.causeline.bench.agent.app.Workload;
+
+/** What {@link CostCommand} can time. */
+enum CostCase {
+  MESSAGE(1),
+  TYPED(1),
+  PERSISTENT(1),
+  CALLBACK(0),
+  STAGE(0),
+  ASK(2),
+  ELEMENT(0),
+  TASK(0),
+  TASK_AFTER_SEND(0),
+  READ(0);
+
+  /** The fewest records that each unit must make. */
+  final int records;
+
+  CostCase(int records) {
+    this.records = records;
+  }
+
+  Workload start() {
+    return switch (this) {
+      case MESSAGE -> new Hops();
+      case TYPED -> new Orders(false);
+      case PERSISTENT -> new Orders(true);
+      case CALLBACK -> new Continuations().callbacks();
+      case STAGE -> new Continuations().stages();
+      case ASK -> new Continuations().asks();
+      case ELEMENT -> new Continuations().elements();
+      case TASK, TASK_AFTER_SEND, READ -> new Outside(Outside.Unit.valueOf(name()));
+    };
+  }
+}
