@@ -26,6 +26,12 @@ public final class Context {
     depth++;
   }
 
+  /** Replaces what is reused with young objects, into which a reference is stored faster. */
+  public void renew() {
+    stack = Arrays.copyOf(stack, depth + 1);
+    scratch = new ValueSlots(scratch.size());
+  }
+
   /** Goes back to what the matching {@link #push} saved. */
   public void pop() {
     stack[depth].actor = null;

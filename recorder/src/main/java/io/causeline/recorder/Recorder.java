@@ -135,6 +135,11 @@ public final class Recorder implements AutoCloseable {
     activity.generation = 0;
   }
 
+  /** Whether a thread's next built-in send would name this record, as its last one did. */
+  public boolean isFresh(Context context, long record) {
+    return scribe.isFresh(context.current(), record);
+  }
+
   /** Records the receipt of a completion or an ask's reply, which causes what follows. */
   public void join(Context context, Object message, long id, long bits) {
     scribe.take(context, entered(context), RecordKind.JOIN, message, received(id), bits);

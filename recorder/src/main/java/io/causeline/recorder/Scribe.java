@@ -74,7 +74,8 @@ final class Scribe {
     }
     Registration node = current.registration();
     Reading reading = current.catalog().readerOf(actor).send(message);
-    boolean root = activity.ofThread && needsRoot(node, activity, message);
+    boolean root =
+        activity.ofThread && !(message instanceof BuiltIn && isFresh(activity, activity.latest));
     if (isAdrift(node, activity, actor)
         || (!root && !reading.watched() && activity.sends == Stamp.INDEX_MAX)) {
       resume(context, activity);
@@ -106,10 +107,13 @@ final class Scribe {
    * A send with no record shows the time of the record before it. A thread may have slept since, so
    * only its built-in sends go without one, and only for a short while.
    */
-  private static boolean needsRoot(Registration node, Activity activity, Object message) {
-    return !(message instanceof BuiltIn)
-        || !Stamp.isRecord(activity.latest)
-        || activity.clock + ROOT_FRESH_MICROS < node.clock().notEarlierThan();
+  boolean isFresh(Activity thread, long record) {
+    Registration node = registration;
+    return node != null
+        && thread.generation == node.generation()
+        && thread.latest == record
+        && Stamp.isRecord(record)
+        && thread.clock + ROOT_FRESH_MICROS >= node.clock().notEarlierThan();
   }
 
   /** Whether the activity's next record could not name its latest one as what came before. */

@@ -1,16 +1,15 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.Callback;
 import io.causeline.agent.trace.Completion;
 import io.causeline.agent.trace.Continuation;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
-import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Messages;
-import io.causeline.agent.trace.Outcomes;
+import io.causeline.agent.trace.Noted;
+import io.causeline.agent.trace.Promises;
+import io.causeline.agent.trace.SetUp;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import net.bytebuddy.asm.Advice.Argument;
 import net.bytebuddy.asm.Advice.Enter;
 import net.bytebuddy.asm.Advice.FieldValue;
@@ -27,11 +26,11 @@ public final class ScalaFutureHooks {
   private ScalaFutureHooks() {}
 
   @Hook(in = CALLBACK, method = Hook.CONSTRUCTOR, arity = 3, probed = Probed.CLASSIC)
-  public static final class SetUp {
+  public static final class MakeCallback {
     @OnMethodExit(inline = false, suppress = Throwable.class)
-    public static void exit(@This Holder callback, @Argument(1) @Nullable Object function) {
+    public static void exit(@This Callback callback, @Argument(1) @Nullable Object function) {
       if (function != null) {
-        callback.causelineHold(Continuation.callback(function));
+        callback.causelineSetUp(SetUp.callback(function));
       }
     }
   }
@@ -39,10 +38,11 @@ public final class ScalaFutureHooks {
   @Hook(in = PROMISE, method = "dispatchOrAddCallbacks", probed = Probed.CLASSIC)
   public static final class Wait {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
-    public static void enter(@This Object future, @Argument(1) Object callback) {
-      if (callback instanceof Holder holder
-          && holder.causelineHeld() instanceof Continuation continuation) {
-        continuation.waitFor(future);
+    public static void enter(@This Noted future, @Argument(1) Object callbacks) {
+      if (callbacks instanceof Callback callback
+          && callback.causelineSetUp() != null
+          && callback.causelineSource() == null) {
+        callback.causelineSource(future);
       }
     }
   }
@@ -50,16 +50,20 @@ public final class ScalaFutureHooks {
   @Hook(in = CALLBACK, method = "run", probed = Probed.CLASSIC)
   public static final class Run {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
-    public static @Nullable Frame enter(@This Holder callback, @FieldValue("_arg") Object result) {
-      if (!(callback.causelineHeld() instanceof Continuation continuation)) {
+    public static @Nullable Frame enter(
+        @This Callback callback,
+        @FieldValue("_fun") @Nullable Object function,
+        @FieldValue("_arg") Object result) {
+      SetUp setUp = callback.causelineSetUp();
+      if (setUp == null) {
         return null;
       }
-      callback.causelineHold(null);
-      if (Messages.isFailure(result)) {
-        continuation.unzip();
-      }
-      Object source = continuation.takeSource();
-      return continuation.begin(source == null ? Completion.UNKNOWN : Outcomes.ofScala(source));
+      Noted source = callback.causelineSource();
+      // The callback lives on as the next future, and must not keep the earlier ones alive.
+      callback.causelineSetUp(null);
+      callback.causelineSource(null);
+      Completion received = source == null ? Completion.UNKNOWN : Promises.completionOf(source);
+      return Continuation.begin(setUp, received, function, result);
     }
 
     @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
@@ -71,57 +75,16 @@ public final class ScalaFutureHooks {
   @Hook(in = PROMISE, method = "tryComplete0", probed = Probed.CLASSIC)
   public static final class Complete {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
-    public static void enter(@This Object promise, @Argument(1) Object result) {
-      Frame frame = Frames.current().top();
-      Object root = Outcomes.root(promise);
-      Object from = frame.resultFrom();
-      // After a merge, whoever completed the merged future has been noted here already.
-      boolean merged = from != null && Outcomes.root(from) == Outcomes.root(root);
-      if (isComplete(root) || (merged && Outcomes.ofScala(root) != null)) {
-        return;
-      }
-      Completion earlier = from == null ? null : Outcomes.of(from);
-      if (earlier != null && frame.isFrameworks()) {
-        Outcomes.complete(promise, earlier);
-      } else {
-        Completion own = Completion.send(frame, result);
-        Outcomes.complete(promise, Objects.requireNonNull(Completion.both(earlier, own)));
-      }
+    public static void enter(@This Noted promise, @Argument(1) Object result) {
+      Promises.complete(promise, result);
     }
   }
 
-  /** {@code flatMap} merges the future that its callback returned into its own result. */
   @Hook(in = PROMISE, method = "linkRootOf", probed = Probed.CLASSIC)
   public static final class Merge {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
-    public static void enter(@This Object returned, @Argument(0) Object result) {
-      Frame frame = Frames.current().top();
-      // Other threads may complete either future meanwhile, or run a merge of their own on it.
-      while (true) {
-        Object inner = Outcomes.root(returned);
-        Object outer = Outcomes.root(result);
-        if (inner == outer) {
-          return;
-        }
-        if (isComplete(inner)) {
-          Continuation.alsoReceive(frame, Outcomes.ofScala(inner));
-          return;
-        }
-        Object note = Outcomes.get(inner);
-        if (note instanceof Outcomes.After after) {
-          Continuation.alsoReceive(frame, after.earlier());
-        }
-        Outcomes.precede(outer, frame, returned);
-        if (note instanceof Completion completion) {
-          // Another thread is completing it, and may complete the result without passing a hook.
-          Outcomes.complete(outer, completion);
-        } else if (note instanceof Outcomes.Merged
-            || !Outcomes.replace(inner, note, new Outcomes.Merged(outer))) {
-          continue;
-        }
-        frame.takeResultFrom(outer);
-        return;
-      }
+    public static void enter(@This Noted returned, @Argument(0) Noted result) {
+      Promises.merge(returned, result);
     }
   }
 
@@ -155,9 +118,5 @@ public final class ScalaFutureHooks {
     public static void exit() {
       Frames.current().top().takeResultFrom(null);
     }
-  }
-
-  private static boolean isComplete(Object future) {
-    return future instanceof AtomicReference<?> promise && Messages.isTry(promise.get());
   }
 }

@@ -5,6 +5,7 @@ import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.Ticks;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.WeaveAhead;
 import java.time.Duration;
@@ -37,6 +38,7 @@ public final class SystemHooks {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
     public static void enter() {
       Node.recorder().connect();
+      Ticks.start();
     }
 
     @OnMethodExit(inline = false, suppress = Throwable.class)

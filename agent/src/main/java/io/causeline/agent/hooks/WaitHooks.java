@@ -88,8 +88,7 @@ public final class WaitHooks {
 
   @Hook(
       in = {STAGE, TASK},
-      method = {"get", "join", "resultNow", "exceptionNow"},
-      probed = Probed.CLASSIC)
+      method = {"get", "join", "resultNow", "exceptionNow"})
   public static final class Get {
     @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
     public static void exit(@This Object future, @Thrown @Nullable Throwable thrown) {

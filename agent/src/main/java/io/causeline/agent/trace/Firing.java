@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.BuiltIn;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.LinkedHashSet;
@@ -14,22 +15,22 @@ public final class Firing implements Runnable {
   /** The interfaces of a task that its scheduler looks for, and that a wrapper must not hide. */
   private static final ClassFacts<Class<?>[]> MARKERS_OF = ClassFacts.from(Firing::markersOf);
 
-  private final Continuation continuation;
+  private final SetUp setUp;
   private final Runnable task;
 
-  private Firing(Continuation continuation, Runnable task) {
-    this.continuation = continuation;
+  private Firing(SetUp setUp, Runnable task) {
+    this.setUp = setUp;
     this.task = task;
   }
 
   /** Sets the task up as a continuation of whatever the thread is doing. */
   public static Runnable wrap(Runnable task) {
-    Continuation continuation = Continuation.timer();
-    return continuation == null ? task : of(continuation, task);
+    SetUp setUp = SetUp.unlessPastless(Frames.current().top(), BuiltIn.TIMER);
+    return setUp == null ? task : of(setUp, task);
   }
 
-  static Runnable of(Continuation continuation, Runnable task) {
-    Firing firing = new Firing(continuation, task);
+  static Runnable of(SetUp setUp, Runnable task) {
+    Firing firing = new Firing(setUp, task);
     Class<?>[] markers = MARKERS_OF.get(task.getClass());
     return markers.length == 0 ? firing : firing.disguisedAs(markers);
   }
@@ -38,7 +39,7 @@ public final class Firing implements Runnable {
   public void run() {
     Frame frame = null;
     try {
-      frame = continuation.begin(null);
+      frame = Continuation.begin(setUp);
     } catch (Throwable failure) {
       Node.hookFailed(failure);
     }

@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.agent.trace.Messages.Kind;
+import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
@@ -39,10 +40,14 @@ public final class Frame extends Slot {
   final Context context;
   final Activation activation = new Activation(this);
 
+  final Continuation continuation = new Continuation(this);
+
   Mode mode = Mode.THREAD;
   Relays relays = Relays.NOTHING;
   @Nullable Cell cell;
-  @Nullable Continuation continuation;
+
+  /** The latest set-up that others may share. */
+  @Nullable SetUp lastSetUp;
 
   /** The message of the timer that is being started. */
   @Nullable Object timerMessage;
@@ -119,7 +124,6 @@ public final class Frame extends Slot {
   public static Frame beginRoot(String name) {
     Frame frame = Frames.current().next().push(Mode.THREAD, Relays.NOTHING);
     frame.rootName = name;
-    frame.saveContext();
     return frame;
   }
 
@@ -164,21 +168,39 @@ public final class Frame extends Slot {
   /** A number for this step or strand, which no other in this JVM has. */
   long turn() {
     if (turn == 0) {
-      turn = stack.newTurn();
+      turn = stack.newTurn(mode == Mode.THREAD);
     }
     return turn;
   }
 
   /** The turn whose own record the built-in send that was just made names. */
   long turnOfSends() {
-    return mode == Mode.STRAND && continuation != null && continuation.addsNothing()
-        ? continuation.setUpIn
-        : turn();
+    return continuation.bare ? continuation.setUp().turn : turn();
+  }
+
+  /** Whether this is a continuation that can hand its own set-up on, in place of a new send. */
+  boolean addsNothing() {
+    return continuation.bare && !continuation.hasRunLong();
+  }
+
+  /** Whether a set-up that is made now would have the same past as this earlier one. */
+  boolean isStillAt(SetUp earlier) {
+    if (mode != Mode.THREAD) {
+      return addsNothing();
+    }
+    return onOwnStrand
+        ? earlier.plain && Node.recorder().isFresh(context, earlier.record)
+        : earlier.thread.equals(Thread.currentThread().getName());
+  }
+
+  /** The actor for which continuations are set up here. */
+  @Nullable ActorState owner() {
+    return mode == Mode.ACTOR ? cell : mode == Mode.STRAND ? continuation.setUp().owner : null;
   }
 
   /** Whether a send is among the causes of what is done now, so that reading it adds nothing. */
   boolean follows(Completion send) {
-    return send.turn() == turn() || (continuation != null && continuation.follows(send));
+    return send.turn == turn() || continuation.follows(send);
   }
 
   /** False if this turn is known to have taken the send already. */
@@ -256,11 +278,8 @@ public final class Frame extends Slot {
   void sendBuiltIn(BuiltIn message, Carrier out) {
     if (mode == Mode.FRAMEWORK) {
       Answers.send(this, message, out);
-    } else if (mode == Mode.STRAND
-        && continuation != null
-        && continuation.addsNothing()
-        && !continuation.hasRunLong()) {
-      out.causelineCarry(continuation.record, continuation.tick, message);
+    } else if (addsNothing()) {
+      out.causelineCarry(continuation.setUp().record, continuation.setUp().tick, message);
     } else {
       send(message, false, out);
     }
@@ -281,6 +300,7 @@ public final class Frame extends Slot {
   void lose() {
     if (depth > 0) {
       mode = Mode.LOST;
+      continuation.bare = false;
       relays = Relays.NOTHING;
     }
   }
@@ -306,8 +326,9 @@ public final class Frame extends Slot {
 
   private void sendWrapped(Object message, Kind kind, Carrier out) {
     Object content = Messages.unwrap(message);
-    if (kind == Kind.TIMER && continuation != null && continuation.timerMessage != null) {
-      content = Messages.unwrap(continuation.timerMessage);
+    Object timed = kind == Kind.TIMER ? continuation.timerMessage() : null;
+    if (timed != null) {
+      content = Messages.unwrap(timed);
     }
     boolean relayed = passesOn(content);
     send(content, Messages.kindOf(content) == Kind.APPLICATION, out);
@@ -323,9 +344,7 @@ public final class Frame extends Slot {
 
   private void send(Object content, boolean applications, Carrier out) {
     if (passesOn(content)) {
-      if (continuation != null) {
-        continuation.passedOn = true;
-      }
+      continuation.passedOn = true;
       out.causelineCarry(record, tick, content);
       return;
     }
@@ -345,14 +364,15 @@ public final class Frame extends Slot {
   private void open() {
     if (mode == Mode.ACTOR) {
       activation.open();
-    } else if (mode == Mode.STRAND && continuation != null) {
-      continuation.open(this);
+    } else if (mode == Mode.STRAND) {
+      continuation.open();
       if (continuation.hasRunLong()) {
         Node.recorder().overrun(context, Thread.currentThread().getName());
         mode = Mode.THREAD;
         onOwnStrand = true;
       }
     } else if (!onOwnStrand) {
+      saveContext();
       String name = rootName == null ? Thread.currentThread().getName() : rootName;
       Node.recorder().thread(context, name);
       onOwnStrand = true;
@@ -363,6 +383,7 @@ public final class Frame extends Slot {
   void startAfresh() {
     turn = 0;
     onOwnStrand = false;
+    lastSetUp = null;
   }
 
   void clear() {
@@ -373,13 +394,15 @@ public final class Frame extends Slot {
       context.pop();
     }
     payload = null;
-    cell = null;
-    continuation = null;
+    continuation.clear();
     timerMessage = null;
     zipped = null;
     resultFrom = null;
     replying = false;
     answering = false;
-    activation.clear();
+    if (cell != null) {
+      cell = null;
+      activation.clear();
+    }
   }
 }

@@ -1,7 +1,9 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.Context;
+import io.causeline.wire.Stamp;
 import java.util.Arrays;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -9,20 +11,26 @@ import org.jspecify.annotations.Nullable;
  * A thread's stack of frames. Hooks nest, as when a reply runs a callback inside the replier's
  * step. Frames are reused, so the stack allocates only when it grows.
  *
- * <p>Being reused, they grow old, and under G1 each store of a reference in an old object costs a
- * memory fence. So the top is a number, and the usual paths do not store what is there already.
+ * <p>Under G1, each store of a reference in an old object costs a memory fence. So the top is a
+ * number, and the frames are replaced now and then, which keeps them young.
  */
 public final class Frames {
   private static final ThreadLocal<Frames> CURRENT = ThreadLocal.withInitial(Frames::new);
 
   private static final int TURNS_AT_ONCE = 1 << 16;
   private static final AtomicLong TURNS = new AtomicLong();
+  private static final int USES_WHILE_YOUNG = 1024;
   private static final int TAKEN_KEPT = 16;
 
   final Context context = new Context();
   private Frame[] frames = {new Frame(this, 0)};
   private int depth;
 
+  /** Takes a stamp that is read at once. */
+  final Slot scratch = new Slot();
+
+  private @Nullable Completion pastless;
+  private int uses;
   private long lastTurn;
   private boolean inTask;
 
@@ -32,7 +40,9 @@ public final class Frames {
   private Frames() {}
 
   public static Frames current() {
-    if (!(Thread.currentThread() instanceof Holder dispatcher)) {
+    // The first test is the cheap one, and where the class was woven it settles the second.
+    if (!(Thread.currentThread() instanceof ForkJoinWorkerThread worker
+        && worker instanceof Holder dispatcher)) {
       return CURRENT.get();
     }
     Frames own = (Frames) dispatcher.causelineHeld();
@@ -50,6 +60,9 @@ public final class Frames {
 
   /** A blank frame that is not yet on the stack. */
   Frame next() {
+    if (depth == 0) {
+      renewNowAndThen();
+    }
     if (depth + 1 == frames.length) {
       Frame[] deeper = Arrays.copyOf(frames, depth + 2);
       deeper[depth + 1] = new Frame(this, depth + 1);
@@ -58,11 +71,24 @@ public final class Frames {
     return frames[depth + 1];
   }
 
-  long newTurn() {
+  /** A thread's own turns are even, and all others odd. */
+  long newTurn(boolean threads) {
     if (lastTurn % TURNS_AT_ONCE == 0) {
       lastTurn = TURNS.addAndGet(TURNS_AT_ONCE);
     }
-    return ++lastTurn;
+    return ++lastTurn << 1 | (threads ? 0 : 1);
+  }
+
+  static boolean isThreads(long turn) {
+    return (turn & 1) == 0;
+  }
+
+  /** The completion of any future by this thread, while it has no past. */
+  Completion pastlessCompletion(String thread) {
+    if (pastless == null || !pastless.thread.equals(thread)) {
+      pastless = new Completion(Stamp.NONE, Stamps.NO_PAST, 0, null, thread, null);
+    }
+    return pastless;
   }
 
   /** Keeps a loop that reads one cached future from writing a record each time round. */
@@ -98,6 +124,10 @@ public final class Frames {
 
   void setTop(Frame frame) {
     depth = frame.depth;
+    if (frames[depth] != frame) {
+      // A rule's method has used the stack since this frame was taken.
+      frames[depth] = frame;
+    }
   }
 
   /** Takes this frame off the stack, with any above it. */
@@ -108,5 +138,12 @@ public final class Frames {
       frames[left].clear();
     }
     frame.clear();
+  }
+
+  private void renewNowAndThen() {
+    if (++uses % USES_WHILE_YOUNG == 0) {
+      frames = new Frame[] {frames[0]};
+      context.renew();
+    }
   }
 }

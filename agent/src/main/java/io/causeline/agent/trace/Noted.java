@@ -6,6 +6,12 @@ import org.jspecify.annotations.Nullable;
 public interface Noted {
   @Nullable Object causelineOutcome();
 
+  /** Replaces the outcome if it is still {@code expected}. */
+  boolean causelineSwap(@Nullable Object expected, @Nullable Object outcome);
+
+  /** Sets the outcome where no other thread can be setting it. */
+  void causelineNote(@Nullable Object outcome);
+
   /** The turn that made it; see {@link Frame#turn}. */
   long causelineMaker();
 

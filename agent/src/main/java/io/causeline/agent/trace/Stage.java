@@ -1,13 +1,10 @@
 package io.causeline.agent.trace;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,57 +12,71 @@ import org.jspecify.annotations.Nullable;
  * callback if it has one. The JDK completes these in private code on whichever thread gets there
  * first, so nothing is noted then. Whoever waits for the future asks its stage afterwards.
  */
-public final class Stage {
+public class Stage {
   /** A bound on one look-up, which a loop of {@code thenCompose} could make endless. */
   private static final int SOURCES_MAX = 100_000;
 
   private final boolean waitsForAll;
-  private volatile List<?> sources;
-  private volatile @Nullable Completion completion;
 
-  public Stage(List<?> sources, boolean waitsForAll) {
+  /** Nothing, a future, or an array of futures. The future's own result publishes both fields. */
+  @Nullable Object sources;
+
+  /** Null until the callback has run. */
+  @Nullable Completion completion;
+
+  public Stage(@Nullable Object sources, boolean waitsForAll) {
     this.sources = sources;
     this.waitsForAll = waitsForAll;
   }
 
-  /** Wraps the callback that was given to the JDK's method of this name. */
-  @SuppressWarnings("unchecked")
-  public Object wrap(String method, Object callback) {
-    Run run = new Run(Continuation.callback(callback), method.contains("Compose"));
-    return switch (method) {
-      case "uniAcceptStage", "orAcceptStage" ->
-          (Consumer<Object>)
-              value -> run.act(value, () -> ((Consumer<Object>) callback).accept(value));
-      case "uniWhenCompleteStage", "biAcceptStage" ->
-          (BiConsumer<Object, Object>)
-              (value, other) ->
-                  run.act(
-                      value, () -> ((BiConsumer<Object, Object>) callback).accept(value, other));
-      case "uniHandleStage", "biApplyStage" ->
-          (BiFunction<Object, Object, @Nullable Object>)
-              (value, other) ->
-                  run.call(
-                      value,
-                      () -> ((BiFunction<Object, Object, Object>) callback).apply(value, other));
-      case "uniRunStage", "biRunStage", "orRunStage", "asyncRunStage" ->
-          (Runnable) () -> run.act(null, (Runnable) callback);
-      case "asyncSupplyStage", "completeAsync" ->
-          (Supplier<@Nullable Object>) () -> run.call(null, (Supplier<Object>) callback);
-      default ->
-          (Function<Object, @Nullable Object>)
-              value -> run.call(value, () -> ((Function<Object, Object>) callback).apply(value));
-    };
+  /** Makes this the stage of a future that no other thread can have completed. */
+  public final void leadTo(Object dependent) {
+    Outcomes.noted(dependent).causelineNote(this);
   }
 
-  /** Every send that a complete future's result came from. */
+  /** The same, unless somebody is completing that future. */
+  public final void leadToOld(Object future) {
+    Outcomes.noted(future).causelineSwap(null, this);
+  }
+
+  /** Notes that the running code is about to complete a future. */
+  public static void complete(Object future, @Nullable Object result) {
+    Completion completion = Completion.send(Frames.current().top(), result);
+    Noted noted = Outcomes.noted(future);
+    Object old;
+    do {
+      old = noted.causelineOutcome();
+    } while (!noted.causelineSwap(old, Outcomes.against(old, completion)));
+  }
+
+  /** Every send that a complete future's result came from. It is worked out once. */
   static @Nullable Completion completionOf(CompletableFuture<?> done) {
-    return Outcomes.get(done) instanceof Completion direct
-        ? direct
-        : new Stage(List.of(done), true).received(peek(done));
+    Object note = Outcomes.get(done);
+    if (!(note instanceof Stage stage)) {
+      return (Completion) note;
+    }
+    Completion found =
+        stage.sources == null ? stage.completion : new Stage(done, true).search(peek(done));
+    Outcomes.noted(done).causelineSwap(stage, found);
+    return found;
   }
 
   /** Every send that the sources' results came from. */
-  private @Nullable Completion received(@Nullable Object value) {
+  final @Nullable Completion received(@Nullable Object value) {
+    if (sources == null) {
+      return null;
+    } else if (sources instanceof CompletableFuture<?> source) {
+      Object note = Outcomes.get(source);
+      if (!(note instanceof Stage stage)) {
+        return (Completion) note;
+      } else if (stage.sources == null) {
+        return stage.completion;
+      }
+    }
+    return search(value);
+  }
+
+  private @Nullable Completion search(@Nullable Object value) {
     Completion result = null;
     ArrayDeque<Object> futures = new ArrayDeque<>(4);
     addSources(value, futures);
@@ -85,16 +96,20 @@ public final class Stage {
   }
 
   private void addSources(@Nullable Object value, ArrayDeque<Object> futures) {
-    List<?> all = sources;
-    if (waitsForAll || all.isEmpty() || completion != null) {
-      futures.addAll(all);
-      return;
+    Object all = sources;
+    if (!(all instanceof Object[] several)) {
+      if (all != null) {
+        futures.add(all);
+      }
+    } else if (waitsForAll || several.length == 0) {
+      Collections.addAll(futures, several);
+    } else {
+      List<?> done = Stream.of(several).filter(Stage::isDone).toList();
+      if (done.size() > 1) {
+        done = done.stream().filter(future -> holds(future, value)).toList();
+      }
+      futures.add(done.size() == 1 ? done.get(0) : Completion.UNKNOWN);
     }
-    List<?> done = all.stream().filter(Stage::isDone).toList();
-    if (done.size() > 1) {
-      done = done.stream().filter(future -> holds(future, value)).toList();
-    }
-    futures.add(done.size() == 1 ? done.get(0) : Completion.UNKNOWN);
   }
 
   private static boolean isDone(Object stage) {
@@ -114,59 +129,6 @@ public final class Stage {
       return future.isCompletedExceptionally() ? null : future.getNow(null);
     } finally {
       Frame.leave(frame);
-    }
-  }
-
-  /** The callback's one run. Like any hook, it lets no error of its own reach the application. */
-  private final class Run {
-    private final Continuation continuation;
-    private final boolean composes;
-
-    Run(Continuation continuation, boolean composes) {
-      this.continuation = continuation;
-      this.composes = composes;
-    }
-
-    void act(@Nullable Object input, Runnable body) {
-      Frame frame = begin(input);
-      try {
-        body.run();
-      } finally {
-        end(frame, input);
-      }
-    }
-
-    @Nullable Object call(@Nullable Object input, Supplier<Object> body) {
-      Frame frame = begin(input);
-      Object result = null;
-      try {
-        result = body.get();
-        return result;
-      } finally {
-        end(frame, result);
-      }
-    }
-
-    private @Nullable Frame begin(@Nullable Object input) {
-      try {
-        return continuation.begin(received(input));
-      } catch (Throwable failure) {
-        Node.hookFailed(failure);
-        return null;
-      }
-    }
-
-    private void end(@Nullable Frame frame, @Nullable Object result) {
-      try {
-        try {
-          completion = frame == null ? Completion.UNKNOWN : Completion.send(frame, result);
-          sources = composes && result != null ? List.of(result) : List.of();
-        } finally {
-          Continuation.end(frame);
-        }
-      } catch (Throwable failure) {
-        Node.hookFailed(failure);
-      }
     }
   }
 }

@@ -16,6 +16,11 @@ public final class Stamps {
     return record == Stamp.NONE && tick == NO_PAST;
   }
 
+  /** Whether the send has no record of its own, and names its sender's latest. */
+  static boolean isPlainSend(long record, long tick) {
+    return Stamp.isRecord(record) && Stamp.index(tick) != 0;
+  }
+
   public static boolean isBlank(Carrier carrier) {
     return carrier.causelineRecord() == Stamp.NONE && carrier.causelineTick() == 0;
   }

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.BuiltIn;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -35,6 +36,8 @@ public final class Tasks {
   private enum Origin {
     LIBRARY,
     APPLICATION,
+    /** It is whose the task inside it is. */
+    ADAPTER,
     /** It is the application's if it holds a function of the application's. */
     FRAMEWORK
   }
@@ -45,28 +48,29 @@ public final class Tasks {
   private static final IdentityTable<ArrayDeque<Given>> WAITING = new IdentityTable<>();
 
   /** Only the pool's hash is kept, since the pool keeps the task alive. */
-  private record Given(int pool, Continuation setUp) {}
+  private record Given(int pool, SetUp setUp) {}
 
   private Tasks() {}
 
   /** For an executor that hides its tasks, which can therefore be wrapped. */
   public static Runnable wrap(Runnable task) {
-    Continuation setUp = isApplications(task) ? Continuation.task() : null;
+    SetUp setUp = setUp(task);
     return setUp == null ? task : Firing.of(setUp, task);
   }
 
   /** Notes that a task is given to a thread pool. */
   public static void give(Object pool, Object task) {
-    if (!Frames.current().top().hasPast() || !isApplications(task)) {
-      return;
-    }
-    Continuation setUp = Continuation.task();
+    SetUp setUp = setUp(task);
     if (setUp == null) {
       return;
-    } else if (task instanceof FutureTask) {
-      Outcomes.replace(task, null, setUp);
-      return;
+    } else if (task instanceof FutureTask<?> future) {
+      Outcomes.noted(future).causelineSwap(null, setUp);
+    } else {
+      keep(pool, task, setUp);
     }
+  }
+
+  private static void keep(Object pool, Object task, SetUp setUp) {
     Given given = new Given(System.identityHashCode(pool), setUp);
     WAITING.update(
         task,
@@ -82,14 +86,14 @@ public final class Tasks {
   }
 
   /** Takes a task's set-up, because a pool runs it or will never run it. */
-  public static @Nullable Continuation takeBack(Object pool, Object task, boolean latest) {
-    if (task instanceof FutureTask) {
-      return Outcomes.get(task) instanceof Continuation setUp ? setUp : null;
+  public static @Nullable SetUp takeBack(Object pool, Object task, boolean latest) {
+    if (task instanceof FutureTask<?> future) {
+      return Outcomes.get(future) instanceof SetUp setUp ? setUp : null;
     } else if (WAITING.isEmpty() || !isApplications(task)) {
       return null;
     }
     int hash = System.identityHashCode(pool);
-    Continuation[] found = new Continuation[1];
+    SetUp[] found = new SetUp[1];
     WAITING.update(
         task,
         all -> {
@@ -111,9 +115,9 @@ public final class Tasks {
 
   /** Begins a thread pool's next task, which lasts until {@link #endPooled}. */
   public static void beginPooled(Object pool, Object task) {
-    Continuation setUp = takeBack(pool, task, false);
+    SetUp setUp = takeBack(pool, task, false);
     if (setUp != null) {
-      setUp.begin(null);
+      Continuation.begin(setUp);
     }
   }
 
@@ -124,11 +128,13 @@ public final class Tasks {
 
   /** Notes that a task is given to a fork-join pool. */
   public static void fork(Object task) {
-    if (isApplications(task instanceof Adapter adapter ? adapter.causelineAdapted() : task)) {
+    Origin origin = ORIGINS.get(task.getClass());
+    if (origin != Origin.LIBRARY
+        && isApplications(origin == Origin.ADAPTER ? ((Adapter) task).causelineAdapted() : task)) {
       Waits.made(task);
-      Continuation setUp = Continuation.task();
+      SetUp setUp = SetUp.unlessPastless(Frames.current().top(), BuiltIn.TASK);
       if (setUp != null) {
-        Outcomes.replace(task, Outcomes.get(task), setUp);
+        Outcomes.noted(task).causelineNote(setUp);
       }
     }
   }
@@ -138,11 +144,11 @@ public final class Tasks {
    * may be another task that waits for it.
    */
   public static @Nullable Frame beginForked(Object task) {
-    if (Outcomes.get(task) instanceof Continuation setUp) {
+    if (Outcomes.get(task) instanceof SetUp setUp) {
       if (!(task instanceof ScheduledFuture)) {
-        Outcomes.replace(task, setUp, null);
+        Outcomes.noted(task).causelineSwap(setUp, null);
       }
-      return setUp.begin(null);
+      return Continuation.begin(setUp);
     }
     return Thread.currentThread() instanceof ForkJoinWorkerThread
         ? Frames.current().beginOutermostTask()
@@ -161,19 +167,41 @@ public final class Tasks {
   public static void complete(Object task, @Nullable Object result) {
     Frame frame = Frames.current().top();
     if (frame.hasPast()) {
-      Outcomes.add(task, Completion.send(frame, result));
+      add(Outcomes.noted(task), Completion.send(frame, result));
     }
+  }
+
+  /** Notes one more send that a task's result comes after. */
+  private static void add(Noted task, Completion completion) {
+    while (true) {
+      Object old = task.causelineOutcome();
+      Completion earlier = old instanceof Completion sends ? sends : null;
+      if ((earlier != null && earlier.hasPast() && earlier.record == completion.record)
+          || task.causelineSwap(old, Completion.both(completion, earlier))) {
+        return;
+      }
+    }
+  }
+
+  private static @Nullable SetUp setUp(Object task) {
+    Frame frame = Frames.current().top();
+    return frame.hasPast() && isApplications(task)
+        ? SetUp.unlessPastless(frame, BuiltIn.TASK)
+        : null;
   }
 
   private static boolean isApplications(Object task) {
     Origin origin = ORIGINS.get(task.getClass());
     return origin == Origin.APPLICATION
+        || origin == Origin.ADAPTER
         || (origin == Origin.FRAMEWORK && Authors.isApplication(task));
   }
 
   private static Origin originOf(Class<?> type) {
     if (Framework.startsWithAny(type.getName(), LIBRARIES)) {
       return Origin.LIBRARY;
+    } else if (Adapter.class.isAssignableFrom(type)) {
+      return Origin.ADAPTER;
     }
     return Framework.owns(type) ? Origin.FRAMEWORK : Origin.APPLICATION;
   }

@@ -13,9 +13,17 @@ public final class Waits {
 
   /** Notes that the running code has read the result of a complete future. */
   public static void read(Object future) {
-    if (Outcomes.get(future) != null) {
+    Object note = Outcomes.get(future);
+    if (note != null && !isOutside(future, note)) {
       readNoted(future);
     }
+  }
+
+  /** Whether threads with no past made the future and completed it, so that it orders nothing. */
+  private static boolean isOutside(Object future, Object note) {
+    return note instanceof Completion completion
+        && completion.pastless
+        && Frames.isThreads(Outcomes.noted(future).causelineMaker());
   }
 
   private static void readNoted(Object future) {
@@ -24,16 +32,11 @@ public final class Waits {
       return;
     }
     boolean made = Outcomes.noted(future).causelineMaker() == frame.turn();
-    for (Completion send = Outcomes.of(future); send != null; send = send.also()) {
-      if (send.hasPast() ? !frame.follows(send) : made && frame.mode != Frame.Mode.THREAD) {
-        take(frame, send, made);
+    for (Completion send = Outcomes.of(future); send != null; send = send.also) {
+      if ((send.hasPast() ? !frame.follows(send) : made && frame.mode != Frame.Mode.THREAD)
+          && frame.isNews(send.record, send.tick, made)) {
+        frame.receive(send.messageForRead(), send.record, send.tick, send.thread, made);
       }
-    }
-  }
-
-  private static void take(Frame frame, Completion send, boolean made) {
-    if (frame.isNews(send.record(), send.tick(), made)) {
-      frame.receive(send.messageForRead(), send.record(), send.tick(), send.thread(), made);
     }
   }
 }

@@ -1,20 +1,25 @@
 package io.causeline.agent.weave;
 
 import io.causeline.agent.trace.Adapter;
+import io.causeline.agent.trace.Callback;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.FrameBuffer;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.Outcomes;
 import io.causeline.agent.trace.Parcel;
+import io.causeline.agent.trace.SetUp;
 import io.causeline.agent.trace.StampedDeque;
 import java.lang.reflect.Modifier;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import net.bytebuddy.description.type.TypeDescription;
 import net.bytebuddy.dynamic.DynamicType;
 import net.bytebuddy.implementation.FieldAccessor;
 import net.bytebuddy.implementation.Implementation;
+import net.bytebuddy.implementation.InvokeDynamic;
 import net.bytebuddy.jar.asm.Opcodes;
+import net.bytebuddy.matcher.ElementMatchers;
 
 /** The fields that the agent adds to the framework's classes. None is added to a user's message. */
 final class Grafts {
@@ -37,11 +42,10 @@ final class Grafts {
           Map.entry("persistence.Eventsourced$AsyncHandlerInvocation", Grafts::carrier),
           Map.entry("persistence.Eventsourced$StashingHandlerInvocation", Grafts::carrier),
           Map.entry("actor.ActorCell", Grafts::holder),
-          Map.entry("dispatch.MonitorableThreadFactory$PekkoForkJoinWorkerThread", Grafts::holder),
-          Map.entry("dispatch.MonitorableThreadFactory$AkkaForkJoinWorkerThread", Grafts::holder),
+          Map.entry("java.util.concurrent.ForkJoinWorkerThread", Grafts::holder),
           Map.entry("actor.RepointableActorRef", Grafts::holder),
           Map.entry("remote.artery.Association", Grafts::holder),
-          Map.entry("scala.concurrent.impl.Promise$Transformation", Grafts::holder),
+          Map.entry("scala.concurrent.impl.Promise$Transformation", Grafts::callback),
           Map.entry("scala.concurrent.impl.Promise$DefaultPromise", Grafts::outcome),
           Map.entry("stream.stage.ConcurrentAsyncCallbackState$Event", Grafts::carrier),
           Map.entry("stream.scaladsl.MergeHub$Element", Grafts::carrier),
@@ -107,7 +111,38 @@ final class Grafts {
         .intercept(setter("causelineMaker", 0))
         .defineField(Outcomes.FIELD, Object.class, Modifier.PUBLIC | Modifier.VOLATILE | HIDDEN)
         .defineMethod(Outcomes.FIELD, Object.class, Modifier.PUBLIC)
-        .intercept(FieldAccessor.ofField(Outcomes.FIELD));
+        .intercept(FieldAccessor.ofField(Outcomes.FIELD))
+        .defineMethod("causelineSwap", boolean.class, Modifier.PUBLIC)
+        .withParameters(Object.class, Object.class)
+        .intercept(access("compareAndSet").withArgument(0, 1))
+        .defineMethod("causelineNote", void.class, Modifier.PUBLIC)
+        .withParameters(Object.class)
+        .intercept(access("setRelease").withArgument(0));
+  }
+
+  /** A call site of its own makes the field's handle a constant, which the compiler needs. */
+  private static InvokeDynamic access(String mode) {
+    return InvokeDynamic.bootstrap(
+            TypeDescription.ForLoadedType.of(Outcomes.class)
+                .getDeclaredMethods()
+                .filter(ElementMatchers.named("link"))
+                .getOnly())
+        .invoke(mode)
+        .withThis(Object.class);
+  }
+
+  private static DynamicType.Builder<?> callback(DynamicType.Builder<?> type) {
+    DynamicType.Builder<?> result = type.implement(Callback.class);
+    result = variable(result, "causelineSetUp", SetUp.class);
+    return variable(result, "causelineSource", Noted.class);
+  }
+
+  private static DynamicType.Builder<?> variable(
+      DynamicType.Builder<?> type, String name, Class<?> valueType) {
+    return property(type, name, valueType)
+        .defineMethod(name, void.class, Modifier.PUBLIC)
+        .withParameters(valueType)
+        .intercept(setter(name, 0));
   }
 
   private static DynamicType.Builder<?> adapter(DynamicType.Builder<?> type) {

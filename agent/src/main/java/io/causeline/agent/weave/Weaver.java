@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Consumer;
@@ -94,6 +95,7 @@ public final class Weaver implements ClassFileTransformer {
             FutureTask.class,
             ForkJoinPool.class,
             ForkJoinTask.class,
+            ForkJoinWorkerThread.class,
             ScheduledThreadPoolExecutor.class);
   }
 

@@ -1,0 +1,113 @@
+package io.causeline.agent.trace;
+
+import io.causeline.agent.trace.Frame.Mode;
+import io.causeline.agent.trace.Frame.Relays;
+import io.causeline.recorder.ActorState;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.wire.Stamp;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The send that set up a callback, or the task of a timer or an executor. Continuations that have
+ * the same past share one, so a chain of callbacks that sends nothing makes no new ones.
+ */
+public final class SetUp extends Slot {
+  final BuiltIn kind;
+  final @Nullable ActorState owner;
+
+  /** The thread to name, if the send has no past. */
+  final String thread;
+
+  /** The turn whose own record the send names. */
+  final long turn;
+
+  /** What only a few set-ups have, and none that are shared. */
+  final @Nullable Extras extras;
+
+  /** Whether the send has no record of its own, but names an earlier one. */
+  final boolean plain;
+
+  private @Nullable Completion completion;
+
+  /**
+   * @param relayed the message that a relay was passing on, as a slow router does
+   * @param zipped the two futures that are being zipped
+   * @param completes whether an actor completes a promise by this callback
+   */
+  record Extras(
+      @Nullable Slot relayed,
+      @Nullable Object timerMessage,
+      Object @Nullable [] zipped,
+      boolean completes) {}
+
+  private SetUp(Frame frame, BuiltIn kind, @Nullable Extras extras) {
+    this.kind = kind;
+    this.extras = extras;
+    frame.sendBuiltIn(kind, this);
+    plain = Stamps.isPlainSend(record, tick);
+    turn = frame.turnOfSends();
+    owner = frame.owner();
+    thread = Stamps.hasNoPast(record, tick) ? Thread.currentThread().getName() : "";
+  }
+
+  /** Sets up a callback from whatever the thread is doing. */
+  public static SetUp callback(Object function) {
+    Frame frame = Frames.current().top();
+    // A promise as the callback is completeWith.
+    return of(
+        frame, BuiltIn.CALLBACK, frame.mode == Mode.ACTOR && function instanceof AtomicReference);
+  }
+
+  /** Sets up a timer or a task. Null if its sends would be roots in any case. */
+  static @Nullable SetUp unlessPastless(Frame frame, BuiltIn kind) {
+    if (!frame.hasPast()) {
+      return null;
+    }
+    SetUp made = of(frame, kind, false);
+    return made.hasPast() || (made.extras != null && made.extras.relayed() != null) ? made : null;
+  }
+
+  private static SetUp of(Frame frame, BuiltIn kind, boolean completes) {
+    Slot relayed = frame.mode == Mode.FRAMEWORK ? relayedBy(frame) : null;
+    if (completes || relayed != null || frame.timerMessage != null || frame.zipped != null) {
+      return new SetUp(
+          frame, kind, new Extras(relayed, frame.timerMessage, frame.zipped, completes));
+    }
+    SetUp last = frame.lastSetUp;
+    if (last == null || last.kind != kind || !frame.isStillAt(last)) {
+      last = new SetUp(frame, kind, null);
+      frame.lastSetUp = last;
+    }
+    return last;
+  }
+
+  private static @Nullable Slot relayedBy(Frame frame) {
+    if (frame.relays == Relays.NOTHING || !Stamp.isRecord(frame.record)) {
+      return null;
+    }
+    Slot relayed = new Slot();
+    relayed.causelineCarry(frame.record, frame.tick, frame.payload);
+    return relayed;
+  }
+
+  boolean hasPast() {
+    return !Stamps.hasNoPast(record, tick);
+  }
+
+  /** Sends that name one record, and have none of their own, have the same past and causes. */
+  boolean isLike(Completion send) {
+    return send.record == record
+        && plain
+        && send.reply == null
+        && Stamps.isPlainSend(send.record, send.tick);
+  }
+
+  /** The completion by a run that has added nothing to this past. */
+  Completion completion() {
+    if (completion == null) {
+      completion = new Completion(record, tick, turn, null, "", null);
+    }
+    return completion;
+  }
+}
