@@ -1,18 +1,17 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Activation;
+import io.causeline.agent.trace.ActorHolder;
 import io.causeline.agent.trace.Arrivals;
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Cell;
 import io.causeline.agent.trace.DeadLetters;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
-import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Messages;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
-import java.util.Objects;
 import net.bytebuddy.asm.Advice.Argument;
 import net.bytebuddy.asm.Advice.OnMethodEnter;
 import net.bytebuddy.asm.Advice.OnMethodExit;
@@ -24,21 +23,31 @@ import org.jspecify.annotations.Nullable;
 public final class MessageHooks {
   private MessageHooks() {}
 
+  private static void stamp(Parcel envelope) {
+    if (envelope.causelinePayload() == null && Stamps.isBlank(envelope)) {
+      Frames.current().top().send(envelope.causelineMessage(), envelope);
+    }
+  }
+
   /**
    * Envelopes are stamped as they reach a cell, not as they are made: one that a mailbox rebuilds
    * must stay blank instead of passing for a new send.
    */
-  @Hook(
-      in = {"actor.ActorCell", "actor.UnstartedCell"},
-      method = "sendMessage",
-      arity = 1,
-      probed = Probed.CLASSIC)
+  @Hook(in = "actor.ActorCell", method = "sendMessage", arity = 1, probed = Probed.CLASSIC)
   public static final class Send {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
-    public static void enter(@Argument(0) Parcel envelope) {
-      if (envelope.causelinePayload() == null && Stamps.isBlank(envelope)) {
-        Frames.current().top().send(envelope.causelineMessage(), envelope);
+    public static void enter(@This ActorHolder target, @Argument(0) Parcel envelope) {
+      if (!target.causelineQuiet()) {
+        stamp(envelope);
       }
+    }
+  }
+
+  @Hook(in = "actor.UnstartedCell", method = "sendMessage", arity = 1)
+  public static final class SendEarly {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@Argument(0) Parcel envelope) {
+      stamp(envelope);
     }
   }
 
@@ -53,9 +62,8 @@ public final class MessageHooks {
   @Hook(in = "actor.ActorCell", method = "invoke", probed = Probed.CLASSIC)
   public static final class Receive extends Leaves {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
-    public static Frame enter(@This Holder actorCell, @Argument(0) Parcel envelope) {
-      Cell cell = (Cell) Objects.requireNonNull(actorCell.causelineHeld());
-      return Arrivals.receive(actorCell, cell, envelope);
+    public static @Nullable Frame enter(@This ActorHolder actorCell, @Argument(0) Parcel envelope) {
+      return actorCell.causelineQuiet() ? null : Arrivals.receive(actorCell, envelope);
     }
   }
 
@@ -83,7 +91,7 @@ public final class MessageHooks {
   public static final class Route extends Leaves {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
     public static Frame enter(@Argument(0) Parcel envelope) {
-      Send.enter(envelope);
+      stamp(envelope);
       return Frame.relay(envelope);
     }
   }
@@ -104,7 +112,10 @@ public final class MessageHooks {
   public static final class Tell extends Leaves {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
     public static @Nullable Frame enter(@Argument(0) @Nullable Object message) {
-      return message == null ? null : Frame.sendAndRelay(message);
+      return message == null
+              || (!Frames.current().top().hasPast() && Messages.isSocketTraffic(message))
+          ? null
+          : Frame.sendAndRelay(message);
     }
   }
 

@@ -159,15 +159,25 @@ public final class StreamHooks {
   }
 
   @Hook(
-      in = {BROADCAST, PARTITION, BOUNDED},
+      in = {PARTITION, BOUNDED},
       method = "poll")
   public static final class Poll {
     @OnMethodExit(inline = false, suppress = Throwable.class)
     @ToReturned
-    public static @Nullable Object exit(@This Object queue, @Return @Nullable Object taken) {
+    public static @Nullable Object exit(@Return @Nullable Object taken) {
+      return HandOvers.unwrap(taken);
+    }
+  }
+
+  /** The hub's end is the only thing in it that is not wrapped. */
+  @Hook(in = BROADCAST, method = "poll")
+  public static final class PollBroadcast {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @ToReturned
+    public static @Nullable Object exit(@This Carrier hub, @Return @Nullable Object taken) {
       Object element = HandOvers.unwrap(taken);
-      if (taken != null && element == taken && queue instanceof Carrier ended) {
-        HandOvers.take(ended);
+      if (taken != null && element == taken) {
+        HandOvers.take(hub);
       }
       return element;
     }

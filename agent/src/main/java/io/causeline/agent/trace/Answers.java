@@ -22,7 +22,7 @@ final class Answers {
     if (cell.conduct == Conduct.SILENT || !hasPast(frame)) {
       return;
     }
-    if (cell.doesIo() && isFromStream(envelope)) {
+    if (cell.doesIo && isFromStream(envelope)) {
       // A stream's connection is the edge of the process: what comes in over it is a root.
       frame.causelineCarry(Stamp.NONE, Stamps.NO_PAST, frame.payload);
     } else if (cell.conduct.keepsState()) {
@@ -63,9 +63,7 @@ final class Answers {
     Object request = frame.payload;
     return hasPast(frame)
         && request != BuiltIn.SPAWN
-        && !(cell.doesSharding()
-            && request != null
-            && Messages.kindOf(request) == Kind.APPLICATION);
+        && !(cell.doesSharding && request != null && Messages.kindOf(request) == Kind.APPLICATION);
   }
 
   /** Records the receive from which the frame's answers come, unless that is done. */
@@ -100,6 +98,12 @@ final class Answers {
 
   private static boolean hasPast(Frame frame) {
     return !Stamps.hasNoPast(frame.record, frame.tick);
+  }
+
+  /** Whether this tells a connection that it will talk to a stream from now on. */
+  static boolean registersStream(Parcel envelope) {
+    return Framework.nameOf(envelope.causelineMessage().getClass()).equals("io.Tcp$Register")
+        && isFromStream(envelope);
   }
 
   private static boolean isFromStream(Object message) {

@@ -6,27 +6,32 @@ import io.causeline.agent.trace.Frame.Relays;
 import io.causeline.agent.trace.Messages.Kind;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.Stamp;
+import java.util.Objects;
 
 /** Opens the frame in which an actor, the application's or the framework's, takes a message. */
 public final class Arrivals {
   private Arrivals() {}
 
   /** Enters an actor to handle an envelope. {@code actorCell} is the framework's own object. */
-  public static Frame receive(Object actorCell, Cell cell, Parcel envelope) {
-    // Read before the first store of a reference, whose fence would delay the cache miss.
-    boolean recorded = cell.recorded;
+  public static Frame receive(ActorHolder actorCell, Parcel envelope) {
+    Cell cell = (Cell) Objects.requireNonNull(actorCell.causelineHeld());
     Frames stack = Frames.current();
     Frame outer = stack.top();
     Frame frame = stack.next();
     Object message = envelope.causelineMessage();
     frame.cell = cell;
-    Stamps.copy(envelope, frame);
+    frame.causelineCarry(
+        envelope.causelineRecord(), envelope.causelineTick(), envelope.causelinePayload());
     if (frame.payload == null && outer.cell == cell) {
       // A selection's last hop calls the actor again, with a new envelope.
       Stamps.copy(outer, frame);
     }
-    if (!recorded) {
-      return relay(frame, cell, envelope);
+    if (!cell.recorded) {
+      relay(frame, cell, envelope);
+      if (cell.quiet) {
+        actorCell.causelineQuiet(true);
+      }
+      return frame;
     }
     frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
     frame.activation.begin(actorCell, message);
@@ -76,7 +81,7 @@ public final class Arrivals {
     }
   }
 
-  private static Frame relay(Frame frame, Cell cell, Parcel envelope) {
+  private static void relay(Frame frame, Cell cell, Parcel envelope) {
     if (frame.payload == null) {
       frame.payload = Messages.unwrap(envelope.causelineMessage());
     }
@@ -84,7 +89,9 @@ public final class Arrivals {
     boolean extracts =
         cell.role == Role.SHARD && Messages.kindOf(frame.payload) == Kind.APPLICATION;
     frame.push(Mode.FRAMEWORK, extracts ? Relays.ANY : Relays.SAME);
+    if (cell.doesIo && !cell.started && Answers.registersStream(envelope)) {
+      cell.quiet = true;
+    }
     Answers.receive(frame, cell, envelope);
-    return frame;
   }
 }

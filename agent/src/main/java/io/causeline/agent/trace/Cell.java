@@ -54,10 +54,15 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   /** The class of an actor that is the framework's own. */
   Class<?> frameworkClass = Object.class;
 
+  boolean doesIo;
+  boolean doesSharding;
   private boolean described;
   long record;
   long tick;
   private @Nullable Object payload;
+
+  /** Whether it only moves the framework's bytes; see {@link ActorHolder#causelineQuiet}. */
+  boolean quiet;
 
   boolean recorded;
   boolean started;
@@ -168,14 +173,6 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
     return (String) Reflect.call(self, "path", "toStringWithoutAddress");
   }
 
-  boolean doesIo() {
-    return Framework.nameOf(frameworkClass).startsWith("io.");
-  }
-
-  boolean doesSharding() {
-    return Framework.nameOf(frameworkClass).startsWith("cluster.sharding.");
-  }
-
   /** Prepares one of the framework's actors for its first record, which most never have. */
   void describeAsFrameworks() {
     if (!described) {
@@ -189,6 +186,7 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
     // Artery's streams are remoting, which is transport.
     boolean artery = found == Role.OPAQUE && name(self).matches("remote(Control)?-\\d+-.*");
     role = artery ? Role.RELAY : found;
+    quiet = artery;
     if (role == Role.APPLICATION && entity != null) {
       Object entityType = Reflect.call(entity, "path", "parent", "parent", "name");
       describe(decode(entityType), decode(name(entity)), type, this);
@@ -199,6 +197,8 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
       makeOpaque();
     } else {
       frameworkClass = type;
+      doesIo = Framework.nameOf(type).startsWith("io.");
+      doesSharding = Framework.nameOf(type).startsWith("cluster.sharding.");
       conduct = artery ? Conduct.SILENT : Conduct.of(type);
       if (conduct.keepsState() && get().startsWith("/system/sharding/")) {
         // Sharding is transport, with whatever services it starts for itself.

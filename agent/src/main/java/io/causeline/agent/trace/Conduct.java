@@ -83,11 +83,11 @@ enum Conduct {
   /** Whether this message is the only cause of what a service of this class sends for it. */
   static boolean answersOnly(Class<?> service, Object message) {
     return Framework.startsWithAny(Framework.nameOf(service), PROMPT_SERVICES)
-        || isRequest(message);
+        || Messages.isRequest(message);
   }
 
-  static boolean isRequest(Object message) {
-    return Framework.startsWithAny(Framework.nameOf(message.getClass()), REQUESTS);
+  static boolean isRequest(Class<?> type) {
+    return Framework.startsWithAny(Framework.nameOf(type), REQUESTS);
   }
 
   boolean keepsState() {

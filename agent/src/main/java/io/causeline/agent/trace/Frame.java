@@ -351,7 +351,7 @@ public final class Frame extends Slot {
     if (mode == Mode.FRAMEWORK) {
       Answers.send(this, content, out);
       return;
-    } else if (mode == Mode.LOST || !(applications || hasPast() || Conduct.isRequest(content))) {
+    } else if (mode == Mode.LOST || !(applications || hasPast() || Messages.isRequest(content))) {
       out.causelineCarry(Stamp.NONE, mode == Mode.LOST ? 0 : Stamps.NO_PAST, content);
       return;
     }

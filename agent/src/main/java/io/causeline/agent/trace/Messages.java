@@ -4,6 +4,7 @@ import io.causeline.recorder.BuiltIn;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +96,17 @@ public final class Messages {
   private static final List<String> CONTENT_FIELDS =
       List.of("message", "msg", "_message", "event", "status", "c", "value");
 
-  private record Type(Kind kind, @Nullable Field content) {}
+  /**
+   * @param wraps whether the content stands for the message
+   * @param holdsTry whether the content may be a future's result
+   */
+  private record Type(
+      Kind kind,
+      @Nullable Field content,
+      boolean wraps,
+      boolean holdsTry,
+      boolean request,
+      boolean socketTraffic) {}
 
   private static final ClassFacts<Type> TYPES = ClassFacts.from(Messages::typeOf);
 
@@ -108,17 +119,15 @@ public final class Messages {
   /** The message that the application sent. A failed {@code StatusReply} stands for itself. */
   public static Object unwrap(Object message) {
     Type type = TYPES.get(message.getClass());
-    if (type.content() == null
-        || type.kind() == Kind.APPLICATION
-        || type.kind() == Kind.UNDELIVERED) {
-      return message;
-    }
-    Object content = Reflect.read(type.content(), message);
+    return type.wraps() ? unwrap(message, type) : message;
+  }
+
+  private static Object unwrap(Object message, Type type) {
+    Object content = Reflect.read(Objects.requireNonNull(type.content()), message);
     if (content == null) {
       return message;
     }
-    boolean holdsTry = type.kind() == Kind.ADAPTER || type.content().getName().equals("status");
-    if (holdsTry && isTry(content)) {
+    if (type.holdsTry() && isTry(content)) {
       Object value = valueOf(content);
       return value == null || value == content ? message : value;
     }
@@ -138,6 +147,16 @@ public final class Messages {
   public static @Nullable Object contentOf(Object message) {
     Field content = TYPES.get(message.getClass()).content();
     return content == null ? null : Reflect.read(content, message);
+  }
+
+  /** Whether one of the framework's services answers this at once. */
+  static boolean isRequest(Object message) {
+    return TYPES.get(message.getClass()).request();
+  }
+
+  /** Whether this is the kind of thing that a TCP connection tells its stream. */
+  public static boolean isSocketTraffic(Object message) {
+    return TYPES.get(message.getClass()).socketTraffic();
   }
 
   /** Whether this is a Scala future's result. */
@@ -223,6 +242,13 @@ public final class Messages {
           case WRAPPER, ADAPTER, SELECTION, TIMER, UNDELIVERED -> true;
           default -> isSuccess(type);
         };
-    return new Type(kind, holds ? contentField(type) : null);
+    Field content = holds ? contentField(type) : null;
+    return new Type(
+        kind,
+        content,
+        content != null && kind != Kind.APPLICATION && kind != Kind.UNDELIVERED,
+        kind == Kind.ADAPTER || (content != null && content.getName().equals("status")),
+        Conduct.isRequest(type),
+        Framework.nameOf(type).startsWith("io.Tcp$") && !Conduct.isRequest(type));
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.agent.weave;
 
+import io.causeline.agent.trace.ActorHolder;
 import io.causeline.agent.trace.Adapter;
 import io.causeline.agent.trace.Callback;
 import io.causeline.agent.trace.Carrier;
@@ -41,7 +42,7 @@ final class Grafts {
           Map.entry("persistence.AtLeastOnceDelivery$Internal$Delivery", Grafts::carrier),
           Map.entry("persistence.Eventsourced$AsyncHandlerInvocation", Grafts::carrier),
           Map.entry("persistence.Eventsourced$StashingHandlerInvocation", Grafts::carrier),
-          Map.entry("actor.ActorCell", Grafts::holder),
+          Map.entry("actor.ActorCell", Grafts::actor),
           Map.entry("java.util.concurrent.ForkJoinWorkerThread", Grafts::holder),
           Map.entry("actor.RepointableActorRef", Grafts::holder),
           Map.entry("remote.artery.Association", Grafts::holder),
@@ -129,6 +130,10 @@ final class Grafts {
                 .getOnly())
         .invoke(mode)
         .withThis(Object.class);
+  }
+
+  private static DynamicType.Builder<?> actor(DynamicType.Builder<?> type) {
+    return variable(holder(type).implement(ActorHolder.class), "causelineQuiet", boolean.class);
   }
 
   private static DynamicType.Builder<?> callback(DynamicType.Builder<?> type) {

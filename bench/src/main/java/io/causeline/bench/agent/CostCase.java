@@ -17,6 +17,7 @@ enum CostCase {
   ELEMENT(0),
   TASK(0),
   TASK_AFTER_SEND(0),
+  QUEUED_TASK(0),
   READ(0);
 
   /** The fewest records that each unit must make. */
@@ -35,7 +36,7 @@ enum CostCase {
       case STAGE -> new Continuations().stages();
       case ASK -> new Continuations().asks();
       case ELEMENT -> new Continuations().elements();
-      case TASK, TASK_AFTER_SEND, READ -> new Outside(Outside.Unit.valueOf(name()));
+      case TASK, TASK_AFTER_SEND, QUEUED_TASK, READ -> new Outside(Outside.Unit.valueOf(name()));
     };
   }
 }

@@ -6,18 +6,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import org.apache.pekko.actor.ActorRef;
 
 /** Work that touches no actor, in a JVM that has an actor system. */
 public final class Outside implements Workload {
   private static final int UNITS = 50_000;
+  private static final int ROUND_TRIPS = 1_000;
 
   /** What each unit is. */
   public enum Unit {
-    /** An empty task, given to a pool of one thread and then waited for. */
+    /** An empty task that is given to a pool of one thread, and waited for before the next. */
     TASK,
     /** The same, from a thread that has sent a message, which each task must come after. */
     TASK_AFTER_SEND,
+    /** As {@link #TASK}, but all are queued, then all run, then all are read. No thread waits. */
+    QUEUED_TASK,
     /** The read of a future that another thread has completed. */
     READ
   }
@@ -35,33 +39,44 @@ public final class Outside implements Workload {
     for (int i = 0; unit == Unit.READ && i < UNITS; i++) {
       complete.add(CompletableFuture.supplyAsync(() -> 1, pool));
     }
+    complete.forEach(CompletableFuture::join);
+    // The reads should not depend on what garbage lies between the futures.
+    System.gc();
   }
 
   @Override
   public int units() {
-    return UNITS;
+    return unit == Unit.TASK || unit == Unit.TASK_AFTER_SEND ? ROUND_TRIPS : UNITS;
   }
 
   @Override
   public void spurt(Runnable ended) throws Exception {
-    if (unit == Unit.READ) {
-      for (CompletableFuture<Integer> future : complete) {
-        sum += future.join();
-      }
-    } else {
-      runTasks();
+    switch (unit) {
+      case TASK, TASK_AFTER_SEND -> runOneByOne();
+      case QUEUED_TASK -> runQueued();
+      case READ -> complete.forEach(future -> sum += future.join());
     }
     ended.run();
   }
 
-  private void runTasks() throws Exception {
+  private void runOneByOne() throws Exception {
     if (unit == Unit.TASK_AFTER_SEND) {
       actor.tell((Runnable) () -> {}, ActorRef.noSender());
     }
+    for (int i = 0; i < ROUND_TRIPS; i++) {
+      sum += pool.submit(() -> 1).get();
+    }
+  }
+
+  private void runQueued() throws Exception {
+    Semaphore queued = new Semaphore(0);
+    pool.execute(queued::acquireUninterruptibly);
     List<Future<Integer>> results = new ArrayList<>(UNITS);
     for (int i = 0; i < UNITS; i++) {
       results.add(pool.submit(() -> 1));
     }
+    queued.release();
+    results.get(UNITS - 1).get();
     for (Future<Integer> result : results) {
       sum += result.get();
     }
