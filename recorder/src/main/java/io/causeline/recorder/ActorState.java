@@ -40,10 +40,12 @@ public class ActorState {
   /** A registration's generation, and then the seq of the actor's first record under it. */
   private long first;
 
-  /** The id as a {@link Payload} holds it: in one word, or else in the array. */
-  private long idWord;
-
-  private long @Nullable [] idWords;
+  // The id as a payload holds it. Most ids fit the three words, which spares a cache miss.
+  private long firstIdWord;
+  private long secondIdWord;
+  private long thirdIdWord;
+  private int idWords;
+  private long @Nullable [] longId;
 
   /**
    * Describes an actor.
@@ -71,8 +73,11 @@ public class ActorState {
     this.path = path;
     Payload packed = new Payload();
     packed.put(Values.normalize(id));
-    idWord = packed.words[0];
-    idWords = packed.at == 1 ? null : packed.toArray();
+    firstIdWord = packed.words[0];
+    secondIdWord = packed.words[1];
+    thirdIdWord = packed.words[2];
+    idWords = packed.at;
+    longId = packed.at <= 3 ? null : packed.toArray();
   }
 
   /** Says that it is unknown what causes the actor's sends, as for a stream's interpreter. */
@@ -111,9 +116,9 @@ public class ActorState {
   }
 
   void putId(Payload payload) {
-    long[] words = idWords;
+    long[] words = longId;
     if (words == null) {
-      payload.putWord(idWord);
+      payload.putFew(idWords, firstIdWord, secondIdWord, thirdIdWord);
     } else {
       payload.putWords(words);
     }

@@ -10,11 +10,8 @@ public final class Context {
   private long stampId;
   private long stampBits;
 
-  /** Holds a message's fields on their way to the ring. */
-  private ValueSlots scratch = new ValueSlots(8);
-
-  /** Set while a rule's method runs, which might itself send. */
-  boolean scratchInUse;
+  /** Holds a record's fields on their way to the ring. */
+  private final Payload payload = new Payload();
 
   /** Saves what the thread is doing and leaves it doing nothing. Calls nest. */
   public void push() {
@@ -29,7 +26,6 @@ public final class Context {
   /** Replaces what is reused with young objects, into which a reference is stored faster. */
   public void renew() {
     stack = Arrays.copyOf(stack, depth + 1);
-    scratch = new ValueSlots(scratch.size());
   }
 
   /** Goes back to what the matching {@link #push} saved. */
@@ -70,13 +66,7 @@ public final class Context {
     stampBits = bits;
   }
 
-  ValueSlots scratch(int size) {
-    if (scratchInUse) {
-      return new ValueSlots(size);
-    }
-    if (scratch.size() < size) {
-      scratch = new ValueSlots(size);
-    }
-    return scratch;
+  Payload payload() {
+    return payload.inUse ? new Payload() : payload;
   }
 }

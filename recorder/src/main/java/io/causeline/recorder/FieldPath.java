@@ -28,31 +28,49 @@ final class FieldPath {
     return first == Member.ABSENT;
   }
 
-  void read(Object message, ValueSlots into, int slot) {
+  void read(Object message, Payload into) {
+    int start = into.at;
     try {
-      Object owner = message;
-      Member member = first;
-      for (int part = 1; part < parts.length; part++) {
-        owner = member.object(owner);
-        if (owner == null || owner == Values.UNREADABLE) {
-          into.putObject(slot, Values.UNREADABLE);
-          return;
-        }
+      Object value = walk(message, into);
+      if (value != into) {
+        into.put(value);
+      }
+    } catch (Throwable thrownByTheApplication) {
+      into.at = start;
+      into.put(Values.UNREADABLE);
+    }
+  }
+
+  /** The value, boxed if need be. */
+  @Nullable Object valueIn(Object message) {
+    try {
+      return walk(message, null);
+    } catch (Throwable thrownByTheApplication) {
+      return Values.UNREADABLE;
+    }
+  }
+
+  /** Returns the value, or else the payload into which it has put a primitive. */
+  private @Nullable Object walk(Object message, @Nullable Payload into) throws Throwable {
+    Object owner = message;
+    Member member = first;
+    for (int part = 1; part < parts.length; part++) {
+      owner = member.object(owner);
+      if (owner == null || owner == Values.UNREADABLE) {
+        return Values.UNREADABLE;
+      }
+      member = member(part, owner.getClass());
+      if (member == Member.ABSENT) {
         owner = holder(part, owner);
         if (owner == null) {
-          into.putObject(slot, null);
-          return;
+          return null;
         }
         member = member(part, owner.getClass());
       }
-      if (member.isPrimitive()) {
-        member.readPrimitive(owner, into, slot);
-      } else {
-        into.putObject(slot, contents.plain(member.object(owner)));
-      }
-    } catch (Throwable thrownByTheApplication) {
-      into.putObject(slot, Values.UNREADABLE);
     }
+    return into != null && member.putPrimitive(owner, into)
+        ? into
+        : contents.plain(member.object(owner));
   }
 
   /** A part that a wrapper lacks is its content's. Null if the wrapper is empty. */

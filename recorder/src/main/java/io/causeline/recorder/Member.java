@@ -19,108 +19,49 @@ abstract class Member {
   /** The owner itself. */
   static final Member SELF = new Self();
 
-  /** The {@link ValueSlots} tag of what this member holds. */
-  private final byte tag;
-
-  private Member(Class<?> type) {
-    tag = tagOf(type);
-  }
+  private Member() {}
 
   abstract @Nullable Object object(Object owner) throws Throwable;
 
-  /** For whole numbers and characters. */
-  long whole(Object owner) throws Throwable {
-    throw new IllegalStateException("not a whole number");
-  }
-
-  double real(Object owner) throws Throwable {
-    throw new IllegalStateException("not a real number");
-  }
-
-  boolean truth(Object owner) throws Throwable {
-    throw new IllegalStateException("not a boolean");
-  }
-
-  final boolean isPrimitive() {
-    return tag != ValueSlots.OBJECT;
-  }
-
-  final void readPrimitive(Object owner, ValueSlots into, int slot) throws Throwable {
-    switch (tag) {
-      case ValueSlots.WHOLE, ValueSlots.CHAR -> into.putPrimitive(slot, tag, whole(owner));
-      case ValueSlots.DOUBLE, ValueSlots.FLOAT ->
-          into.putPrimitive(slot, tag, Double.doubleToRawLongBits(real(owner)));
-      default -> into.putPrimitive(slot, tag, truth(owner) ? 1 : 0);
-    }
+  /** Puts the value with no boxing, and says whether it did: only a primitive is put so. */
+  boolean putPrimitive(Object owner, Payload into) throws Throwable {
+    return false;
   }
 
   static Member of(Field field) {
     Modules.open(field.getDeclaringClass());
-    return field.trySetAccessible() ? new OfField(field) : UNREADABLE;
+    try {
+      return field.trySetAccessible()
+          ? new Getter(MethodHandles.lookup().unreflectGetter(field))
+          : UNREADABLE;
+    } catch (IllegalAccessException e) {
+      return UNREADABLE;
+    }
   }
 
   static Member of(Method method) throws IllegalAccessException {
-    return new OfMethod(method);
+    return new Getter(MethodHandles.lookup().unreflect(method));
   }
 
-  private static byte tagOf(Class<?> type) {
-    if (!type.isPrimitive()) {
-      return ValueSlots.OBJECT;
-    }
-    return switch (type.getName()) {
-      case "double" -> ValueSlots.DOUBLE;
-      case "float" -> ValueSlots.FLOAT;
-      case "char" -> ValueSlots.CHAR;
-      case "boolean" -> ValueSlots.BOOLEAN;
-      default -> ValueSlots.WHOLE;
-    };
-  }
-
-  private static final class OfField extends Member {
-    private final Field field;
-
-    OfField(Field field) {
-      super(field.getType());
-      this.field = field;
-    }
-
-    @Override
-    @Nullable Object object(Object owner) throws IllegalAccessException {
-      return field.get(owner);
-    }
-
-    @Override
-    long whole(Object owner) throws IllegalAccessException {
-      return field.getLong(owner);
-    }
-
-    @Override
-    double real(Object owner) throws IllegalAccessException {
-      return field.getDouble(owner);
-    }
-
-    @Override
-    boolean truth(Object owner) throws IllegalAccessException {
-      return field.getBoolean(owner);
-    }
-  }
-
-  private static final class OfMethod extends Member {
-    private final MethodHandle handle;
+  /** A field or a method. */
+  private static final class Getter extends Member {
+    private final Class<?> type;
+    private final MethodHandle widened;
     private final MethodHandle boxing;
 
-    OfMethod(Method method) throws IllegalAccessException {
-      super(method.getReturnType());
-      Class<?> widened =
-          switch (tagOf(method.getReturnType())) {
-            case ValueSlots.WHOLE, ValueSlots.CHAR -> long.class;
-            case ValueSlots.DOUBLE, ValueSlots.FLOAT -> double.class;
-            case ValueSlots.BOOLEAN -> boolean.class;
-            default -> Object.class;
-          };
-      MethodHandle direct = MethodHandles.lookup().unreflect(method);
-      handle = direct.asType(MethodType.methodType(widened, Object.class));
+    Getter(MethodHandle found) {
+      type = found.type().returnType();
+      MethodHandle direct =
+          found.type().parameterCount() == 0
+              ? MethodHandles.dropArguments(found, 0, Object.class)
+              : found;
       boxing = direct.asType(MethodType.methodType(Object.class, Object.class));
+      Class<?> wide =
+          type == float.class || type == double.class
+              ? double.class
+              : type == boolean.class ? boolean.class : long.class;
+      widened =
+          type.isPrimitive() ? direct.asType(MethodType.methodType(wide, Object.class)) : boxing;
     }
 
     @Override
@@ -129,33 +70,28 @@ abstract class Member {
     }
 
     @Override
-    long whole(Object owner) throws Throwable {
-      return (long) handle.invokeExact(owner);
-    }
-
-    @Override
-    double real(Object owner) throws Throwable {
-      return (double) handle.invokeExact(owner);
-    }
-
-    @Override
-    boolean truth(Object owner) throws Throwable {
-      return (boolean) handle.invokeExact(owner);
+    boolean putPrimitive(Object owner, Payload into) throws Throwable {
+      if (widened == boxing) {
+        return false;
+      } else if (type == double.class || type == float.class) {
+        into.putReal((double) widened.invokeExact(owner), type == float.class);
+      } else if (type == boolean.class) {
+        into.putTruth((boolean) widened.invokeExact(owner));
+      } else if (type == char.class) {
+        into.putCharacter((char) (long) widened.invokeExact(owner));
+      } else {
+        into.putWhole((long) widened.invokeExact(owner));
+      }
+      return true;
     }
   }
 
   /** A member whose value has to be worked out from what is stored. */
   abstract static class Derived extends Member {
-    Derived() {
-      super(Object.class);
-    }
+    Derived() {}
   }
 
   private static final class Self extends Member {
-    Self() {
-      super(Object.class);
-    }
-
     @Override
     Object object(Object owner) {
       return owner;
@@ -163,10 +99,6 @@ abstract class Member {
   }
 
   private static final class Unreadable extends Member {
-    Unreadable() {
-      super(Object.class);
-    }
-
     @Override
     Object object(Object owner) {
       return Values.UNREADABLE;

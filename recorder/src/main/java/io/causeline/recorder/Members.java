@@ -102,9 +102,7 @@ final class Members {
 
     @Override
     @Nullable Object object(Object owner) {
-      ValueSlots value = new ValueSlots(1);
-      path.read(owner, value, 0);
-      return value.take(0);
+      return path.valueIn(owner);
     }
   }
 }

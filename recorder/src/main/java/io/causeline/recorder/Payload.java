@@ -37,11 +37,28 @@ final class Payload {
   /** Where the next word is put or taken. */
   int at;
 
+  /** Whether the words begin with their reading's definition. */
+  boolean defines;
+
+  /** Set while a rule's method runs, which might itself send. */
+  boolean inUse;
+
   void putWord(long word) {
     if (at == words.length) {
       words = Arrays.copyOf(words, 2 * at);
     }
     words[at++] = word;
+  }
+
+  /** Puts up to three words, with no branch on how many. */
+  void putFew(int count, long first, long second, long third) {
+    if (at + 3 > words.length) {
+      words = Arrays.copyOf(words, 2 * words.length);
+    }
+    words[at] = first;
+    words[at + 1] = second;
+    words[at + 2] = third;
+    at += count;
   }
 
   void putWords(long[] more) {
@@ -65,17 +82,16 @@ final class Payload {
     }
   }
 
-  /** Moves a value here, so that the slots keep no object of the application's. */
-  void put(ValueSlots values, int slot) {
-    long bits = values.bits(slot);
-    switch (values.tag(slot)) {
-      case ValueSlots.WHOLE -> putWhole(bits);
-      case ValueSlots.DOUBLE -> putLong(DOUBLE, bits);
-      case ValueSlots.FLOAT -> putLong(FLOAT, bits);
-      case ValueSlots.CHAR -> putWord(bits << TAG_BITS | CHAR);
-      case ValueSlots.BOOLEAN -> putWord(bits << TAG_BITS | BOOLEAN);
-      default -> put(values.take(slot));
-    }
+  void putReal(double value, boolean single) {
+    putLong(single ? FLOAT : DOUBLE, Double.doubleToRawLongBits(value));
+  }
+
+  void putCharacter(char value) {
+    putWord((long) value << TAG_BITS | CHAR);
+  }
+
+  void putTruth(boolean value) {
+    putWord((value ? 1 << TAG_BITS : 0) | BOOLEAN);
   }
 
   void put(@Nullable Object raw) {
@@ -87,8 +103,7 @@ final class Payload {
       putLong(UUID_BITS, id.getMostSignificantBits());
       putWord(id.getLeastSignificantBits());
     } else if (raw instanceof Double || raw instanceof Float) {
-      long bits = Double.doubleToRawLongBits(((Number) raw).doubleValue());
-      putLong(raw instanceof Double ? DOUBLE : FLOAT, bits);
+      putReal(((Number) raw).doubleValue(), raw instanceof Float);
     } else {
       putNormal(Values.normalize(raw));
     }
@@ -100,7 +115,7 @@ final class Payload {
     } else if (value instanceof String text) {
       putText(text);
     } else if (value instanceof Boolean truth) {
-      putWord((truth ? 1 << TAG_BITS : 0) | BOOLEAN);
+      putTruth(truth);
     } else if (value instanceof BigDecimal number) {
       putCharacters(DECIMAL, number.toString());
     } else {
@@ -108,7 +123,7 @@ final class Payload {
     }
   }
 
-  private void putWhole(long value) {
+  void putWhole(long value) {
     if (value << TAG_BITS >> TAG_BITS == value) {
       putWord(value << TAG_BITS | WHOLE);
     } else {

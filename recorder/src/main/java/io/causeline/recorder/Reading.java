@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +74,20 @@ final class Reading {
     return hasIdentity;
   }
 
-  boolean isKnownToSender() {
-    return knownToSender;
+  /** Packs the part of a record whose length varies. A rule's method may take any time over it. */
+  void pack(ActorState actor, @Nullable Object message, Payload into) {
+    into.at = 0;
+    into.defines = !knownToSender;
+    if (into.defines) {
+      into.putWords(definition());
+    }
+    if (hasIdentity) {
+      into.putWord(actor.identity);
+    }
+    actor.putId(into);
+    for (FieldPath field : fields) {
+      field.read(Objects.requireNonNull(message), into);
+    }
   }
 
   void noteKnownToSender() {

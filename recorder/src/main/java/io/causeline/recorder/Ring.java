@@ -116,12 +116,11 @@ final class Ring {
       Activity activity,
       ActorState actor,
       Reading reading,
-      ValueSlots fields,
+      Payload payload,
       long cause,
       int causeIndex,
       SharedClock clock) {
-    boolean defines = !reading.isKnownToSender();
-    Payload payload = pack(defines, actor, reading, fields);
+    boolean defines = payload.defines;
     int overflow = Math.max(0, payload.at - INLINE_WORDS);
     long position = claim(overflow, reading.watched() ? 4 : 3);
     if (position == FULL) {
@@ -135,10 +134,10 @@ final class Ring {
       long first = actor.firstSeq(generation, seq);
       long previous = activity.latest;
       previous = Stamp.isRecord(previous) ? Stamp.seq(previous) + 2 : previous + 1;
+      long[] words = payload.words;
       memory.set(at + CAUSE, cause);
       memory.set(at + STEP, actor.step << FIRST_LOW_BITS | (first & ((1 << FIRST_LOW_BITS) - 1)));
       memory.set(at + PREVIOUS, first >>> FIRST_LOW_BITS << PREVIOUS_BITS | previous);
-      long[] words = payload.words;
       memory.set(at + PAYLOAD, words[0]);
       memory.set(at + PAYLOAD + 1, words[1]);
       memory.set(at + PAYLOAD + 2, words[2]);
@@ -159,23 +158,6 @@ final class Ring {
       reading.noteKnownToSender();
     }
     return seq;
-  }
-
-  private static Payload pack(
-      boolean defines, ActorState actor, Reading reading, ValueSlots fields) {
-    Payload payload = fields.payload;
-    payload.at = 0;
-    if (defines) {
-      payload.putWords(reading.definition());
-    }
-    if (reading.hasIdentity()) {
-      payload.putWord(actor.identity);
-    }
-    actor.putId(payload);
-    for (int field = 0; field < reading.fields().length; field++) {
-      payload.put(fields, field);
-    }
-    return payload;
   }
 
   /** Claims a slot and this much overflow, unless either ring would be over so many quarters. */

@@ -55,7 +55,9 @@ final class Scribe {
     follow(node, activity, actor);
     long believed = cause;
     long sentAt = Stamp.clock(bits);
-    if (sentAt < node.trustedFrom() || (sentAt > activity.clock && isFarAhead(node, sentAt))) {
+    boolean foreign = Stamp.node(cause) != node.node();
+    if (sentAt < node.trustedFrom()
+        || (foreign && sentAt > activity.clock && isFarAhead(node, sentAt))) {
       believed = cause == Stamp.NONE ? Stamp.NONE : Stamp.UNKNOWN;
     } else {
       activity.clock = Math.max(activity.clock, sentAt);
@@ -213,21 +215,15 @@ final class Scribe {
       long cause,
       int causeIndex) {
     // Fields are read before a slot is claimed, since a rule's method may take any time.
-    FieldPath[] fields = reading.fields();
-    ValueSlots values = context.scratch(fields.length);
-    if (message != null && fields.length > 0) {
-      boolean nested = context.scratchInUse;
-      context.scratchInUse = true;
-      try {
-        for (int field = 0; field < fields.length; field++) {
-          fields[field].read(message, values, field);
-        }
-      } finally {
-        context.scratchInUse = nested;
-      }
+    Payload payload = context.payload();
+    payload.inUse = true;
+    try {
+      reading.pack(actor, message, payload);
+    } finally {
+      payload.inUse = false;
     }
     long seq =
-        node.ring().write(kind, activity, actor, reading, values, cause, causeIndex, node.clock());
+        node.ring().write(kind, activity, actor, reading, payload, cause, causeIndex, node.clock());
     if (seq == Ring.FULL) {
       losses.dropped(reading.watched());
       activity.latest = Stamp.UNKNOWN;

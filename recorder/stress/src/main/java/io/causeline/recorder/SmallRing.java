@@ -47,8 +47,10 @@ final class SmallRing {
   long write(ActorState actor, int mark) {
     Activity activity = new Activity();
     activity.latest = Stamp.record(1, mark);
+    Payload payload = new Payload();
+    reading.pack(actor, null, payload);
     return ring.write(
-        RecordKind.STEP, activity, actor, reading, new ValueSlots(0), mark, mark, clock);
+        RecordKind.STEP, activity, actor, reading, payload, mark, mark, clock);
   }
 
   /** Takes the next record and returns its mark: 0 if there is none, and -1 if it is torn. */
