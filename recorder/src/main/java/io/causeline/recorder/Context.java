@@ -47,6 +47,11 @@ public final class Context {
     return current().actor != null && current().onStrand;
   }
 
+  /** Whether this is the latest record of what the thread is doing. */
+  public boolean isAt(long record) {
+    return current().latest == record;
+  }
+
   /** The first long of the stamp that the last send or mark left. */
   public long stampId() {
     return stampId;

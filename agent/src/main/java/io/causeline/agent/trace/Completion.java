@@ -114,7 +114,11 @@ public final class Completion {
 
   /** What a read receives. A cached future is read again and again, but its reply came once. */
   Object messageForRead() {
-    return reply == null || reply.received ? BuiltIn.COMPLETION : messageForCallback();
+    return awaitsReceiver() ? messageForCallback() : BuiltIn.COMPLETION;
+  }
+
+  boolean awaitsReceiver() {
+    return reply != null && !reply.received;
   }
 
   boolean hasPast() {

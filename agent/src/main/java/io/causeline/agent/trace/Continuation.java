@@ -151,6 +151,11 @@ public final class Continuation {
     return setUp != null && setUp.isLike(send);
   }
 
+  /** Whether this run's own sends come after this one send, and are caused by its causes. */
+  boolean isSetUpAfter(Completion send) {
+    return setUp != null && (open || bare) && setUp.isLike(send);
+  }
+
   /** Records the strand's beginning, unless that is done. */
   void open() {
     if (open) {

@@ -185,8 +185,12 @@ public final class Frame extends Slot {
 
   /** Whether a set-up that is made now would have the same past as this earlier one. */
   boolean isStillAt(SetUp earlier) {
-    if (mode != Mode.THREAD) {
-      return addsNothing();
+    if (mode == Mode.STRAND) {
+      return (continuation.bare
+              || (earlier.plain && earlier.turn == turn && context.isAt(earlier.record)))
+          && !continuation.hasRunLong();
+    } else if (mode != Mode.THREAD) {
+      return false;
     }
     return onOwnStrand
         ? earlier.plain && Node.recorder().isFresh(context, earlier.record)
@@ -203,9 +207,9 @@ public final class Frame extends Slot {
     return send.turn == turn() || continuation.follows(send);
   }
 
-  /** False if this turn is known to have taken the send already. */
+  /** False if this turn is known to have taken the send already, or one that orders as much. */
   boolean isNews(long record, long tick, boolean causes) {
-    return stack.isNews(turn(), record, causes ? ~tick : tick);
+    return stack.isNews(turn(), record, causes ? ~tick : Stamp.isRecord(record) ? 0 : tick);
   }
 
   /**

@@ -112,12 +112,11 @@ public final class Promises {
         earlier = null;
       }
       Completion callback = Completion.send(frame, returned);
-      if (earlier != null
-          && earlier.record == callback.record
-          && earlier.tick == callback.tick
-          && callback.also == null
-          && earlier.reply == callback.reply) {
+      if (callback == earlier) {
         return;
+      } else if (earlier != null && frame.continuation.isSetUpAfter(earlier)) {
+        // In a loop, each callback was set up by the one before, and stands for it.
+        earlier = earlier.also;
       }
       After note = new After(Objects.requireNonNull(Completion.both(callback, earlier)));
       if (!(old instanceof Merged) && root.causelineSwap(old, note)) {

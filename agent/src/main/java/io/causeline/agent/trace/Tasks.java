@@ -33,6 +33,9 @@ public final class Tasks {
   /** A task that is given this often and never run is being discarded behind the pool's back. */
   private static final int WAITING_MAX = 1 << 20;
 
+  /** In place of a maker. It spares a mailbox a look-up each time that it is scheduled. */
+  private static final long BY_A_LIBRARY = -1;
+
   private enum Origin {
     LIBRARY,
     APPLICATION,
@@ -128,9 +131,17 @@ public final class Tasks {
 
   /** Notes that a task is given to a fork-join pool. */
   public static void fork(Object task) {
+    if (!(task instanceof Noted noted && noted.causelineMaker() == BY_A_LIBRARY)) {
+      forkAnew(task);
+    }
+  }
+
+  private static void forkAnew(Object task) {
     Origin origin = ORIGINS.get(task.getClass());
-    if (origin != Origin.LIBRARY
-        && isApplications(origin == Origin.ADAPTER ? ((Adapter) task).causelineAdapted() : task)) {
+    if (origin == Origin.LIBRARY && task instanceof Noted noted) {
+      noted.causelineMadeBy(BY_A_LIBRARY);
+    } else if (isApplications(
+        origin == Origin.ADAPTER ? ((Adapter) task).causelineAdapted() : task)) {
       Waits.made(task);
       SetUp setUp = SetUp.unlessPastless(Frames.current().top(), BuiltIn.TASK);
       if (setUp != null) {

@@ -34,7 +34,7 @@ public final class Waits {
     boolean made = Outcomes.noted(future).causelineMaker() == frame.turn();
     for (Completion send = Outcomes.of(future); send != null; send = send.also) {
       if ((send.hasPast() ? !frame.follows(send) : made && frame.mode != Frame.Mode.THREAD)
-          && frame.isNews(send.record, send.tick, made)) {
+          && (frame.isNews(send.record, send.tick, made) || send.awaitsReceiver())) {
         frame.receive(send.messageForRead(), send.record, send.tick, send.thread, made);
       }
     }

@@ -14,7 +14,7 @@ import scala.concurrent.Future;
 /** Loops that an actor's step begins, and that go on outside it. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Continuations {
-  private static final int ROUNDS = 20_000;
+  private static final int ROUNDS = 10_000;
   private static final long PATIENCE_MILLIS = 60_000;
 
   private final ActorSystem system = Systems.withOneThread();
