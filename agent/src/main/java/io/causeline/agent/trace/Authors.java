@@ -26,9 +26,10 @@ public final class Authors {
           "japi.",
           "util.");
 
-  /** Actors of the framework's own that share those packages. */
+  /** Actors and callbacks of the framework's own that share those packages. */
   private static final List<String> NOT_WRAPPING =
       List.of(
+          "pattern.PromiseActorRef",
           "actor.typed.internal.routing.",
           "actor.typed.internal.pubsub.",
           "actor.typed.internal.receptionist.",

@@ -54,10 +54,8 @@ public final class Completion {
 
   /** Sends the completion of a future from whatever the frame is doing. */
   public static Completion send(Frame frame, @Nullable Object result) {
-    if (frame.addsNothing()) {
-      return frame.continuation.setUp().completion();
-    }
-    return sendAnew(frame, result);
+    SetUp same = frame.unchangedSetUp();
+    return same != null && same.plain ? same.completion() : sendAnew(frame, result);
   }
 
   private static Completion sendAnew(Frame frame, @Nullable Object result) {

@@ -173,28 +173,28 @@ public final class Frame extends Slot {
     return turn;
   }
 
-  /** The turn whose own record the built-in send that was just made names. */
-  long turnOfSends() {
-    return continuation.bare ? continuation.setUp().turn : turn();
-  }
-
-  /** Whether this is a continuation that can hand its own set-up on, in place of a new send. */
-  boolean addsNothing() {
-    return continuation.bare && !continuation.hasRunLong();
-  }
-
-  /** Whether a set-up that is made now would have the same past as this earlier one. */
-  boolean isStillAt(SetUp earlier) {
-    if (mode == Mode.STRAND) {
-      return (continuation.bare
-              || (earlier.plain && earlier.turn == turn && context.isAt(earlier.record)))
-          && !continuation.hasRunLong();
-    } else if (mode != Mode.THREAD) {
-      return false;
+  /**
+   * An earlier set-up whose past is the same as that of a built-in send made now, if there is one.
+   * Its stamp can then be handed on, in place of a new send.
+   */
+  @Nullable SetUp unchangedSetUp() {
+    SetUp last = lastSetUp;
+    if (last == null) {
+      return null;
     }
-    return onOwnStrand
-        ? earlier.plain && Node.recorder().isFresh(context, earlier.record)
-        : earlier.thread.equals(Thread.currentThread().getName());
+    boolean unchanged;
+    if (mode == Mode.STRAND) {
+      unchanged =
+          (continuation.bare || (last.plain && last.turn == turn && context.isAt(last.record)))
+              && !continuation.hasRunLong();
+    } else {
+      unchanged =
+          mode == Mode.THREAD
+              && (onOwnStrand
+                  ? last.plain && Node.recorder().isFresh(context, last.record)
+                  : last.thread.equals(Thread.currentThread().getName()));
+    }
+    return unchanged ? last : null;
   }
 
   /** The actor for which continuations are set up here. */
@@ -280,10 +280,11 @@ public final class Frame extends Slot {
 
   /** Sends a set-up or a completion. A relay's own futures do not carry the message it relays. */
   void sendBuiltIn(BuiltIn message, Carrier out) {
-    if (mode == Mode.FRAMEWORK) {
+    SetUp same = unchangedSetUp();
+    if (same != null) {
+      out.causelineCarry(same.record, same.tick, message);
+    } else if (mode == Mode.FRAMEWORK) {
       Answers.send(this, message, out);
-    } else if (addsNothing()) {
-      out.causelineCarry(continuation.setUp().record, continuation.setUp().tick, message);
     } else {
       send(message, false, out);
     }

@@ -46,7 +46,7 @@ public final class SetUp extends Slot {
     this.extras = extras;
     frame.sendBuiltIn(kind, this);
     plain = Stamps.isPlainSend(record, tick);
-    turn = frame.turnOfSends();
+    turn = frame.continuation.bare ? frame.continuation.setUp().turn : frame.turn();
     owner = frame.owner();
     thread = Stamps.hasNoPast(record, tick) ? Thread.currentThread().getName() : "";
   }
@@ -74,8 +74,8 @@ public final class SetUp extends Slot {
       return new SetUp(
           frame, kind, new Extras(relayed, frame.timerMessage, frame.zipped, completes));
     }
-    SetUp last = frame.lastSetUp;
-    if (last == null || last.kind != kind || !frame.isStillAt(last)) {
+    SetUp last = frame.unchangedSetUp();
+    if (last == null || last.kind != kind) {
       last = new SetUp(frame, kind, null);
       frame.lastSetUp = last;
     }
@@ -103,7 +103,7 @@ public final class SetUp extends Slot {
         && Stamps.isPlainSend(send.record, send.tick);
   }
 
-  /** The completion by a run that has added nothing to this past. */
+  /** The completion by code that has added nothing to this past. */
   Completion completion() {
     if (completion == null) {
       completion = new Completion(record, tick, turn, null, "", null);
