@@ -44,6 +44,7 @@
                 <phase>package</phase><goals><goal>shade</goal></goals>
                 <configuration>
                   <outputFile>${project.build.directory}/causeline-bench.jar</outputFile>
+                  <createDependencyReducedPom>false</createDependencyReducedPom>
                   <transformers>
                     <transformer implementation="org.apache.maven.plugins.shade.resource.AppendingTransformer"><resource>reference.conf</resource></transformer>
                     <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">

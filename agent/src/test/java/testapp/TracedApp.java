@@ -2,6 +2,8 @@ package testapp;
 
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
 
@@ -24,14 +26,19 @@ public final class TracedApp {
     ActorSystem system = ActorSystem.create("traced", Scene.config(""));
     Scene.play(
         "traced",
-        1,
+        2,
         () -> {
+          ActorRef sink = Doer.sink(system, "sink");
+          Executor pool = Executors.newSingleThreadExecutor();
           ActorRef reader =
               Doer.spawn(
                   system,
                   "reader",
-                  (got, actor) ->
-                      seen.complete(context.getMethod("get", keyType).invoke(current.call(), key)));
+                  (got, actor) -> {
+                    seen.complete(context.getMethod("get", keyType).invoke(current.call(), key));
+                    // OpenTelemetry wraps this task, before or after the agent has seen it.
+                    pool.execute(() -> Doer.tell(sink, got.then("task")));
+                  });
           AutoCloseable scope = (AutoCloseable) context.getMethod("makeCurrent").invoke(marked);
           Doer.tell(reader, Note.root("traced"));
           scope.close();

@@ -82,8 +82,9 @@ public final class Arrivals {
   }
 
   private static void relay(Frame frame, Cell cell, Parcel envelope) {
+    frame.wrapped = envelope.causelineMessage();
     if (frame.payload == null) {
-      frame.payload = Messages.unwrap(envelope.causelineMessage());
+      frame.payload = Messages.unwrap(frame.wrapped);
     }
     // A shard hands on what the application's own extractor takes out of the message.
     boolean extracts =

@@ -49,6 +49,9 @@ public final class Frame extends Slot {
   /** The latest set-up that others may share. */
   @Nullable SetUp lastSetUp;
 
+  /** The message that a relay has in hand, in its wrappers. Mostly it passes just that on. */
+  @Nullable Object wrapped;
+
   /** The message of the timer that is being started. */
   @Nullable Object timerMessage;
 
@@ -97,6 +100,7 @@ public final class Frame extends Slot {
     Frames stack = Frames.current();
     Frame frame = stack.next();
     stack.top().send(message, frame);
+    frame.wrapped = message;
     return frame.push(Mode.FRAMEWORK, Relays.ANY);
   }
 
@@ -262,6 +266,10 @@ public final class Frame extends Slot {
 
   /** Decides the stamp of a message that is sent now, and puts it on {@code out}. */
   public void send(Object message, Carrier out) {
+    if (message == wrapped && payload != null) {
+      out.causelineCarry(record, tick, payload);
+      return;
+    }
     Kind kind = Messages.kindOf(message);
     if (kind == Kind.APPLICATION) {
       send(message, true, out);
@@ -297,6 +305,7 @@ public final class Frame extends Slot {
       activation.resume(stashed);
     } else if (mode == Mode.FRAMEWORK) {
       Stamps.copy(stashed, this);
+      wrapped = null;
       answering = false;
     }
   }
@@ -305,6 +314,7 @@ public final class Frame extends Slot {
   void lose() {
     if (depth > 0) {
       mode = Mode.LOST;
+      wrapped = null;
       continuation.bare = false;
       relays = Relays.NOTHING;
     }
@@ -399,6 +409,7 @@ public final class Frame extends Slot {
       context.pop();
     }
     payload = null;
+    wrapped = null;
     continuation.clear();
     timerMessage = null;
     zipped = null;
