@@ -4,8 +4,10 @@ import java.net.URI
 import java.util.concurrent.LinkedBlockingQueue
 import org.apache.pekko.actor.ActorSystem
 import org.apache.pekko.http.scaladsl.Http
+import org.apache.pekko.http.scaladsl.model.HttpRequest
 import org.apache.pekko.http.scaladsl.server.Directives._
 import org.apache.pekko.http.scaladsl.server.Route
+import org.apache.pekko.stream.scaladsl.Flow
 import scala.concurrent.Await
 
 /** Requests come over one connection, which must not order them. */
@@ -22,34 +24,48 @@ final class HttpScenes(shared: Shared) {
   private val route = path(Segment) {
     case "answered" => onSuccess(answered())(release)
     case "pending"  => onSuccess(ask())(release)
+    case "body"     => entity(as[String])(_ => onSuccess(ask())(release))
     case _          => release(mark())
   }
 
-  private def get(server: Http.ServerBinding, path: String): (Note, Note) = {
-    val in = URI.create(s"http://127.0.0.1:${server.localAddress.getPort}/$path").toURL.openStream()
+  private def get(server: Http.ServerBinding, path: String, body: String = ""): (Note, Note) = {
+    val connection = URI.create(s"http://127.0.0.1:${server.localAddress.getPort}/$path").toURL.openConnection()
+    if (body.nonEmpty) {
+      connection.setDoOutput(true)
+      connection.getOutputStream.write(body.getBytes)
+    }
+    val in = connection.getInputStream
     try in.readAllBytes()
     finally in.close()
     take(pairs)
   }
 
   def playAll(): Unit = {
-    play("http") {
-      val server = Await.result(Http().newServerAt("127.0.0.1", 0).bind(Route.toFunction(route)), patience)
-      val (reply, first) = get(server, "answered")
-      Claims.causes(reply, first)
-      Claims.received(reply, 1)
-      Claims.sentBy(first, "(http)")
-      val (lateReply, second) = get(server, "pending")
-      Claims.causes(lateReply, second)
-      val (third, fourth) = get(server, "plain")
-      Claims.precedes(third, fourth)
-      Claims.notBefore(first, third)
-      Claims.notBefore(second, third)
+    play("http")(eachIsARoot(Await.result(builder.bind(Route.toFunction(route)), patience)))
+    play("httpFlow")(eachIsARoot(Await.result(builder.bindFlow(Route.toFlow(route)), patience)))
+    play("httpAfterStage") {
+      val checked = new LinkedBlockingQueue[Note]
+      val check = Flow[HttpRequest].map { request => checked.add(answered().value.get.get); request }
+      val server = Await.result(builder.bindFlow(check.via(Route.toFlow(route))), patience)
+      val (sent, _) = get(server, "plain")
+      Claims.mayCause(take(checked), sent)
     }
-    play("httpFlow") {
-      val server = Await.result(Http().newServerAt("127.0.0.1", 0).bindFlow(Route.toFlow(route)), patience)
-      val (reply, sent) = get(server, "answered")
-      Claims.mayCause(reply, sent)
-    }
+  }
+
+  private def builder = Http().newServerAt("127.0.0.1", 0)
+
+  private def eachIsARoot(server: Http.ServerBinding): Unit = {
+    val (reply, first) = get(server, "answered")
+    Claims.causes(reply, first)
+    Claims.received(reply, 1)
+    Claims.sentBy(first, "(http)")
+    val (lateReply, second) = get(server, "pending")
+    Claims.causes(lateReply, second)
+    val (third, fourth) = get(server, "plain")
+    Claims.precedes(third, fourth)
+    Claims.notBefore(first, third)
+    Claims.notBefore(second, third)
+    val (replyToBody, fifth) = get(server, "body", body = "x" * 200000)
+    Claims.causes(replyToBody, fifth)
   }
 }

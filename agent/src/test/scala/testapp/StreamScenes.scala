@@ -6,7 +6,7 @@ import org.apache.pekko.actor.{ActorRef, ActorSystem}
 import org.apache.pekko.stream.{KillSwitches, OverflowStrategy}
 import org.apache.pekko.stream.scaladsl._
 import org.apache.pekko.util.ByteString
-import scala.concurrent.{Await, ExecutionContext, Promise}
+import scala.concurrent.{Await, ExecutionContext, Future, Promise}
 
 /** Elements reach a stream while it is busy, so that no message wakes it for them. */
 final class StreamScenes(shared: Shared) {
@@ -33,12 +33,39 @@ final class StreamScenes(shared: Shared) {
       hub.runWith(out)
       in ! _
     }
+    for ((name, flow) <- operators) play(name)(afterReplies(flow))
     play("completeFutures")(completeFutures())
     play("lateFutures")(lateFutures())
+    play("shortCircuit")(shortCircuit())
     play("beforeStart")(beforeStart())
     play("queueEnd")(queueEnd())
     play("killSwitch")(killSwitch())
     play("inputStream")(inputStream())
+  }
+
+  private def operators: Seq[(String, Flow[Future[Note], Note, Any])] = {
+    val futures = Flow[Future[Note]]
+    val replies = futures.mapAsync(8)(identity)
+    Seq(
+      "mapAsync" -> replies,
+      "mapAsyncUnordered" -> futures.mapAsyncUnordered(8)(identity),
+      "scanAsync" -> futures.scanAsync(Option.empty[Note])((_, next) => next.map(Some(_))(system.dispatcher)).mapConcat(_.toList),
+      "flatMapConcat" -> futures.flatMapConcat(Source.future),
+      "flatMapMerge" -> futures.flatMapMerge(8, Source.future(_).async),
+      "futureSource" -> futures.flatMapMerge(8, reply => Source.futureSource(reply.map(Source.single)(system.dispatcher))),
+      "groupBy" -> replies.groupBy(4, _.id.hashCode & 3).async.mergeSubstreams,
+      "splitWhen" -> replies.splitWhen(_.id.hashCode % 3 == 0).async.concatSubstreams,
+      "prefixAndTail" -> replies.prefixAndTail(1).flatMapConcat { case (head, tail) => Source(head).concat(tail.async) },
+      "publisher" -> futures.flatMapMerge(8, reply => Source.fromPublisher(Source.future(reply).runWith(Sink.asPublisher(false)))),
+      "fanOutPublisher" -> futures.flatMapMerge(8, reply => Source.fromPublisher(Source.future(reply).runWith(Sink.asPublisher(true)))),
+      "sinkQueue" -> futures.mapAsync(8)(Source.future(_).runWith(Sink.queue[Note]()).pull()).mapConcat(_.toList),
+      "innerStream" -> futures.mapAsync(8)(Source.future(_).runWith(Sink.head)))
+  }
+
+  /** The replies race with the stream, which finds some complete and is woken for others. */
+  private def afterReplies(flow: Flow[Future[Note], Note, Any]): Unit = {
+    val pairs = Source(1 to 100).map(_ => ask()).via(flow).map(_ -> mark()).runWith(Sink.seq)
+    for ((reply, sent) <- Await.result(pairs, patience)) Claims.before(reply, sent)
   }
 
   private def through(name: String)(start: Out => Note => Any): Unit = play(name) {
@@ -84,6 +111,18 @@ final class StreamScenes(shared: Shared) {
     }
     val pairs = source.map(_ -> mark()).runWith(Sink.seq)
     for ((reply, sent) <- Await.result(pairs, patience)) Claims.mayCause(reply, sent)
+  }
+
+  /** The stream itself completes the last thing that the result waits for, and so runs its callback. */
+  private def shortCircuit(): Unit = {
+    val gate = Promise[Unit]()
+    val reply = answered()
+    val result = gate.future.flatMap(_ => reply)(ExecutionContext.parasitic)
+    val source = Source(1 to 2).mapAsyncUnordered(2) { n =>
+      if (n == 1) result else { gate.success(()); Future.never }
+    }
+    val (first, sent) = Await.result(source.map(_ -> mark()).runWith(Sink.head), patience)
+    Claims.mayCause(first, sent)
   }
 
   /** Another thread writes to the stream while it is still being put together. */

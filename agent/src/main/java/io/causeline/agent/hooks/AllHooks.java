@@ -19,6 +19,7 @@ public final class AllHooks {
           WaitHooks.class,
           TaskHooks.class,
           StreamHooks.class,
+          HttpHooks.class,
           ArteryHooks.class);
 
   private AllHooks() {}

@@ -1,11 +1,10 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.HandOvers;
 import io.causeline.agent.weave.Hook;
-import io.causeline.agent.weave.ScalaFunctions;
 import net.bytebuddy.asm.Advice.Argument;
 import net.bytebuddy.asm.Advice.AssignReturned.ToArguments;
 import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
@@ -183,21 +182,22 @@ public final class StreamHooks {
     }
   }
 
-  /** Every way to serve a function or a route comes here. */
-  @Hook(in = "http.scaladsl.HttpExt", method = "bindAndHandleAsync")
-  public static final class Serve {
+  /** A callback that happens to run on the stream's own thread sends it no message. */
+  @Hook(in = "stream.impl.fusing.ActorGraphInterpreter", method = "enqueueToShortCircuit")
+  public static final class ShortCircuit {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(0))
-    public static Object enter(@Argument(0) Object handler) throws ReflectiveOperationException {
-      return ScalaFunctions.advised(handler, Request.class);
-    }
-
-    /** Each request begins a strand with no past, whichever connection it came by. */
-    public static final class Request extends Leaves {
-      @OnMethodEnter(inline = false, suppress = Throwable.class)
-      public static Frame enter() {
-        return Frame.beginRoot("(http)");
+    public static void enter(@Argument(0) Object event) {
+      if (Frames.current().top().activation() == null && event instanceof Carrier input) {
+        HandOvers.give(input);
       }
+    }
+  }
+
+  @Hook(in = "stream.impl.fusing.GraphInterpreterShell$AsyncInput", method = "execute")
+  public static final class TakeInput {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@This Carrier input) {
+      HandOvers.take(input);
     }
   }
 }

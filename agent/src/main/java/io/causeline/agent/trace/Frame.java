@@ -70,6 +70,9 @@ public final class Frame extends Slot {
   /** Whether this is a thread that has sent or waited, and so has a strand of its own. */
   boolean onOwnStrand;
 
+  /** Whether an HTTP request has come in, and the application has not sent or waited since. */
+  private boolean untouchedRequest;
+
   /** What to call that strand, in place of the thread's name. */
   private @Nullable String rootName;
 
@@ -223,6 +226,7 @@ public final class Frame extends Slot {
    * @param causes whether the send also causes what follows
    */
   void receive(Object message, long record, long tick, String thread, boolean causes) {
+    untouchedRequest = false;
     open();
     Recorder recorder = Node.recorder();
     boolean root = Stamps.hasNoPast(record, tick);
@@ -246,6 +250,16 @@ public final class Frame extends Slot {
     } else {
       sendBuiltIn(BuiltIn.ELEMENT, out);
     }
+  }
+
+  public void noteRequest() {
+    untouchedRequest = true;
+  }
+
+  public boolean takeUntouchedRequest() {
+    boolean untouched = untouchedRequest;
+    untouchedRequest = false;
+    return untouched;
   }
 
   public void startingTimer(@Nullable Object message) {
@@ -370,6 +384,7 @@ public final class Frame extends Slot {
       out.causelineCarry(Stamp.NONE, mode == Mode.LOST ? 0 : Stamps.NO_PAST, content);
       return;
     }
+    untouchedRequest &= !applications;
     open();
     Node.recorder().send(context, content);
     out.causelineCarry(context.stampId(), context.stampBits(), content);
@@ -415,6 +430,7 @@ public final class Frame extends Slot {
     zipped = null;
     resultFrom = null;
     replying = false;
+    untouchedRequest = false;
     answering = false;
     if (cell != null) {
       cell = null;

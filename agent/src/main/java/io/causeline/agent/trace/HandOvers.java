@@ -58,10 +58,10 @@ public final class HandOvers {
     return stamped.element;
   }
 
-  /** A message that was relayed all the way here is received here, with or without a past. */
+  /** A message that was relayed to a probe is received here, with or without a past. */
   static void take(Carrier thing, boolean causes) {
     Frame frame = Frames.current().top();
-    Object message = Objects.requireNonNull(thing.causelinePayload());
+    Object message = causes ? Objects.requireNonNull(thing.causelinePayload()) : BuiltIn.ELEMENT;
     long record = thing.causelineRecord();
     long tick = thing.causelineTick();
     // Mostly the giver has woken the taker, whose step then follows it already.
@@ -69,8 +69,7 @@ public final class HandOvers {
         frame.mode == Frame.Mode.ACTOR
             && frame.record == record
             && Stamp.isRecord(record)
-            && !causes
-            && message == BuiltIn.ELEMENT;
+            && !causes;
     if (frame.isRecorded()
         && !woken
         && (!Stamps.hasNoPast(record, tick) || Messages.kindOf(message) == Kind.APPLICATION)

@@ -63,6 +63,7 @@ final class Grafts {
               "stream.impl.fusing.ActorGraphInterpreter$OutputBoundaryPublisher", Grafts::carrier),
           Map.entry("stream.scaladsl.BroadcastHub$BroadcastSinkLogic", Grafts::carrier),
           Map.entry("stream.impl.fusing.MapAsync$Holder", Grafts::carrier),
+          Map.entry("stream.impl.fusing.GraphInterpreterShell$AsyncInput", Grafts::carrier),
           Map.entry("stream.MapAsyncPartitioned$Holder", Grafts::carrier),
           Map.entry(
               "stream.impl.fusing.FlattenConcat$InflightPendingFutureSource", Grafts::carrier),

@@ -1,0 +1,59 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.weave.Hook;
+import io.causeline.agent.weave.ScalaFunctions;
+import net.bytebuddy.asm.Advice.Argument;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
+import net.bytebuddy.asm.Advice.OnMethodEnter;
+import net.bytebuddy.asm.Advice.OnMethodExit;
+import org.jspecify.annotations.Nullable;
+
+/** Each request begins a strand with no past, whichever connection it came by. */
+public final class HttpHooks {
+  private static final String THREAD = "(http)";
+
+  private HttpHooks() {}
+
+  /** Every way to serve a function comes here. */
+  @Hook(in = "http.scaladsl.HttpExt", method = "bindAndHandleAsync")
+  public static final class Serve {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @ToArguments(@ToArgument(0))
+    public static Object enter(@Argument(0) Object handler) throws ReflectiveOperationException {
+      return ScalaFunctions.advised(handler, Request.class);
+    }
+
+    public static final class Request extends Leaves {
+      @OnMethodEnter(inline = false, suppress = Throwable.class)
+      public static Frame enter() {
+        return Frame.beginRoot(THREAD);
+      }
+    }
+  }
+
+  @Hook(in = "http.impl.engine.parsing.ParserOutput$RequestStart", method = Hook.CONSTRUCTOR)
+  public static final class Parse {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    public static void exit() {
+      Frames.current().top().noteRequest();
+    }
+  }
+
+  /**
+   * A route that is served as a flow may have the application's own stages before it. If they have
+   * sent or waited since the request came in, it stays an element of its stream.
+   */
+  @Hook(
+      in = "http.scaladsl.server.Route$",
+      method = "$anonfun$createAsyncHandler$1",
+      optional = true)
+  public static final class Route extends Leaves {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static @Nullable Frame enter() {
+      return Frames.current().top().takeUntouchedRequest() ? Frame.beginRoot(THREAD) : null;
+    }
+  }
+}
