@@ -21,7 +21,10 @@ We had assumed, as the bug report did, that `mapAsync` went wrong only by readin
 to a plain field, with no atomic in sight, and a busy stream takes it from there before the waking message arrives. A second search,
 for callbacks that do more than send, found three such holders.
 
-`Await.ready` was the other surprise. Scala 2.13.18 returns from it at once if the future is complete, and never calls the future's own
+A third miss came from a test that races replies against thirteen operators. If a future completes just as `mapAsyncUnordered` sets its
+callback, that runs on the stream's own thread, and the stream queues the event for itself without a message.
+
+`Await.ready` was another surprise. Scala 2.13.18 returns from it at once if the future is complete, and never calls the future's own
 `ready`. A test that raced with the reply failed once; it now waits for the reply first.
 
 ## Carrying a stamp
@@ -42,7 +45,8 @@ A task that sends nothing would still write a record as it completes, and its gi
 its set-up now hands that stamp on, and a reader skips a completion that names its own record. Neither changes the order or the
 causes of any event that a rule can name.
 
-## Left
+## A route served as a flow
 
-A route that is served with `bindFlow` is a stream, and not a root. The flow may have the user's stages before the route, and
-starting afresh there would lose their order and give false reports. It keeps too much order instead, which can hide a race.
+`bind` takes a function, so wrapping it makes each request a root. `bindFlow` takes a flow, which may have the application's stages
+before the route. Starting afresh there would lose their order and give false reports, and never doing so lets the connection order
+requests and hide races. The route starts afresh only if the request was parsed in the same step, and nothing has sent or waited since.
