@@ -98,8 +98,8 @@ final class Pass {
   /** Every violation that was settled by this time has been said, or is under a gap. */
   long vouchesThrough() {
     long through = Math.min(judgedThrough(), sweepOwedFrom - 1);
-    return Math.max(
-        0, through - Timing.STEPS_COUNTED_AFTER - scope.coverage.clocks.skewSince(through));
+    // A trigger waits out the worst error in all the time that it looks back over.
+    return Math.max(0, through - Timing.STEPS_COUNTED_AFTER - scope.coverage.clocks.skewSince(0));
   }
 
   /** Every key has been judged through this time. */
@@ -171,7 +171,8 @@ final class Pass {
                 key.moment.frontier(),
                 moment.horizon(),
                 moment.agedThrough()),
-            key.laterReasons);
+            // It may have begun to watch an actor only now, so no step would have woken it.
+            key.laterReasons | Visit.STEPS);
       }
     }
   }
@@ -215,7 +216,9 @@ final class Pass {
   private void noteLosses(Outline outline) {
     Coverage coverage = scope.coverage;
     long start = Slices.firstMicro(outline.extent().slice());
-    coverage.clocks.add(Slices.lastMicro(outline.extent().lastSlice()), outline.clockError());
+    coverage.clocks.add(
+        Math.max(Slices.lastMicro(outline.extent().lastSlice()), outline.extent().latest()),
+        outline.clockError());
     // A piece that was not read may have held records that are later than its slice.
     long latestEarlier = outline.extent().latestEarlier();
     if (latestEarlier >= start && (hadHole || skipReason != null || anyIsBack(outline, start))) {

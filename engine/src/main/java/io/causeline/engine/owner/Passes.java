@@ -42,7 +42,7 @@ final class Passes {
             new Coverage(),
             slice,
             Slices.firstMicro(slice) - 1);
-    if (!seesAll) {
+    if (!seesAll && roster.firstJoin() < Slices.firstMicro(slice)) {
       pass.forget(
           roster.firstJoin(),
           Slices.firstMicro(slice) - 1,
