@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import org.jspecify.annotations.Nullable;
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.EngineConfig;
@@ -58,7 +59,25 @@ public final class Engine {
     void carry(int from, int to, Runnable delivery);
   }
 
-  private record InMemory(BatchHeader header, byte[] bytes) implements Piece {}
+  private static final class InMemory implements Piece {
+    private final BatchHeader header;
+    private byte @Nullable [] bytes;
+
+    InMemory(byte[] batch) {
+      header = BatchHeader.read(batch);
+      bytes = batch;
+    }
+
+    @Override
+    public BatchHeader header() {
+      return header;
+    }
+
+    @Override
+    public byte @Nullable [] bytes() {
+      return bytes;
+    }
+  }
 
   private final class Monitor implements Post, PieceSource {
     final int number;
@@ -164,7 +183,12 @@ public final class Engine {
 
   /** Takes batches of nodes in the roster, in any order. */
   public void ingest(List<byte[]> batches) {
-    batches.forEach(batch -> pieces.add(new InMemory(BatchHeader.read(batch), batch)));
+    batches.forEach(batch -> pieces.add(new InMemory(batch)));
+  }
+
+  /** Makes the disks lose the pieces of the slice that holds a time. */
+  public void losePieces(long time) {
+    pieces.of(Slices.of(time)).forEach(piece -> ((InMemory) piece).bytes = null);
   }
 
   /** Lets the monitors work until none has anything to do, and returns what they have found. */

@@ -87,8 +87,8 @@ class CheckpointTest {
     assertLostUnderAGap(scene.engine.checkpoint((PARTITION + 1) % Keys.PARTITIONS, true).bytes());
   }
 
-  private void assertLostUnderAGap(byte[] checkpoint) {
-    assertThat(scene.adopt(PARTITION, List.of(checkpoint))).isFalse();
+  private void assertLostUnderAGap(byte[]... checkpoints) {
+    assertThat(scene.adopt(PARTITION, List.of(checkpoints))).isFalse();
     dock.wakes().sends(new Release(7));
     Instant releasedAgain = scene.now();
     scene.pass(ofMinutes(1));
@@ -96,5 +96,26 @@ class CheckpointTest {
     assertThat(scene.reports()).isEmpty();
     assertThat(scene.isUnderGap("confirmed", 7, released)).isTrue();
     assertThat(scene.isUnderGap("paid", 7, releasedAgain)).isTrue();
+  }
+
+  @Test
+  void aChainThatLacksALinkIsLostUnderAGap() {
+    byte[] whole = scene.engine.checkpoint(PARTITION, true).bytes();
+    dock.wakes().sends(new Release(7));
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(false);
+    scene.pass(ofSeconds(1));
+
+    assertLostUnderAGap(whole, scene.engine.checkpoint(PARTITION, false).bytes());
+  }
+
+  /** The taker would drop the new rule's events, and later find them missing. */
+  @Test
+  void oneFromRulesThatTheTakerHasYetToLearnIsRefused() throws RuleException {
+    scene.apply(PAID + CONFIRMED + PAID.replace("paid", "paid-again"));
+    scene.pass(ofSeconds(1));
+    byte[] checkpoint = scene.engine.checkpoint(PARTITION, true).bytes();
+
+    assertThat(new Scene(PAID + CONFIRMED).adopt(PARTITION, List.of(checkpoint))).isFalse();
   }
 }

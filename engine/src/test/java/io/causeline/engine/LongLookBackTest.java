@@ -1,5 +1,7 @@
 package io.causeline.engine;
 
+import io.causeline.wire.Keys;
+import io.causeline.engine.plan.RecordType;
 import static io.causeline.engine.Freight.CONFIRMED;
 import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.chain;
@@ -218,5 +220,25 @@ class LongLookBackTest {
     assertThat(scene.reports()).hasSize(confirmsInStep > 5 ? 1 : 0);
     assertThat(scene.counts("confirmed").held()).isEqualTo(confirmsInStep > 5 ? 0 : 1);
     assertThat(scene.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "the entity''s partition loses its state: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOldAckDoesNotCountIfItsEntityMayHaveLivedTwiceAtOnce(boolean lost) throws RuleException {
+    Scene scene = new Scene(PAID);
+    Entity dock = scene.east.start("Dock", 1);
+    scene.west.start("Shipment", 7).receives(scene.east.start("Payment", 7).wakes().sends(new Ack(7)));
+    scene.pass(ofSeconds(1));
+    Entity twin = scene.east.start("Shipment", 7);
+    scene.pass(ofMinutes(5));
+    int partition = Keys.partition(RecordType.address("Shipment", Keys.code(7)));
+    assertThat(partition).isNotEqualTo(Keys.partition("paid", List.of(7L)));
+    if (lost) {
+      scene.adopt(partition, List.of());
+    }
+    dock.receives(twin.wakes().sends("go")).sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.counts("paid").unchecked()).isEqualTo(1);
   }
 }

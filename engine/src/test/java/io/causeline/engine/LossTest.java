@@ -1,5 +1,8 @@
 package io.causeline.engine;
 
+import static io.causeline.engine.Freight.CONFIRMED;
+import java.util.List;
+import io.causeline.report.Times;
 import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.shipments;
 import static java.time.Duration.ofMinutes;
@@ -131,5 +134,40 @@ class LossTest {
     assertThat(returning.counts("paid").triggers()).isEqualTo(1);
     assertThat(returning.isUnderGap("paid", 7, released)).isTrue();
     assertThat(returning.gaps()).allMatch(gap -> gap.reason().equals("west fell silent"));
+  }
+
+  @Test
+  void aMatchThatLateCheckingCannotReadAgainIsNotLostSilently() throws RuleException {
+    Scene late = new Scene(CONFIRMED.replace("5 steps or 1h", "5m"));
+    late.pass(ofSeconds(1));
+    late.west.fallsSilent();
+    late.pass(ofSeconds(2));
+    late.east.start("Dock", 1).wakes().sends(new Release(7));
+    Instant released = late.now();
+    late.pass(ofSeconds(20));
+    late.engine.losePieces(Times.micros(released));
+    late.west.becomes(Status.LIVE);
+    late.pass(ofMinutes(6));
+
+    assertThat(late.gaps())
+        .filteredOn(gap -> gap.nodes() == null || gap.nodes().contains("east"))
+        .anyMatch(gap -> !gap.from().isAfter(released) && gap.to() != null && !gap.to().isBefore(released));
+  }
+
+  /** The second release makes the key ask about the first ack in the turn that tells of the loss. */
+  @Test
+  void anOpenMatchIsFlaggedThoughItsKeyWaitsWhenALossIsFound() throws RuleException {
+    Scene both = new Scene(PAID + CONFIRMED.replace("must be", "must not be").replace("5 steps or ", ""));
+    Entity gate = both.east.start("Dock", 1);
+    gate.wakes().sends(new Release(7));
+    Instant released = both.now();
+    both.pass(ofSeconds(20));
+    both.east.start("Payment", 7).wakes().sends(new Ack(7));
+    gate.wakes().sends(new Release(7));
+    both.west.start("Truck", 7).wakes();
+    both.west.losesItsBatch();
+    both.pass(ofSeconds(8));
+
+    assertThat(both.gaps()).anyMatch(gap -> gap.rules().equals(List.of("confirmed")) && !gap.from().isAfter(released));
   }
 }

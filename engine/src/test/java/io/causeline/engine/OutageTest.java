@@ -1,5 +1,10 @@
 package io.causeline.engine;
 
+import io.causeline.engine.Freight.Ack;
+import static io.causeline.engine.Freight.PAID;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.function.IntPredicate;
 import static io.causeline.engine.Freight.chain;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -30,7 +35,7 @@ class OutageTest {
       Sent confirm = scene.west.start("Truck", 3).wakes().sends(new Confirm(7));
       scene.east.start("Dock", 1).receives(confirm).sends(new Release(7));
       Instant released = scene.now();
-      cutAfter(scene, carried);
+      cutAfter(scene, carried, monitor -> true);
 
       assertThat(scene.isUnderGap("r", 7, released)).isEqualTo(scene.reports().isEmpty());
       assertThat(scene.reports())
@@ -41,11 +46,33 @@ class OutageTest {
     assertThat(reported).hasSize(2);
   }
 
-  private static void cutAfter(Scene scene, int messages) {
+  /** Only the second of three incarnations got the ack, and the other monitor has its slice. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anIncarnationThatCouldNotBeAskedForCausesNoFalseReport(int cutOff) throws RuleException {
+    for (int carried = 0; carried < 16; carried++) {
+      Scene scene = new Scene(PAID);
+      scene.pass(ofMillis(500));
+      scene.west.start("Shipment", 7).stops();
+      scene.pass(ofMillis(10));
+      Sent ack = scene.east.start("Payment", 7).wakes().sends(new Ack(7));
+      scene.pass(ofMillis(100));
+      scene.west.start("Shipment", 7).receives(ack).stops();
+      scene.pass(ofMillis(100));
+      Sent go = scene.west.start("Shipment", 7).wakes().sends("go");
+      scene.east.start("Dock", 1).receives(go).sends(new Release(7));
+      cutAfter(scene, carried, monitor -> monitor == cutOff);
+
+      assertThat(scene.reports()).isEmpty();
+      assertThat(scene.counts("paid").triggers()).isEqualTo(1);
+    }
+  }
+
+  private static void cutAfter(Scene scene, int messages, IntPredicate isCutOff) {
     AtomicLong left = new AtomicLong(messages);
     scene.engine.useNetwork(
         (from, to, delivery) -> {
-          if (left.getAndDecrement() > 0) {
+          if (!isCutOff.test(from) || left.getAndDecrement() > 0) {
             delivery.run();
           }
         });

@@ -1,5 +1,7 @@
 package io.causeline.engine;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.Checkpoint;
@@ -72,6 +74,9 @@ final class Scene {
   private CapturePlan plan = CapturePlan.EMPTY;
   private int serial;
   private long now = START;
+  private final Queue<InTransit> inTransit = new ArrayDeque<>();
+
+  private record InTransit(long arrivesAt, Runnable delivery) {}
 
   /** A message on its way, with its stamp. */
   record Sent(Object message, long id, long bits) {}
@@ -150,6 +155,9 @@ final class Scene {
     if (judgesNothing) {
       return;
     }
+    while (!inTransit.isEmpty() && inTransit.element().arrivesAt() <= now) {
+      inTransit.remove().delivery().run();
+    }
     Findings findings = engine.advance();
     if (!findingsAreLost) {
       store(findings);
@@ -174,6 +182,12 @@ final class Scene {
             .filter(gap -> gap.to() == null && gap.isOfDeclaredLoss())
             .map(Gap::id)
             .collect(Collectors.toSet()));
+  }
+
+  /** From now on each message between the monitors takes this long. */
+  void delayMessages(Duration delay) {
+    engine.useNetwork(
+        (from, to, delivery) -> inTransit.add(new InTransit(now + delay.toNanos() / 1_000, delivery)));
   }
 
   /** Keeps every partition's state, or its changes since the last call. */

@@ -1,0 +1,70 @@
+package io.causeline.engine;
+
+import static io.causeline.engine.Freight.CONFIRMED;
+import io.causeline.engine.Freight.Confirm;
+import io.causeline.engine.Scene.Entity;
+import java.time.Instant;
+import io.causeline.engine.Freight.Release;
+import io.causeline.rules.RuleException;
+import io.causeline.engine.Scene.Sent;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static io.causeline.engine.Freight.shipments;
+/** An open step window sleeps until its actor moves, and must miss no step for that. */
+class StepWindowTest {
+  @Test
+  void aWindowStillWakesIfItsKeyHasNewsInATakersFirstSlice() throws RuleException {
+    Scene scene = new Scene(CONFIRMED);
+    Entity truck = scene.west.start("Truck", 7);
+    Sent release = scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    truck.wakes().sends(new Confirm(7));
+    scene.pass(ofSeconds(1));
+    truck.receives(release).wakes().wakes().wakes().wakes().wakes();
+    scene.pass(ofSeconds(2));
+
+    assertThat(shipments(scene.reports())).containsExactly(7L);
+  }
+
+  /** The unordered confirmation makes the key wait for answers before its steps are watched. */
+  @Test
+  void stepsThatAreTakenWhileTheKeyWaitsAreCounted() throws RuleException {
+    for (int rounds = 0; rounds < 25; rounds++) {
+      Scene scene = new Scene(CONFIRMED);
+      scene.delayMessages(ofMillis(200));
+      scene.pass(ofSeconds(1));
+      Entity truck = scene.west.start("Truck", 7);
+      Sent release = scene.east.start("Dock", 1).wakes().sends(new Release(7));
+      scene.pass(ofMillis(200));
+      truck.wakes().sends(new Confirm(7));
+      scene.pass(ofMillis(100L * rounds));
+      truck.receives(release).wakes().wakes().wakes().wakes().wakes();
+      for (int second = 0; second < 9; second++) {
+        scene.pass(ofSeconds(1));
+      }
+
+      assertThat(shipments(scene.reports())).as("after %d rounds", rounds).containsExactly(7L);
+    }
+  }
+
+  @Test
+  void stepsThatWereLostWhileAWindowSleptCauseNoFalseReport() throws RuleException {
+    Scene scene = new Scene(CONFIRMED.replace("must be", "must not be"));
+    Entity truck = scene.west.start("Truck", 7);
+    truck.receives(scene.east.start("Dock", 1).wakes().sends(new Release(7)));
+    Instant released = scene.now();
+    scene.pass(ofSeconds(1));
+    truck.wakes().wakes().wakes().wakes().wakes().wakes();
+    scene.west.losesItsBatch();
+    scene.pass(ofSeconds(10));
+    truck.wakes().sends(new Confirm(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.isUnderGap("confirmed", 7, released)).isTrue();
+  }
+}
