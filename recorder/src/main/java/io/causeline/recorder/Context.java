@@ -10,11 +10,8 @@ public final class Context {
   private long stampId;
   private long stampBits;
 
-  /** Holds a message's fields on their way to the ring. */
-  private ValueSlots scratch = new ValueSlots(8);
-
-  /** Set while a rule's method runs, which might itself send. */
-  boolean scratchInUse;
+  /** Holds a record's fields on their way to the ring. */
+  private final Payload payload = new Payload();
 
   /** Saves what the thread is doing and leaves it doing nothing. Calls nest. */
   public void push() {
@@ -24,6 +21,11 @@ public final class Context {
       stack = deeper;
     }
     depth++;
+  }
+
+  /** Replaces what is reused with young objects, into which a reference is stored faster. */
+  public void renew() {
+    stack = Arrays.copyOf(stack, depth + 1);
   }
 
   /** Goes back to what the matching {@link #push} saved. */
@@ -45,6 +47,11 @@ public final class Context {
     return current().actor != null && current().onStrand;
   }
 
+  /** Whether this is the latest record of what the thread is doing. */
+  public boolean isAt(long record) {
+    return current().latest == record;
+  }
+
   /** The first long of the stamp that the last send or mark left. */
   public long stampId() {
     return stampId;
@@ -64,13 +71,7 @@ public final class Context {
     stampBits = bits;
   }
 
-  ValueSlots scratch(int size) {
-    if (scratchInUse) {
-      return new ValueSlots(size);
-    }
-    if (scratch.size() < size) {
-      scratch = new ValueSlots(size);
-    }
-    return scratch;
+  Payload payload() {
+    return payload.inUse ? new Payload() : payload;
   }
 }

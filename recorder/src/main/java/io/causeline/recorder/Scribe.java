@@ -55,7 +55,9 @@ final class Scribe {
     follow(node, activity, actor);
     long believed = cause;
     long sentAt = Stamp.clock(bits);
-    if (sentAt < node.trustedFrom() || (sentAt > activity.clock && isFarAhead(node, sentAt))) {
+    boolean foreign = Stamp.node(cause) != node.node();
+    if (sentAt < node.trustedFrom()
+        || (foreign && sentAt > activity.clock && isFarAhead(node, sentAt))) {
       believed = cause == Stamp.NONE ? Stamp.NONE : Stamp.UNKNOWN;
     } else {
       activity.clock = Math.max(activity.clock, sentAt);
@@ -74,7 +76,8 @@ final class Scribe {
     }
     Registration node = current.registration();
     Reading reading = current.catalog().readerOf(actor).send(message);
-    boolean root = activity.ofThread && needsRoot(node, activity, message);
+    boolean root =
+        activity.ofThread && !(message instanceof BuiltIn && isFresh(activity, activity.latest));
     if (isAdrift(node, activity, actor)
         || (!root && !reading.watched() && activity.sends == Stamp.INDEX_MAX)) {
       resume(context, activity);
@@ -106,10 +109,13 @@ final class Scribe {
    * A send with no record shows the time of the record before it. A thread may have slept since, so
    * only its built-in sends go without one, and only for a short while.
    */
-  private static boolean needsRoot(Registration node, Activity activity, Object message) {
-    return !(message instanceof BuiltIn)
-        || !Stamp.isRecord(activity.latest)
-        || activity.clock + ROOT_FRESH_MICROS < node.clock().notEarlierThan();
+  boolean isFresh(Activity thread, long record) {
+    Registration node = registration;
+    return node != null
+        && thread.generation == node.generation()
+        && thread.latest == record
+        && Stamp.isRecord(record)
+        && thread.clock + ROOT_FRESH_MICROS >= node.clock().notEarlierThan();
   }
 
   /** Whether the activity's next record could not name its latest one as what came before. */
@@ -209,21 +215,15 @@ final class Scribe {
       long cause,
       int causeIndex) {
     // Fields are read before a slot is claimed, since a rule's method may take any time.
-    FieldPath[] fields = reading.fields();
-    ValueSlots values = context.scratch(fields.length);
-    if (message != null && fields.length > 0) {
-      boolean nested = context.scratchInUse;
-      context.scratchInUse = true;
-      try {
-        for (int field = 0; field < fields.length; field++) {
-          fields[field].read(message, values, field);
-        }
-      } finally {
-        context.scratchInUse = nested;
-      }
+    Payload payload = context.payload();
+    payload.inUse = true;
+    try {
+      reading.pack(actor, message, payload);
+    } finally {
+      payload.inUse = false;
     }
     long seq =
-        node.ring().write(kind, activity, actor, reading, values, cause, causeIndex, node.clock());
+        node.ring().write(kind, activity, actor, reading, payload, cause, causeIndex, node.clock());
     if (seq == Ring.FULL) {
       losses.dropped(reading.watched());
       activity.latest = Stamp.UNKNOWN;

@@ -1,11 +1,10 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.HandOvers;
 import io.causeline.agent.weave.Hook;
-import io.causeline.agent.weave.ScalaFunctions;
 import net.bytebuddy.asm.Advice.Argument;
 import net.bytebuddy.asm.Advice.AssignReturned.ToArguments;
 import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
@@ -159,35 +158,46 @@ public final class StreamHooks {
   }
 
   @Hook(
-      in = {BROADCAST, PARTITION, BOUNDED},
+      in = {PARTITION, BOUNDED},
       method = "poll")
   public static final class Poll {
     @OnMethodExit(inline = false, suppress = Throwable.class)
     @ToReturned
-    public static @Nullable Object exit(@This Object queue, @Return @Nullable Object taken) {
+    public static @Nullable Object exit(@Return @Nullable Object taken) {
+      return HandOvers.unwrap(taken);
+    }
+  }
+
+  /** The hub's end is the only thing in it that is not wrapped. */
+  @Hook(in = BROADCAST, method = "poll")
+  public static final class PollBroadcast {
+    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @ToReturned
+    public static @Nullable Object exit(@This Carrier hub, @Return @Nullable Object taken) {
       Object element = HandOvers.unwrap(taken);
-      if (taken != null && element == taken && queue instanceof Carrier ended) {
-        HandOvers.take(ended);
+      if (taken != null && element == taken) {
+        HandOvers.take(hub);
       }
       return element;
     }
   }
 
-  /** Every way to serve a function or a route comes here. */
-  @Hook(in = "http.scaladsl.HttpExt", method = "bindAndHandleAsync")
-  public static final class Serve {
+  /** A callback that happens to run on the stream's own thread sends it no message. */
+  @Hook(in = "stream.impl.fusing.ActorGraphInterpreter", method = "enqueueToShortCircuit")
+  public static final class ShortCircuit {
     @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(0))
-    public static Object enter(@Argument(0) Object handler) throws ReflectiveOperationException {
-      return ScalaFunctions.advised(handler, Request.class);
-    }
-
-    /** Each request begins a strand with no past, whichever connection it came by. */
-    public static final class Request extends Leaves {
-      @OnMethodEnter(inline = false, suppress = Throwable.class)
-      public static Frame enter() {
-        return Frame.beginRoot("(http)");
+    public static void enter(@Argument(0) Object event) {
+      if (Frames.current().top().activation() == null && event instanceof Carrier input) {
+        HandOvers.give(input);
       }
+    }
+  }
+
+  @Hook(in = "stream.impl.fusing.GraphInterpreterShell$AsyncInput", method = "execute")
+  public static final class TakeInput {
+    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    public static void enter(@This Carrier input) {
+      HandOvers.take(input);
     }
   }
 }

@@ -19,6 +19,8 @@ import io.causeline.report.NodeState;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -50,6 +52,9 @@ final class Pass {
   long nextSlice;
   Moment moment;
 
+  /** Keys that hold it back to before this time get no more answers. */
+  long answersOverdueBefore;
+
   private final EngineConfig config;
   private final Roster roster;
   private final Long2ObjectLinkedOpenHashMap<Waiting> waiting =
@@ -66,6 +71,10 @@ final class Pass {
   private int sweepReasons;
   private long sweptAt;
   private boolean hadHole;
+
+  /** The nodes that were silent in the last slice. */
+  private final IntSet silent = new IntOpenHashSet(0);
+
   private @Nullable String skipReason;
   private boolean outOfRoom;
   private boolean closed;
@@ -209,7 +218,7 @@ final class Pass {
     coverage.clocks.add(Slices.lastMicro(outline.extent().lastSlice()), outline.clockError());
     // A piece that was not read may have held records that are later than its slice.
     long latestEarlier = outline.extent().latestEarlier();
-    if (latestEarlier >= start && (hadHole || skipReason != null)) {
+    if (latestEarlier >= start && (hadHole || skipReason != null || anyIsBack(outline, start))) {
       coverage.forget(start, latestEarlier);
       coverage.add(Remark.of(Remark.Kind.LOST_STEPS, 0, start, latestEarlier, ""));
       String reason =
@@ -218,10 +227,30 @@ final class Pass {
     }
     skipReason = null;
     hadHole = false;
+    silent.clear();
     for (Remark remark : outline.remarks()) {
       coverage.add(remark);
-      hadHole |= remark.kind() == Remark.Kind.MISSING_PIECES && !isSilence(remark);
+      if (remark.kind() == Remark.Kind.MISSING_PIECES && isSilence(remark)) {
+        silent.add(remark.node());
+      } else if (remark.kind() == Remark.Kind.MISSING_PIECES) {
+        hadHole = true;
+      }
     }
+  }
+
+  /** Whether a node's silence ends here. Its gap may not reach as far as its unread pieces do. */
+  private boolean anyIsBack(Outline outline, long start) {
+    return !silent.isEmpty()
+        && silent
+            .intStream()
+            .anyMatch(
+                node ->
+                    roster.endedAt(node) >= start
+                        && outline.remarks().stream()
+                            .noneMatch(
+                                remark ->
+                                    remark.kind() == Remark.Kind.MISSING_PIECES
+                                        && remark.node() == node));
   }
 
   /** A node that is silent or gone has a gap until it is back, or for all the rest of its life. */
@@ -350,7 +379,9 @@ final class Pass {
 
   /** What a pass needs, beside its rows, to go on as this one would. */
   void writePosition(ByteWriter out) {
-    out.varint(nextSlice).varint(judgedThrough()).int8(hadHole || skipReason != null ? 1 : 0);
+    out.varint(nextSlice)
+        .varint(judgedThrough())
+        .int8(hadHole || skipReason != null || !silent.isEmpty() ? 1 : 0);
   }
 
   void restorePosition(boolean afterHole) {
