@@ -62,7 +62,7 @@ class LastingLossTest {
             open.id(), List.of(), open.from(), scene.now(), "", List.of(), null, null, List.of()));
     scene.pass(ofSeconds(5));
 
-    assertThat(scene.isUnderGap("paid", 7, scene.now())).isTrue();
+    assertThat(scene.isUnderGap(scene.west, "paid", 7, scene.now())).isTrue();
   }
 
   @Test

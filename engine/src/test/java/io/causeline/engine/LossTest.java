@@ -132,7 +132,7 @@ class LossTest {
 
     assertThat(shipments(returning.reports())).containsExactly(7L);
     assertThat(returning.counts("paid").triggers()).isEqualTo(1);
-    assertThat(returning.isUnderGap("paid", 7, released)).isTrue();
+    assertThat(returning.isUnderGap(returning.west, "paid", 7, released)).isTrue();
     assertThat(returning.gaps()).allMatch(gap -> gap.reason().equals("west fell silent"));
   }
 
@@ -149,9 +149,7 @@ class LossTest {
     late.west.becomes(Status.LIVE);
     late.pass(ofMinutes(6));
 
-    assertThat(late.gaps())
-        .filteredOn(gap -> gap.nodes() == null || gap.nodes().contains("east"))
-        .anyMatch(gap -> !gap.from().isAfter(released) && gap.to() != null && !gap.to().isBefore(released));
+    assertThat(late.isUnderGap("confirmed", 7, released)).isTrue();
   }
 
   /** The second release makes the key ask about the first ack in the turn that tells of the loss. */
@@ -164,10 +162,9 @@ class LossTest {
     both.pass(ofSeconds(20));
     both.east.start("Payment", 7).wakes().sends(new Ack(7));
     gate.wakes().sends(new Release(7));
-    both.west.start("Truck", 7).wakes();
-    both.west.losesItsBatch();
+    both.west.statesClockError(ofSeconds(1));
     both.pass(ofSeconds(8));
 
-    assertThat(both.gaps()).anyMatch(gap -> gap.rules().equals(List.of("confirmed")) && !gap.from().isAfter(released));
+    assertThat(both.isUnderGap("confirmed", 7, released)).isTrue();
   }
 }

@@ -128,7 +128,7 @@ class NarrowLossTest {
     scene.pass(ofSeconds(2));
 
     assertThat(shipments(scene.reports())).containsExactly(7L);
-    assertThat(scene.isUnderGap("paid", 6, misdated)).isTrue();
+    assertThat(scene.isUnderGap(scene.west, "paid", 6, misdated)).isTrue();
     assertThat(scene.gaps()).allMatch(gap -> gap.reason().contains("clock"));
     assertThat(scene.checkedThrough()).isAfter(scene.now().minusSeconds(1));
   }

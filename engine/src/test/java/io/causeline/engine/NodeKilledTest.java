@@ -182,7 +182,7 @@ class NodeKilledTest {
     scene.west.becomes(Status.LIVE);
     scene.pass(ofSeconds(30));
 
-    assertThat(scene.isUnderGap("picked-up", 1, booked)).isTrue();
+    assertThat(scene.isUnderGap(scene.west, "picked-up", 1, booked)).isTrue();
     assertThat(shipments(scene.reports())).containsExactly(1L);
     assertThat(scene.counts("picked-up").open()).isZero();
     long openSince = scene.openSince().get("picked-up", Keys.partition("picked-up", List.of(1L)));

@@ -1,5 +1,7 @@
 package io.causeline.engine;
 
+import io.causeline.engine.Scene.Entity;
+import org.junit.jupiter.params.provider.CsvSource;
 import io.causeline.engine.Freight.Ack;
 import static io.causeline.engine.Freight.PAID;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,22 +50,24 @@ class OutageTest {
 
   /** Only the second of three incarnations got the ack, and the other monitor has its slice. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void anIncarnationThatCouldNotBeAskedForCausesNoFalseReport(int cutOff) throws RuleException {
+  @CsvSource({"0, 500", "0, 600", "1, 500", "1, 600"})
+  void anIncarnationThatCouldNotBeAskedForCausesNoFalseReport(int cutOff, int millis) throws RuleException {
     for (int carried = 0; carried < 16; carried++) {
       Scene scene = new Scene(PAID);
-      scene.pass(ofMillis(500));
-      scene.west.start("Shipment", 7).stops();
+      Entity dock = scene.east.start("Dock", 1);
+scene.pass(ofMillis(millis));
+      Entity first = scene.west.start("Shipment", 7);
       scene.pass(ofMillis(10));
       Sent ack = scene.east.start("Payment", 7).wakes().sends(new Ack(7));
+ first.stops();
       scene.pass(ofMillis(100));
       scene.west.start("Shipment", 7).receives(ack).stops();
       scene.pass(ofMillis(100));
       Sent go = scene.west.start("Shipment", 7).wakes().sends("go");
-      scene.east.start("Dock", 1).receives(go).sends(new Release(7));
+      dock.receives(go).sends(new Release(7));
       cutAfter(scene, carried, monitor -> monitor == cutOff);
 
-      assertThat(scene.reports()).isEmpty();
+      assertThat(scene.reports()).as("after %d messages", carried).isEmpty();
       assertThat(scene.counts("paid").triggers()).isEqualTo(1);
     }
   }

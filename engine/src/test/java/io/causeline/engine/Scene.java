@@ -261,9 +261,14 @@ final class Scene {
     return counts.getOrDefault(rule, RuleCounts.NONE);
   }
 
-  /** Whether a gap says that this shipment's trigger, at this time, is unchecked. */
   boolean isUnderGap(String rule, long shipment, Instant at) {
+    return isUnderGap(east, rule, shipment, at);
+  }
+
+  /** Whether a gap says that this shipment's trigger, on this node at this time, is unchecked. */
+  boolean isUnderGap(Node node, String rule, long shipment, Instant at) {
     return gaps.values().stream()
+        .filter(gap -> gap.nodes() == null || gap.nodes().contains(node.state.name()))
         .filter(gap -> gap.rules().contains(rule) && !gap.from().isAfter(at))
         .filter(gap -> gap.to() == null || !gap.to().isBefore(at))
         .filter(gap -> gap.keys() == null || gap.keys().contains(Map.of("s", shipment)))

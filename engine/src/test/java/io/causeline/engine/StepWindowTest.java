@@ -54,10 +54,15 @@ class StepWindowTest {
   @Test
   void stepsThatWereLostWhileAWindowSleptCauseNoFalseReport() throws RuleException {
     Scene scene = new Scene(CONFIRMED.replace("must be", "must not be"));
+    // Late checking starts from the first loss, so the window is asleep again at the second.
+    scene.pass(ofSeconds(1));
+    scene.east.start("Dock", 2);
+    scene.east.losesItsBatch();
+    scene.pass(ofMillis(200));
     Entity truck = scene.west.start("Truck", 7);
     truck.receives(scene.east.start("Dock", 1).wakes().sends(new Release(7)));
     Instant released = scene.now();
-    scene.pass(ofSeconds(1));
+    scene.pass(ofMillis(500));
     truck.wakes().wakes().wakes().wakes().wakes().wakes();
     scene.west.losesItsBatch();
     scene.pass(ofSeconds(10));

@@ -41,7 +41,7 @@ class TakeoverTest {
     scene.restartMonitors();
     scene.pass(ofSeconds(2));
 
-    assertThat(scene.isUnderGap("confirmed", 7, released)).isTrue();
+    assertThat(scene.isUnderGap(scene.west, "confirmed", 7, released)).isTrue();
   }
 
   @Test
