@@ -142,7 +142,7 @@ final class Judge {
     if (!ruling.closed
         && known.doubt() == null
         && !known.closes(trial.check)
-        && known.through() < until
+        
         && !trial.watched) {
       stepWindow.watch(trial);
     }

@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Graph;
@@ -35,6 +36,9 @@ final class Key {
 
   /** Whether answers that the witnesses give are noted too, since those may soon be dropped. */
   boolean notesEverything;
+
+  /** The addresses of the actors that this visit has begun to watch. */
+  final LongArrayList watched = new LongArrayList();
 
   private final RecordTypes types;
   private final Definitions<RecordType> typeReader;
@@ -84,6 +88,7 @@ final class Key {
     moment = at;
     graph = fetched;
     notesEverything = false;
+    watched.clear();
     visit++;
     row.parse();
   }

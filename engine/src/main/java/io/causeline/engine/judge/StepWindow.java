@@ -137,6 +137,7 @@ final class StepWindow {
   /** Asks to be woken by the actor's next step. It must be called before each count. */
   void watch(Trial trial) {
     key.scope.watches.add(trial.address(), row.key);
+    key.watched.add(trial.address());
   }
 
   private @Nullable Doubt uncountable(Trial trial, long from, long to) {

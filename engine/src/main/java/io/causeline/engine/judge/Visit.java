@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Graph;
@@ -110,6 +111,11 @@ public final class Visit {
         oldest[slot.check.index] = Math.min(oldest[slot.check.index], row.clock(row.cellOf(use)));
       }
     }
+  }
+
+  /** The addresses of the actors that the last visit began to watch. */
+  public LongList watched() {
+    return key.watched;
   }
 
   /** Makes a loss of each event of a row that could not be stored. */

@@ -154,14 +154,20 @@ final class Pass {
     for (Waiting key : ready) {
       key.graph.answered(key.allAnswered);
       rows.load(key.key, worker.visit.row);
-      if (worker.visit.run(scope, key.moment, key.reasons, key.graph) != null) {
+      boolean waits = worker.visit.run(scope, key.moment, key.reasons, key.graph) != null;
+      boolean hasMovedOn = key.moment.lastSlice() != moment.lastSlice();
+      // An actor that is watched only now may have stepped in the slices that were taken meanwhile.
+      if (key.watched.addAll(worker.visit.watched()) && hasMovedOn) {
+        key.laterReasons |= Visit.STEPS;
+      }
+      if (waits) {
         store(worker.visit, Rows.NEVER);
         asking.add(key);
         continue;
       }
       store(worker.visit, worker.visit.due);
       waiting.remove(key.key);
-      if (key.moment.lastSlice() != moment.lastSlice()) {
+      if (hasMovedOn || key.laterReasons != 0) {
         rows.load(key.key, worker.visit.row);
         judge(
             worker,
@@ -337,6 +343,7 @@ final class Pass {
     Graph asked = visit.run(scope, at, reasons, null);
     if (asked != null) {
       Waiting key = new Waiting(this, visit.row.key, at, reasons, asked);
+      key.watched.addAll(visit.watched());
       waiting.put(key.key, key);
       asking.add(key);
     }

@@ -1,5 +1,7 @@
 package io.causeline.engine.owner;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
 
@@ -13,6 +15,9 @@ final class Waiting {
 
   /** The reasons for visits that have come up meanwhile. */
   int laterReasons;
+
+  /** The addresses of the actors whose steps will be among those reasons. */
+  final LongSet watched = new LongOpenHashSet(0);
 
   /** How many parts of its questions have no answer yet. */
   int unanswered;
