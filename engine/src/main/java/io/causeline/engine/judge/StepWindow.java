@@ -156,7 +156,9 @@ final class StepWindow {
   /** A step would have woken a trigger that watches, so there was none while its key slept. */
   private long firstUncounted(Trial trial, Count count) {
     long quietThrough = row.useIs(trial.use, Use.WATCHING) ? key.moment.previousFrontier() : 0;
-    return Math.max(count.through, quietThrough) + 1;
+    // A step that was lost woke nothing.
+    boolean quiet = quietThrough > count.through && uncountable(trial, count.through + 1, quietThrough) == null;
+    return (quiet ? quietThrough : count.through) + 1;
   }
 
   Count noted(Trial trial) {
