@@ -97,16 +97,16 @@ final class Pass {
 
   /** Every violation that was settled by this time has been said, or is under a gap. */
   long vouchesThrough() {
-    long through = Math.min(judgedThrough(), sweepOwedFrom - 1);
+    long through = judgedThrough();
     return Math.max(
         0, through - Timing.STEPS_COUNTED_AFTER - scope.coverage.clocks.skewSince(through));
   }
 
-  /** Every key has been judged through this time. */
+  /** Every key has been judged, and held against the losses, through this time. */
   long judgedThrough() {
-    long through = moment.frontier();
+    long through = Math.min(moment.frontier(), sweepOwedFrom - 1);
     for (Waiting key : waiting.values()) {
-      through = Math.min(through, key.moment.previousFrontier());
+      through = Math.min(through, Math.min(key.moment.previousFrontier(), key.unsweptFrom - 1));
     }
     return through;
   }
@@ -178,6 +178,10 @@ final class Pass {
                 moment.horizon(),
                 moment.agedThrough()),
             key.laterReasons);
+        Waiting again = waiting.get(key.key);
+        if (again != null && (key.laterReasons & Visit.LOSSES) != 0) {
+          again.unsweptFrom = key.unsweptFrom;
+        }
       }
     }
   }
@@ -304,6 +308,7 @@ final class Pass {
         && (frontier >= sweptAt + SWEEP_EVERY
             || sweepOwedFrom < frontier - SWEEP_EVERY
             || rows.size() < FEW_KEYS)) {
+      long from = sweepOwedFrom;
       // News of a loss can come before the frontier is there.
       sweepOwedFrom = scope.coverage.latestLossStart() > frontier ? frontier + 1 : Long.MAX_VALUE;
       sweptAt = frontier;
@@ -315,6 +320,7 @@ final class Pass {
           Visit.LOSSES | sweepReasons,
           false);
       sweepReasons = 0;
+      waiting.values().forEach(key -> key.unsweptFrom = Math.min(key.unsweptFrom, from));
     }
   }
 
@@ -387,7 +393,7 @@ final class Pass {
   /** What a pass needs, beside its rows, to go on as this one would. */
   void writePosition(ByteWriter out) {
     out.varint(nextSlice)
-        .varint(judgedThrough())
+        .varint(Math.max(0, judgedThrough()))
         .int8(hadHole || skipReason != null || !silent.isEmpty() ? 1 : 0);
   }
 

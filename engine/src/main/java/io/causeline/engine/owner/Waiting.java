@@ -19,6 +19,9 @@ final class Waiting {
   /** The addresses of the actors whose steps will be among those reasons. */
   final LongSet watched = new LongOpenHashSet(0);
 
+  /** The start of the earliest loss that it has yet to be held against. */
+  long unsweptFrom = Long.MAX_VALUE;
+
   /** How many parts of its questions have no answer yet. */
   int unanswered;
 
