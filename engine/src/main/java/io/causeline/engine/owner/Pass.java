@@ -52,6 +52,9 @@ final class Pass {
   long nextSlice;
   Moment moment;
 
+  /** Names its last checkpoint, so that the next can say which it follows. */
+  long savedMark;
+
   /** Keys that hold it back to before this time get no more answers. */
   long answersOverdueBefore;
 

@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.wire.Keys;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
@@ -16,7 +17,7 @@ import java.util.function.BiConsumer;
 
 /** A pass as bytes, for another monitor, for this one after a restart, or for late checking. */
 final class Snapshots {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   private final Plan plan;
   private final RecordTypes types;
@@ -28,9 +29,13 @@ final class Snapshots {
     Pass make(Coverage coverage, long nextSlice, long judgedThrough);
   }
 
-  /** The part of a snapshot that the next one replaces. */
+  /**
+   * The part of a snapshot that the next one replaces.
+   *
+   * @param follows the mark of the snapshot whose changes it holds, or 0 if it is whole
+   */
   private record Head(
-      boolean whole, long nextSlice, long judgedThrough, boolean afterHole, Coverage coverage) {}
+      long follows, long mark, int rulesVersion, long nextSlice, long judgedThrough, boolean afterHole, Coverage coverage) {}
 
   Snapshots(Plan plan, RecordTypes types) {
     this.plan = plan;
@@ -43,7 +48,11 @@ final class Snapshots {
     ByteWriter out =
         new ByteWriter(
             whole ? (int) Math.min(1 << 30, pass.rows.arena().bytesHeld() + (1 << 16)) : 1 << 16);
-    out.varint(FORMAT_VERSION).varint(pass.scope.partition).int8(whole ? 1 : 0);
+    out.varint(FORMAT_VERSION).varint(pass.scope.partition);
+    long follows = whole ? 0 : pass.savedMark;
+    long mark = Keys.combine(follows, Keys.combine(pass.nextSlice, pass.rows.arena().bytesHeld())) | 1;
+    pass.savedMark = saves ? mark : pass.savedMark;
+    out.int64(follows).int64(mark).varint(plan.edition().version());
     pass.writePosition(out);
     pass.scope.coverage.write(out);
     Legend.write(out, types.all(), plan);
@@ -62,8 +71,12 @@ final class Snapshots {
       List<byte[]> snapshots, int partition, PassMaker maker, BiConsumer<String, Long> removed) {
     List<ByteReader> readers = snapshots.stream().map(ByteReader::new).toList();
     List<Head> heads = readers.stream().map(in -> readHead(in, partition)).toList();
-    if (!heads.get(0).whole) {
-      throw new WireException("the first checkpoint is not a whole one");
+    for (int at = 0; at < heads.size(); at++) {
+      if (heads.get(at).follows != (at == 0 ? 0 : heads.get(at - 1).mark)) {
+        throw new WireException("a checkpoint lacks the one before it");
+      } else if (heads.get(at).rulesVersion > plan.edition().version()) {
+        throw new WireException("a checkpoint is of rules that this monitor does not know yet");
+      }
     }
     Head last = heads.get(heads.size() - 1);
     Pass pass = maker.make(last.coverage, last.nextSlice, last.judgedThrough);
@@ -85,6 +98,6 @@ final class Snapshots {
       throw new WireException(
           "this is no checkpoint of partition " + partition + " in format " + FORMAT_VERSION);
     }
-    return new Head(in.int8() != 0, in.varint(), in.varint(), in.int8() != 0, Coverage.read(in));
+    return new Head(in.int64(), in.int64(), in.count(), in.varint(), in.varint(), in.int8() != 0, Coverage.read(in));
   }
 }
