@@ -62,6 +62,15 @@ public final class GapBook {
     progress.reach(end);
   }
 
+  /** A late pass takes the first one's place, so what only it could not read needs a gap too. */
+  public void addLate(Outline outline) {
+    if (!outline.extent().whole()) {
+      outline.remarks().stream()
+          .filter(remark -> remark.kind() == Remark.Kind.MISSING_PIECES || remark.kind() == Remark.Kind.LOST_EVENTS)
+          .forEach(nodeGaps::add);
+    }
+  }
+
   private void addUnreadableTriggers(Check check, Remark remark) {
     Map<String, Object> key = new LinkedHashMap<>();
     for (int place = 0; place < remark.key().size(); place++) {

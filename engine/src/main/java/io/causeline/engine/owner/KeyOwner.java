@@ -279,7 +279,12 @@ public final class KeyOwner {
       if (late != null) {
         // It gets only the turns in which the present has nothing to take.
         boolean itsTurn = next == null && late.nextSlice < partition.pass.nextSlice;
-        jobs.add(new Job(late, itsTurn ? next(late, lateSupply, situation) : null));
+        Delivery again = itsTurn ? next(late, lateSupply, situation) : null;
+        if (again != null && !again.noted) {
+          again.noted = true;
+          gaps.addLate(again.outline);
+        }
+        jobs.add(new Job(late, again));
       }
     }
     jobs.removeIf(job -> job.delivery == null && job.pass.answered.isEmpty());
