@@ -115,6 +115,11 @@ public final class Coverage {
     return skipped.overlaps(from, to);
   }
 
+  /** Whether the partition never took some of this time, or has forgotten it. */
+  public boolean lacksState(long from, long to) {
+    return skipped.overlaps(from, to) || forgotten.overlaps(from, to);
+  }
+
   /** Whether a record of any kind may be missing. */
   public boolean lacksRecords(long from, long to) {
     return lostEvents.overlaps(from, to)

@@ -23,7 +23,7 @@ public final class HandOffs {
   /** The starts and stops of some entities in one stretch of time. */
   private record Asked(long from, long to, Lookup lookup) {}
 
-  private record Overlap(long actor) {}
+  private record Overlap(long earlier, int laterNode) {}
 
   private final Graph graph;
   private final Long2ObjectMap<List<Asked>> byActor = new Long2ObjectOpenHashMap<>(0);
@@ -57,6 +57,11 @@ public final class HandOffs {
           (long actor) -> byActor.computeIfAbsent(actor, unused -> new ArrayList<>()).add(asked));
     }
     return actors.longStream().allMatch(actor -> isHere(actor, from, to));
+  }
+
+  /** Whether an incarnation may be missing from between those that are known. */
+  boolean isPartial(long actor, long from, long to) {
+    return reply(actor, from, to).partial;
   }
 
   boolean isHere(long actor, long from, long to) {
@@ -170,11 +175,11 @@ public final class HandOffs {
             Question.Kind.OVERLAP,
             Walk.OWN,
             new long[0],
-            new long[] {earlier.actor},
-            0,
+            new long[] {earlier.actor, later.node()},
+            earlier.clock,
             graph.moment.frontier(),
             0);
-    return graph.resume(new Overlap(later.actor), () -> graph.ask(question)).await().partial;
+    return graph.resume(new Overlap(earlier.id, later.node()), () -> graph.ask(question)).await().partial;
   }
 
   /**

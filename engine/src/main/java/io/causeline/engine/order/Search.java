@@ -200,6 +200,7 @@ public final class Search {
         long other = graph.handOffs.across(edge.record, from.clock - skew, to.clock + skew);
         Vertex record = graph.peek(other);
         handOffInDoubt |= other == Stamp.UNKNOWN;
+        lostLink |= graph.handOffs.isPartial(edge.record.actor, from.clock - skew, to.clock + skew);
         crossed |= record != null;
         if (record != null && edge.record.kind() == RecordKind.START) {
           links.add(new Link(other, edge));

@@ -410,7 +410,15 @@ public final class KeyOwner {
       return false;
     }
     Reply reply = new Reply();
-    reply.partial = partition.pass.residences.hasOverlapped(actor);
+    Pass pass = partition.pass;
+    long from = question.question.from();
+    long to = question.question.to();
+    // A lost stop shows as an overlap once the next start is seen, but a lost start shows nothing.
+    reply.partial =
+        pass.residences.hasOverlapped(actor)
+            || pass.scope.coverage.lacksState(from, to)
+            || (pass.scope.coverage.lacksRecords(from, to)
+                && !pass.residences.livesOn(actor, (int) question.question.subjects()[1]));
     toKeys.reply(question.by, question.ticket, reply);
     return true;
   }

@@ -57,6 +57,10 @@ public final class Residences {
     return nodes.get(actor) == OVERLAPPED;
   }
 
+  public boolean livesOn(long actor, int node) {
+    return nodes.get(actor) == node;
+  }
+
   public boolean tracksChanges() {
     return tracksChanges;
   }
