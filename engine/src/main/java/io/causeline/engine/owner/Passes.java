@@ -43,8 +43,8 @@ final class Passes {
             slice,
             Slices.firstMicro(slice) - 1);
     if (!seesAll) {
-      pass.forget(
-          roster.firstJoin(),
+      // Nodes that ended long ago have left the roster.
+ pass.forget(0,
           Slices.firstMicro(slice) - 1,
           "no monitor had kept these keys' earlier events");
       pass.restorePosition(true);
