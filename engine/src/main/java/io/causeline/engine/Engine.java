@@ -1,6 +1,5 @@
 package io.causeline.engine;
 
-import org.jspecify.annotations.Nullable;
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.EngineConfig;
@@ -32,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole cluster's checking in one process, on one thread, with no clock: time is what the roster

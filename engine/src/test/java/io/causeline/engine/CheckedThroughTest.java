@@ -1,18 +1,20 @@
 package io.causeline.engine;
 
 import static io.causeline.engine.Freight.CONFIRMED;
-import io.causeline.engine.Scene.Entity;
-import java.time.Instant;
-import io.causeline.wire.Keys;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.causeline.engine.Freight.Release;
-import io.causeline.rules.RuleException;
-import io.causeline.engine.Scene.Sent;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
 /** The ledger's time passes a violation only once that has its report or its gap. */
 class CheckedThroughTest {
   private static final String NEVER =
@@ -46,7 +48,9 @@ class CheckedThroughTest {
     scene.delayMessages(ofMillis(200));
     for (int round = 0; round < 20; round++) {
       scene.pass(ofMillis(100));
-      assertThat(scene.checkedThrough().isBefore(lost) || scene.isUnderGap("confirmed", 7, released)).isTrue();
+      assertThat(
+              scene.checkedThrough().isBefore(lost) || scene.isUnderGap("confirmed", 7, released))
+          .isTrue();
     }
     assertThat(scene.checkedThrough()).isAfter(lost);
   }

@@ -1,7 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.wire.Keys;
-import io.causeline.engine.plan.RecordType;
 import static io.causeline.engine.Freight.CONFIRMED;
 import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.chain;
@@ -17,7 +15,9 @@ import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.plan.RecordType;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -227,7 +227,10 @@ class LongLookBackTest {
   void anOldAckDoesNotCountIfItsEntityMayHaveLivedTwiceAtOnce(boolean lost) throws RuleException {
     Scene scene = new Scene(PAID);
     Entity dock = scene.east.start("Dock", 1);
-    scene.west.start("Shipment", 7).receives(scene.east.start("Payment", 7).wakes().sends(new Ack(7)));
+    scene
+        .west
+        .start("Shipment", 7)
+        .receives(scene.east.start("Payment", 7).wakes().sends(new Ack(7)));
     scene.pass(ofSeconds(1));
     Entity twin = scene.east.start("Shipment", 7);
     scene.pass(ofMinutes(5));

@@ -1,8 +1,6 @@
 package io.causeline.engine;
 
 import static io.causeline.engine.Freight.CONFIRMED;
-import java.util.List;
-import io.causeline.report.Times;
 import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.shipments;
 import static java.time.Duration.ofMinutes;
@@ -14,6 +12,7 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -152,10 +151,13 @@ class LossTest {
     assertThat(late.isUnderGap("confirmed", 7, released)).isTrue();
   }
 
-  /** The second release makes the key ask about the first ack in the turn that tells of the loss. */
+  /**
+   * The second release makes the key ask about the first ack in the turn that tells of the loss.
+   */
   @Test
   void anOpenMatchIsFlaggedThoughItsKeyWaitsWhenALossIsFound() throws RuleException {
-    Scene both = new Scene(PAID + CONFIRMED.replace("must be", "must not be").replace("5 steps or ", ""));
+    Scene both =
+        new Scene(PAID + CONFIRMED.replace("must be", "must not be").replace("5 steps or ", ""));
     Entity gate = both.east.start("Dock", 1);
     gate.wakes().sends(new Release(7));
     Instant released = both.now();

@@ -1,26 +1,25 @@
 package io.causeline.engine;
 
-import io.causeline.engine.Scene.Entity;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.causeline.engine.Freight.Ack;
 import static io.causeline.engine.Freight.PAID;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.IntPredicate;
 import static io.causeline.engine.Freight.chain;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The monitors cannot reach each other for longer than a question waits. */
 class OutageTest {
@@ -51,15 +50,16 @@ class OutageTest {
   /** Only the second of three incarnations got the ack, and the other monitor has its slice. */
   @ParameterizedTest
   @CsvSource({"0, 500", "0, 600", "1, 500", "1, 600"})
-  void anIncarnationThatCouldNotBeAskedForCausesNoFalseReport(int cutOff, int millis) throws RuleException {
+  void anIncarnationThatCouldNotBeAskedForCausesNoFalseReport(int cutOff, int millis)
+      throws RuleException {
     for (int carried = 0; carried < 16; carried++) {
       Scene scene = new Scene(PAID);
       Entity dock = scene.east.start("Dock", 1);
-scene.pass(ofMillis(millis));
+      scene.pass(ofMillis(millis));
       Entity first = scene.west.start("Shipment", 7);
       scene.pass(ofMillis(10));
       Sent ack = scene.east.start("Payment", 7).wakes().sends(new Ack(7));
- first.stops();
+      first.stops();
       scene.pass(ofMillis(100));
       scene.west.start("Shipment", 7).receives(ack).stops();
       scene.pass(ofMillis(100));

@@ -1,7 +1,5 @@
 package io.causeline.engine;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.Checkpoint;
@@ -31,6 +29,7 @@ import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.Keys;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -38,6 +37,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -187,7 +187,8 @@ final class Scene {
   /** From now on each message between the monitors takes this long. */
   void delayMessages(Duration delay) {
     engine.useNetwork(
-        (from, to, delivery) -> inTransit.add(new InTransit(now + delay.toNanos() / 1_000, delivery)));
+        (from, to, delivery) ->
+            inTransit.add(new InTransit(now + delay.toNanos() / 1_000, delivery)));
   }
 
   /** Keeps every partition's state, or its changes since the last call. */

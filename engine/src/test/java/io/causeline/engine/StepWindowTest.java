@@ -1,17 +1,19 @@
 package io.causeline.engine;
 
 import static io.causeline.engine.Freight.CONFIRMED;
-import io.causeline.engine.Freight.Confirm;
-import io.causeline.engine.Scene.Entity;
-import java.time.Instant;
-import io.causeline.engine.Freight.Release;
-import io.causeline.rules.RuleException;
-import io.causeline.engine.Scene.Sent;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import static io.causeline.engine.Freight.shipments;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static io.causeline.engine.Freight.shipments;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Confirm;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.rules.RuleException;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
 /** An open step window sleeps until its actor moves, and must miss no step for that. */
 class StepWindowTest {
   @Test

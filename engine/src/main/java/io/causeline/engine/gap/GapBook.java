@@ -66,7 +66,10 @@ public final class GapBook {
   public void addLate(Outline outline) {
     if (!outline.extent().whole()) {
       outline.remarks().stream()
-          .filter(remark -> remark.kind() == Remark.Kind.MISSING_PIECES || remark.kind() == Remark.Kind.LOST_EVENTS)
+          .filter(
+              remark ->
+                  remark.kind() == Remark.Kind.MISSING_PIECES
+                      || remark.kind() == Remark.Kind.LOST_EVENTS)
           .forEach(nodeGaps::add);
     }
   }

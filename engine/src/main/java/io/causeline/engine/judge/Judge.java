@@ -139,11 +139,8 @@ final class Judge {
       return null;
     }
     StepWindow.Count known = stepWindow.noted(trial);
-    if (!ruling.closed
-        && known.doubt() == null
-        && !known.closes(trial.check)
-        
-        && !trial.watched) {
+    if (!ruling.closed && known.doubt() == null && !known.closes(trial.check) && !trial.watched) {
+
       stepWindow.watch(trial);
     }
     StepWindow.Count count = stepWindow.count(trial, until);

@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Graph;
@@ -21,6 +20,7 @@ import io.causeline.engine.state.Rows;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Definitions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;

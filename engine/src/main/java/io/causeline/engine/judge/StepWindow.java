@@ -157,7 +157,8 @@ final class StepWindow {
   private long firstUncounted(Trial trial, Count count) {
     long quietThrough = row.useIs(trial.use, Use.WATCHING) ? key.moment.previousFrontier() : 0;
     // A step that was lost woke nothing.
-    boolean quiet = quietThrough > count.through && uncountable(trial, count.through + 1, quietThrough) == null;
+    boolean quiet =
+        quietThrough > count.through && uncountable(trial, count.through + 1, quietThrough) == null;
     return (quiet ? quietThrough : count.through) + 1;
   }
 

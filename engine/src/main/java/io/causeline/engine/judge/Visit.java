@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import it.unimi.dsi.fastutil.longs.LongList;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Graph;
@@ -16,6 +15,7 @@ import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
 import io.causeline.rules.Clause;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

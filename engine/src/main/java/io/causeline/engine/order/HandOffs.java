@@ -179,7 +179,10 @@ public final class HandOffs {
             earlier.clock,
             graph.moment.frontier(),
             0);
-    return graph.resume(new Overlap(earlier.id, later.node()), () -> graph.ask(question)).await().partial;
+    return graph
+        .resume(new Overlap(earlier.id, later.node()), () -> graph.ask(question))
+        .await()
+        .partial;
   }
 
   /**

@@ -44,9 +44,8 @@ final class Passes {
             Slices.firstMicro(slice) - 1);
     if (!seesAll) {
       // Nodes that ended long ago have left the roster.
- pass.forget(0,
-          Slices.firstMicro(slice) - 1,
-          "no monitor had kept these keys' earlier events");
+      pass.forget(
+          0, Slices.firstMicro(slice) - 1, "no monitor had kept these keys' earlier events");
       pass.restorePosition(true);
     }
     return pass;

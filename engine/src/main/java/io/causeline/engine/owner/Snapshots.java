@@ -1,6 +1,5 @@
 package io.causeline.engine.owner;
 
-import io.causeline.wire.Keys;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
@@ -10,6 +9,7 @@ import io.causeline.engine.state.Row;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Definitions;
+import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 import java.util.List;
@@ -35,7 +35,13 @@ final class Snapshots {
    * @param follows the mark of the snapshot whose changes it holds, or 0 if it is whole
    */
   private record Head(
-      long follows, long mark, int rulesVersion, long nextSlice, long judgedThrough, boolean afterHole, Coverage coverage) {}
+      long follows,
+      long mark,
+      int rulesVersion,
+      long nextSlice,
+      long judgedThrough,
+      boolean afterHole,
+      Coverage coverage) {}
 
   Snapshots(Plan plan, RecordTypes types) {
     this.plan = plan;
@@ -50,7 +56,8 @@ final class Snapshots {
             whole ? (int) Math.min(1 << 30, pass.rows.arena().bytesHeld() + (1 << 16)) : 1 << 16);
     out.varint(FORMAT_VERSION).varint(pass.scope.partition);
     long follows = whole ? 0 : pass.savedMark;
-    long mark = Keys.combine(follows, Keys.combine(pass.nextSlice, pass.rows.arena().bytesHeld())) | 1;
+    long mark =
+        Keys.combine(follows, Keys.combine(pass.nextSlice, pass.rows.arena().bytesHeld())) | 1;
     pass.savedMark = saves ? mark : pass.savedMark;
     out.int64(follows).int64(mark).varint(plan.edition().version());
     pass.writePosition(out);
@@ -98,6 +105,13 @@ final class Snapshots {
       throw new WireException(
           "this is no checkpoint of partition " + partition + " in format " + FORMAT_VERSION);
     }
-    return new Head(in.int64(), in.int64(), in.count(), in.varint(), in.varint(), in.int8() != 0, Coverage.read(in));
+    return new Head(
+        in.int64(),
+        in.int64(),
+        in.count(),
+        in.varint(),
+        in.varint(),
+        in.int8() != 0,
+        Coverage.read(in));
   }
 }

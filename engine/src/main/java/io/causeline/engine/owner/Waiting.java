@@ -1,9 +1,9 @@
 package io.causeline.engine.owner;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 
 /** A key whose judging waits for answers. Its moment stays as it was, so its questions do too. */
 final class Waiting {

@@ -22,7 +22,9 @@ public record Question(
     INCARNATIONS,
     /** The earliest steps of the actors with this address. */
     STEPS,
-    /** Put to a partition's owner: whether an entity, now on a node, may have lived twice at once. */
+    /**
+     * Put to a partition's owner: whether an entity, now on a node, may have lived twice at once.
+     */
     OVERLAP
   }
 
