@@ -29,6 +29,7 @@ import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.Keys;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -36,6 +37,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,6 +74,9 @@ final class Scene {
   private CapturePlan plan = CapturePlan.EMPTY;
   private int serial;
   private long now = START;
+  private final Queue<InTransit> inTransit = new ArrayDeque<>();
+
+  private record InTransit(long arrivesAt, Runnable delivery) {}
 
   /** A message on its way, with its stamp. */
   record Sent(Object message, long id, long bits) {}
@@ -150,6 +155,9 @@ final class Scene {
     if (judgesNothing) {
       return;
     }
+    while (!inTransit.isEmpty() && inTransit.element().arrivesAt() <= now) {
+      inTransit.remove().delivery().run();
+    }
     Findings findings = engine.advance();
     if (!findingsAreLost) {
       store(findings);
@@ -174,6 +182,13 @@ final class Scene {
             .filter(gap -> gap.to() == null && gap.isOfDeclaredLoss())
             .map(Gap::id)
             .collect(Collectors.toSet()));
+  }
+
+  /** From now on each message between the monitors takes this long. */
+  void delayMessages(Duration delay) {
+    engine.useNetwork(
+        (from, to, delivery) ->
+            inTransit.add(new InTransit(now + delay.toNanos() / 1_000, delivery)));
   }
 
   /** Keeps every partition's state, or its changes since the last call. */
@@ -247,9 +262,14 @@ final class Scene {
     return counts.getOrDefault(rule, RuleCounts.NONE);
   }
 
-  /** Whether a gap says that this shipment's trigger, at this time, is unchecked. */
   boolean isUnderGap(String rule, long shipment, Instant at) {
+    return isUnderGap(east, rule, shipment, at);
+  }
+
+  /** Whether a gap says that this shipment's trigger, on this node at this time, is unchecked. */
+  boolean isUnderGap(Node node, String rule, long shipment, Instant at) {
     return gaps.values().stream()
+        .filter(gap -> gap.nodes() == null || gap.nodes().contains(node.state.name()))
         .filter(gap -> gap.rules().contains(rule) && !gap.from().isAfter(at))
         .filter(gap -> gap.to() == null || !gap.to().isBefore(at))
         .filter(gap -> gap.keys() == null || gap.keys().contains(Map.of("s", shipment)))

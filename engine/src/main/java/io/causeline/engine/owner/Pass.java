@@ -52,6 +52,9 @@ final class Pass {
   long nextSlice;
   Moment moment;
 
+  /** Names its last checkpoint, so that the next can say which it follows. */
+  long savedMark;
+
   /** Keys that hold it back to before this time get no more answers. */
   long answersOverdueBefore;
 
@@ -97,16 +100,16 @@ final class Pass {
 
   /** Every violation that was settled by this time has been said, or is under a gap. */
   long vouchesThrough() {
-    long through = Math.min(judgedThrough(), sweepOwedFrom - 1);
+    long through = judgedThrough();
     // A trigger waits out the worst error in all the time that it looks back over.
     return Math.max(0, through - Timing.STEPS_COUNTED_AFTER - scope.coverage.clocks.skewSince(0));
   }
 
-  /** Every key has been judged through this time. */
+  /** Every key has been judged, and held against the losses, through this time. */
   long judgedThrough() {
-    long through = moment.frontier();
+    long through = Math.min(moment.frontier(), sweepOwedFrom - 1);
     for (Waiting key : waiting.values()) {
-      through = Math.min(through, key.moment.previousFrontier());
+      through = Math.min(through, Math.min(key.moment.previousFrontier(), key.unsweptFrom - 1));
     }
     return through;
   }
@@ -154,14 +157,20 @@ final class Pass {
     for (Waiting key : ready) {
       key.graph.answered(key.allAnswered);
       rows.load(key.key, worker.visit.row);
-      if (worker.visit.run(scope, key.moment, key.reasons, key.graph) != null) {
+      boolean waits = worker.visit.run(scope, key.moment, key.reasons, key.graph) != null;
+      boolean hasMovedOn = key.moment.lastSlice() != moment.lastSlice();
+      // An actor that is watched only now may have stepped in the slices that were taken meanwhile.
+      if (key.watched.addAll(worker.visit.watched()) && hasMovedOn) {
+        key.laterReasons |= Visit.STEPS;
+      }
+      if (waits) {
         store(worker.visit, Rows.NEVER);
         asking.add(key);
         continue;
       }
       store(worker.visit, worker.visit.due);
       waiting.remove(key.key);
-      if (key.moment.lastSlice() != moment.lastSlice()) {
+      if (hasMovedOn || key.laterReasons != 0) {
         rows.load(key.key, worker.visit.row);
         judge(
             worker,
@@ -171,8 +180,11 @@ final class Pass {
                 key.moment.frontier(),
                 moment.horizon(),
                 moment.agedThrough()),
-            // It may have begun to watch an actor only now, so no step would have woken it.
-            key.laterReasons | Visit.STEPS);
+            key.laterReasons);
+        Waiting again = waiting.get(key.key);
+        if (again != null && (key.laterReasons & Visit.LOSSES) != 0) {
+          again.unsweptFrom = key.unsweptFrom;
+        }
       }
     }
   }
@@ -301,6 +313,7 @@ final class Pass {
         && (frontier >= sweptAt + SWEEP_EVERY
             || sweepOwedFrom < frontier - SWEEP_EVERY
             || rows.size() < FEW_KEYS)) {
+      long from = sweepOwedFrom;
       // News of a loss can come before the frontier is there.
       sweepOwedFrom = scope.coverage.latestLossStart() > frontier ? frontier + 1 : Long.MAX_VALUE;
       sweptAt = frontier;
@@ -312,6 +325,7 @@ final class Pass {
           Visit.LOSSES | sweepReasons,
           false);
       sweepReasons = 0;
+      waiting.values().forEach(key -> key.unsweptFrom = Math.min(key.unsweptFrom, from));
     }
   }
 
@@ -340,6 +354,7 @@ final class Pass {
     Graph asked = visit.run(scope, at, reasons, null);
     if (asked != null) {
       Waiting key = new Waiting(this, visit.row.key, at, reasons, asked);
+      key.watched.addAll(visit.watched());
       waiting.put(key.key, key);
       asking.add(key);
     }
@@ -383,7 +398,7 @@ final class Pass {
   /** What a pass needs, beside its rows, to go on as this one would. */
   void writePosition(ByteWriter out) {
     out.varint(nextSlice)
-        .varint(judgedThrough())
+        .varint(Math.max(0, judgedThrough()))
         .int8(hadHole || skipReason != null || !silent.isEmpty() ? 1 : 0);
   }
 

@@ -42,11 +42,10 @@ final class Passes {
             new Coverage(),
             slice,
             Slices.firstMicro(slice) - 1);
-    if (!seesAll && roster.firstJoin() < Slices.firstMicro(slice)) {
+    if (!seesAll) {
+      // Nodes that ended long ago have left the roster.
       pass.forget(
-          roster.firstJoin(),
-          Slices.firstMicro(slice) - 1,
-          "no monitor had kept these keys' earlier events");
+          0, Slices.firstMicro(slice) - 1, "no monitor had kept these keys' earlier events");
       pass.restorePosition(true);
     }
     return pass;
