@@ -133,7 +133,7 @@ final class Key {
   }
 
   long skewSince(long clock) {
-    return coverage.clocks.skewSince(clock);
+    return graph != null ? graph.skewSince(clock) : coverage.clocks.skewSince(clock);
   }
 
   /** Whether the use is of this slot, and its event old enough to be judged. */

@@ -27,6 +27,13 @@ public final class ClockErrors {
     }
   }
 
+  public ClockErrors copy() {
+    ClockErrors copy = new ClockErrors();
+    copy.times.addAll(times);
+    copy.errors.addAll(errors);
+    return copy;
+  }
+
   void write(ByteWriter out) {
     out.varint(times.size());
     for (int at = 0; at < times.size(); at++) {

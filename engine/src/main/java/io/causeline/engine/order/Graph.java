@@ -1,6 +1,7 @@
 package io.causeline.engine.order;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.ClockErrors;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Vertex;
@@ -44,6 +45,9 @@ public final class Graph {
   final int budget;
   final HandOffs handOffs = new HandOffs(this);
 
+  /** As they were at its moment. If they grew while it waited, its questions would begin anew. */
+  private final ClockErrors clocks;
+
   private final Directory directory;
   private final Long2ObjectMap<Vertex> known = new Long2ObjectOpenHashMap<>();
   private final LongSet lost = new LongOpenHashSet(0);
@@ -61,6 +65,7 @@ public final class Graph {
     this.coverage = coverage;
     this.moment = moment;
     this.budget = budget;
+    clocks = coverage.clocks.copy();
   }
 
   /** The questions that must be answered before the key is judged again. */
@@ -103,7 +108,7 @@ public final class Graph {
   }
 
   public long skewSince(long clock) {
-    return coverage.clocks.skewSince(clock);
+    return clocks.skewSince(clock);
   }
 
   /** Keeps work that takes several rounds, so that it goes on where it stopped. */
