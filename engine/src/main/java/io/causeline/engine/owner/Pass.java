@@ -112,7 +112,9 @@ final class Pass {
   }
 
   boolean canTake() {
-    return waiting.size() < WAITING_MAX;
+    // A key that waits must not miss the time in which its old events keep their excerpts.
+    return waiting.size() < WAITING_MAX
+        && moment.frontier() - judgedThrough() < config.searchMicros / 6;
   }
 
   boolean isClosed() {
