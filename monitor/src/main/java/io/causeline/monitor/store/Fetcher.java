@@ -89,7 +89,7 @@ public final class Fetcher implements PieceSource {
     others.removeAll(hunt.haveNothing);
     if (!others.isEmpty()) {
       askMonitors(slice, missing, hunt, others, now);
-    } else {
+    } else if (allAsked) {
       askSpools(slice, missing, hunt, now);
     }
     boolean outOfPatience =
