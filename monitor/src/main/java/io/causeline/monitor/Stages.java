@@ -52,6 +52,7 @@ public final class Stages {
   private final Machine.Loop sliceLoop;
   private final Machine.Loop keyLoop;
   private final Machine.Loop keeperLoop;
+  private final Machine.Loop storeLoop;
   private final LoadMeter load = new LoadMeter();
   private final long searchMicros;
   private volatile Assignment assignment;
@@ -80,6 +81,7 @@ public final class Stages {
     sliceLoop = machine.loop("slices");
     keyLoop = machine.loop("keys");
     keeperLoop = machine.loop("checkpoints");
+    storeLoop = machine.loop("store");
     searchMicros = machine.engineConfig(false).searchMicros;
     rulebook = new Rulebook(machine.compilerThread(), around.counters());
     store = new PieceStore(machine.segmentFiles(), limits.store(), around.counters());
@@ -106,7 +108,7 @@ public final class Stages {
     sliceLoop.start(slices::tick);
     keyLoop.start(keys::tick);
     keeperLoop.start(keeper::tick);
-    machine.loop("store").start(this::keepStore);
+    storeLoop.start(this::keepStore);
     machine.loop("pulse").start(new Pulse(around)::tick);
   }
 
@@ -194,6 +196,9 @@ public final class Stages {
 
   private boolean hold(BatchHeader header, byte[] batch) {
     boolean held = store.add(header, batch);
+    if (store.hasBacklog()) {
+      storeLoop.wake();
+    }
     // The ledger's next change wakes the loop for a slice whose end it has not yet passed.
     if (Slices.lastMicro(header.slice()) <= around.ledger().view().rosterTime()
         && assignment.ofSlice(header.slice()).equals(around.peers().self())) {

@@ -224,6 +224,7 @@ final class Answerer {
     Records records = new Records(types);
     records.reset(slice.table, piece, piece + 1);
     byte[] batch = slice.table.pieces[piece].bytes();
+    slice.lostPiece = batch == null ? slice.table.pieces[piece] : slice.lostPiece;
     if (batch == null || decoder.decode(records, piece, batch) != null) {
       records.putMissing(slice.table.starts[piece], slice.table.starts[piece + 1]);
     }

@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.Sealed;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Request;
@@ -17,6 +18,9 @@ final class KeptSlice {
   final Sealed sealed;
   final PieceTable table;
   boolean whole;
+
+  /** A piece that a question has found to be gone from this monitor. Another may have it. */
+  @Nullable Piece lostPiece;
   boolean beingLinked;
   boolean counted;
 

@@ -201,8 +201,20 @@ public final class SliceOwner {
     Reply reply = new Reply();
     reply.partial = left > 0;
     slices.forEach(slice -> answerer.answer(asked.question, slice, reply));
+    if (slices.removeIf(this::dropIfPieceIsLost)) {
+      return false;
+    }
     letters.reply(asked.by, asked.ticket, reply);
     return true;
+  }
+
+  /** The slice is then sealed again, which fetches the piece. */
+  private boolean dropIfPieceIsLost(KeptSlice slice) {
+    if (slice.lostPiece != null) {
+      source.index().forget(slice.lostPiece.header());
+      kept.remove(slice);
+    }
+    return slice.lostPiece != null;
   }
 
   /** A slice that lacked pieces is sealed again once more have come. */

@@ -24,7 +24,7 @@ public final class PieceStore {
   private final PieceIndex index = new PieceIndex();
   private volatile @Nullable Segments segments;
   private @Nullable ByteBuffer loading;
-  private boolean writeFailed;
+  private volatile boolean writeFailed;
   private volatile long unloadedThrough = Long.MIN_VALUE;
   private volatile long firstKept;
   private volatile long retentionMicros;
@@ -73,6 +73,12 @@ public final class PieceStore {
     return open != null;
   }
 
+  /** Whether the upkeep is due early, so that a rush of pieces is written while it is in memory. */
+  public boolean hasBacklog() {
+    Segments open = segments;
+    return open != null && !writeFailed && open.hasBacklog();
+  }
+
   public long bytes() {
     Segments open = segments;
     return open == null ? 0 : open.bytes();
@@ -101,10 +107,10 @@ public final class PieceStore {
       loadNext(open);
       // Trimming comes first, since it is what frees a full disk.
       trim(open, now, neededFrom);
-      writeFailed = true;
       open.flush();
       writeFailed = false;
     } catch (IOException e) {
+      writeFailed = true;
       counters.warn(Counters.Count.DISK_ERRORS, "cannot keep recent batches on disk: " + e);
     }
     return loading != null;

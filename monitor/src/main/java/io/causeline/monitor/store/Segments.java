@@ -222,6 +222,17 @@ final class Segments {
         (double) totalBytes / limits.diskBytes(), (double) totalPieces / limits.pieces());
   }
 
+  /** Whether more than the open segment waits for the disk. */
+  synchronized boolean hasBacklog() {
+    Iterator<Segment> newestFirst = inMemory.descendingIterator();
+    if (inMemory.size() < 2) {
+      return false;
+    }
+    newestFirst.next();
+    Segment finished = newestFirst.next();
+    return finished.written < finished.size;
+  }
+
   synchronized long bytes() {
     return totalBytes;
   }
