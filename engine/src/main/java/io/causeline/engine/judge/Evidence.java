@@ -11,6 +11,7 @@ import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Route;
 import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.state.Row;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
@@ -110,6 +111,10 @@ final class Evidence {
     Check check = trial.check;
     Clause clause = check.clause;
     Graph graph = key.graph();
+    // A chain gives up on old records after many rounds, but a report cannot do without these.
+    for (int cell : clause.negated() ? matches : IntArrayList.of()) {
+      graph.find(key.record(cell), Walk.CAUSES, key.moment.horizon());
+    }
     List<LongArrayList> paths = forbiddenPaths(trial, ruling);
     List<LongArrayList> sequence = ways.ofSequence(trial);
     Chain.fetch(

@@ -87,7 +87,7 @@ public final class Effects {
         grow(
             graph,
             first,
-            Walk.OWN,
+            Walk.OWN_FOR_SHOW,
             until,
             Integer.MAX_VALUE,
             grown -> steps.apply(grown).size() >= limit));

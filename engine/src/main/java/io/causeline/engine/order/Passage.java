@@ -38,7 +38,11 @@ final class Passage {
               () -> new Cone(graph, from, Walk.OWN, to.clock, Integer.MAX_VALUE, any -> true));
       strand.growUntil(() -> strand.reached.size() > STRAND_RECORDS_MAX);
       strand.reached.inOrder.forEach(visit -> ownStrands.add(visit.record.id));
-      ownStrandsAreWhole = !strand.partial && strand.front() == Long.MAX_VALUE;
+      // A lost record breaks the strand, and no slice can tell that it did.
+      ownStrandsAreWhole =
+          !strand.partial
+              && !graph.coverage.lacksRecords(from.clock, to.clock)
+              && strand.front() == Long.MAX_VALUE;
     }
     Vertex at = through != null && isThreads(to) ? to : null;
     for (int left = STRAND_RECORDS_MAX; at != null && at.clock >= from.clock; left--) {

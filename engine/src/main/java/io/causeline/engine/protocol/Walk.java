@@ -10,7 +10,9 @@ public enum Walk {
   /** Causes, and the records of one step or strand. */
   CAUSES,
   /** One actor's, or one strand's, own order. */
-  OWN;
+  OWN,
+  /** The same, where the records only illustrate a report. */
+  OWN_FOR_SHOW;
 
   /** Whether the link from a record's cause is followed. */
   public boolean followsCause(int causeIndex) {

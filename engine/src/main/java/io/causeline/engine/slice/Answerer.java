@@ -117,7 +117,7 @@ final class Answerer {
         int position = found.getInt(at);
         // Only the node's own records can follow in its own order, so others need no decoding.
         boolean may =
-            walk != Walk.OWN
+            (walk == Walk.ORDER || walk == Walk.CAUSES)
                 || slice.table.pieces[slice.table.pieceOf(position)].header().node()
                     == Stamp.node(id);
         records = may ? at(position) : null;
@@ -205,7 +205,7 @@ final class Answerer {
 
   /** An actor's later steps only illustrate a report, so no slice is linked again for them. */
   static boolean mayGoWithout(Question question) {
-    return question.kind() == Question.Kind.FUTURE && question.walk() == Walk.OWN;
+    return question.walk() == Walk.OWN_FOR_SHOW;
   }
 
   void answer(Question question, KeptSlice slice, Reply reply) {

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 public final class Campaign {
   private static final int SEEDS_SHOWN = 6;
   private static final int CASE_SECONDS_MAX = 60;
+  private static final int PROGRESS_EVERY = 10_000;
 
   long cases;
   long triggers;
@@ -95,7 +96,9 @@ public final class Campaign {
   }
 
   private synchronized void add(Case ran, Case.Result result) {
-    cases++;
+    if (++cases % PROGRESS_EVERY == 0) {
+      System.err.println(cases + " cases have run");
+    }
     Outcome outcome = result.outcome();
     if (outcome != null) {
       triggers += outcome.triggers();
