@@ -4,11 +4,12 @@ import unittest
 from datetime import UTC, datetime
 from typing import Any
 
-from audit.checker import FIGURES, WRONG, check, check_no_gap
+from audit.checker import FIGURES, WRONG, check, check_no_gap, check_share_reported
 from audit.client import Json
 from audit.history import History
 from audit.new_keys import gaps_of_new_keys
-from audit.overload import checking_rate
+from audit.overload import messages_a_second, triggers_a_second
+from audit.schedule import noted_spans
 from audit.timing import CLOSE_CALL, Timing
 
 WALL = 1_800_000_000
@@ -24,6 +25,7 @@ def report(**changes: Any) -> Json:
     return {
         "id": "r",
         "rule": "paid",
+        "ruleText": "rule paid {}",
         "clause": 1,
         "clauseText": "must be preceded by P",
         "bindings": {"s": 1},
@@ -51,7 +53,7 @@ class CheckerTest(unittest.TestCase):
 
     def setUp(self) -> None:
         self.verdict: Json = dict.fromkeys(FIGURES + WRONG, 0)
-        self.verdict |= {"violations": 100, "details": [], "lateSpans": []}
+        self.verdict |= {"violations": 100, "reported": 100, "details": [], "lateSpans": []}
         self.outages: list[tuple[float, float]] = []
         self.faults: list[tuple[float, float]] = [(0, END)]
         self.versions = {"g1": {"gap": gap()}, "r1": {"report": report()}}
@@ -149,9 +151,31 @@ class CheckerTest(unittest.TestCase):
         self.expect("reports-only-grow")
 
     def test_report_altered(self) -> None:
-        self.versions["r2"] = {"report": report(bindings={"s": 2})}
         self.add("report", 30, version="r2")
+        changes: list[Json] = [{"bindings": {"s": 2}}, {"complete": False}, {"assumes": "history"}]
+        for change in changes:
+            self.versions["r2"] = {"report": report(**change)}
+            self.expect("reports-only-grow")
+
+    def test_report_gains_three_matches_at_most(self) -> None:
+        self.add("report", END + 1, version="r2")
+        self.versions["r2"] = {"report": report(matches=list("abc"))}
+        self.expect()
+        self.versions["r2"] = {"report": report(matches=list("abcd"))}
         self.expect("reports-only-grow")
+
+    def test_report_without_its_rule(self) -> None:
+        del self.versions["r1"]["report"]["ruleText"]
+        self.expect("reports-keep-their-rule")
+
+    def test_gaps_alone_do_not_pass(self) -> None:
+        self.verdict["reported"] = 0
+        self.expect("ground-truth")
+
+    def test_99_of_100_violations_must_be_reported_in_the_end(self) -> None:
+        for reported, broken in [(99, 0), (98, 1)]:
+            outcome = check_share_reported(self.verdict | {"reported": reported})
+            self.assertEqual(len(names(outcome)), broken)
 
     def test_second_id(self) -> None:
         self.versions["r2"] = {"report": report(id="other", settledAt=at(END))}
@@ -285,18 +309,18 @@ class CheckerTest(unittest.TestCase):
         self.versions["g1"] = {"gap": gap(to=None)}
         self.expect("new-keys-are-checked")
 
-    def test_messages_of_shed_partitions_are_not_checked(self) -> None:
+    def test_messages_add_up_over_monitors_and_triggers_do_not(self) -> None:
         for call in self.calls("status", 0, END):
-            call["figures"] = {
-                "messagesCheckedTotal": 1000 * call["sent"],
-                "partitionsActing": 20,
-                "partitionsShed": 15 if call["sent"] >= 50 else 0,
-            }
-        self.assertEqual(checking_rate(self.history(), 10, 30), 1000)
-        self.assertEqual(checking_rate(self.history(), 60, 30), 250)
-        for call in self.calls("status", 0, END):
-            call["figures"]["partitionsActing"] = 40
-        self.assertEqual(checking_rate(self.history(), 10, 30), 1000)
+            call["figures"] = {"messagesCheckedTotal": 1000 * call["sent"]}
+            call["triggers"] = 10 * min(50, call["sent"])
+        self.assertEqual(messages_a_second(self.history(), 10, 40), 3000)
+        self.assertEqual(triggers_a_second(self.history(), 10, 40), 10)
+        self.assertEqual(triggers_a_second(self.history(), 60, 90), 0)
+
+    def test_notes_are_paired_by_kind(self) -> None:
+        notes = "1 outage-begins\n2 fault-begins\n\n3.5 outage-ends\n"
+        self.assertEqual(noted_spans(notes, "outage"), [(1, 3.5)])
+        self.assertRaisesRegex(ValueError, "0 fault-ends", noted_spans, notes, "fault")
 
     def test_gap_left_open(self) -> None:
         self.versions["g1"] = {"gap": gap(to=None)}

@@ -9,7 +9,7 @@ import tempfile
 import threading
 from pathlib import Path
 
-from . import abuse, scenarios, schedule, upkeep
+from . import abuse, loads, scenarios, schedule, upkeep
 from .checker import check
 from .cluster import Cluster
 from .history import History
@@ -26,8 +26,13 @@ SCENARIOS = {
         scenarios.all_killed,
         scenarios.no_majority,
         scenarios.membership,
+        scenarios.more_monitors,
         scenarios.node_killed,
         scenarios.node_paused,
+        scenarios.long_pause,
+        loads.awkward,
+        loads.old_acks,
+        loads.hashed,
         abuse.burst,
         abuse.flood,
         abuse.full_disk,
@@ -35,6 +40,7 @@ SCENARIOS = {
         abuse.garbage,
         upkeep.rolling_restart,
         upkeep.recovered,
+        upkeep.joins_after_recovery,
         upkeep.subscribers,
         upkeep.bad_requests,
     )
@@ -60,9 +66,13 @@ def record(options: argparse.Namespace) -> bool:
 
 def judge(options: argparse.Namespace) -> bool:
     history = History.read(options.record)
+    notes = options.notes.read_text() if options.notes else ""
     outages, faults = (
         [(start - history.wall, end - history.wall) for start, end in spans]
-        for spans in (options.outage, options.fault)
+        for spans in (
+            options.outage + schedule.noted_spans(notes, "outage"),
+            options.fault + schedule.noted_spans(notes, "fault"),
+        )
     )
     timing = Timing(history, outages, faults, options.recovery, options.window)
     outcome = check(timing, json.loads(options.verdict.read_text()))
@@ -139,6 +149,9 @@ def parser() -> argparse.ArgumentParser:
             metavar=("FROM", "TO"),
             help=f"Unix times between which {what}",
         )
+    command.add_argument(
+        "--notes", type=Path, help="the same as lines, such as '1799113733 outage-begins'"
+    )
     command.add_argument(
         "--recovery",
         type=float,

@@ -11,7 +11,7 @@ from pathlib import Path
 from .client import tls_context
 from .cluster import Cluster
 from .new_keys import gaps_of_new_keys
-from .overload import checking_rate
+from .overload import messages_a_second, triggers_a_second
 from .timing import CLOSE_CALL
 from .trial import Trial
 
@@ -27,13 +27,12 @@ rule flood {
 
 
 def burst(trial: Trial) -> None:
-    """Ten times the load for 30 s, on five monitors that share four cores."""
-    cores = sorted(os.sched_getaffinity(0))[:4]
-    trial.cluster.launcher = ["taskset", "-c", ",".join(map(str, cores))]
+    """Ten times the load for 30 s, on five monitors that share one core."""
+    trial.cluster.launcher = ["taskset", "-c", str(min(os.sched_getaffinity(0)))]
     shape = ["--burst", "10", "--burst-start", "40", "--burst-seconds", "30"]
     trial.load(100, *shape, "--threads", "4")
     trial.fault(40, 70)
-    trial.judge()
+    trial.judge_after_late_checking()
     trial.expect("overloaded", bool(trial.history.gaps), "the monitors were not too small")
     late = {gap["reason"] for gap in gaps_of_new_keys(trial.history, trial.began + 80, math.inf)}
     trial.expect("no-close-call-after", CLOSE_CALL not in late, CLOSE_CALL)
@@ -46,13 +45,12 @@ def burst(trial: Trial) -> None:
     planned = 150_000 * (70 + 10 * 30) / 100
     trial.expect("traffic-unaffected", rate >= 0.95 * planned, f"{rate} of {planned} a second")
 
-    def checked(start: int, end: int) -> int:
-        return checking_rate(trial.history, trial.began + start, end - start)
-
-    before, during = checked(25, 40), checked(40, 70)
-    best = max(checked(start, start + 10) for start in range(0, 90, 2))
-    trial.outcome.figures |= {"checkedBefore": before, "checkedInBurst": during, "best": best}
-    trial.expect("checking-goes-on", during >= 0.8 * best, f"{during} a second against {best}")
+    for unit, measure in (("messages", messages_a_second), ("triggers", triggers_a_second)):
+        history, began = trial.history, trial.began
+        during = measure(history, began + 40, began + 70)
+        best = max(measure(history, began + at, began + at + 10) for at in range(0, 90, 2))
+        trial.outcome.figures |= {f"{unit}InBurst": during, f"{unit}AtBest": best}
+        trial.expect(f"{unit}-go-on", during >= 0.8 * best, f"{during} a second against {best}")
 
 
 def flood(trial: Trial) -> None:

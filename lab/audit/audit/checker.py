@@ -12,6 +12,7 @@ SHOWN = 5
 WRONG = ("missed", "false", "falseLinks", "shortChains", "changed")
 FIGURES = ("messages", "violations", "reported", "underGap", "uncheckedShare", "late", "delayMaxMs")
 CLOSE_CALL_SHARE = 1e-5
+REPORTED_SHARE = 0.99
 
 
 @dataclass
@@ -43,6 +44,7 @@ def check(timing: Timing, verdict: Json) -> Outcome:
         "reports-only-grow": safety.reports_only_grow(history),
         "one-id": safety.one_id(history),
         "chains-are-graphs": safety.chains_are_graphs(history),
+        "reports-keep-their-rule": safety.reports_keep_their_rule(history),
         "one-feed": safety.one_feed(history),
         "feed-is-current": safety.feed_is_current(history),
         "rules-are-current": safety.rules_are_current(history),
@@ -74,6 +76,15 @@ def check_no_gap(history: History, verdict: Json) -> dict[str, list[str]]:
     }
 
 
+def check_share_reported(verdict: Json) -> dict[str, list[str]]:
+    """Records that are only old, late or put aside must give their reports in the end."""
+    reported, violations = verdict["reported"], verdict["violations"]
+    enough = reported >= REPORTED_SHARE * violations
+    return {
+        "violations-are-reported": [] if enough else [f"{reported} of {violations} are reports"]
+    }
+
+
 def ground_truth(timing: Timing, verdict: Json) -> Iterator[str]:
     """`verify` does not know of outages, so what it finds late within one is taken off its count."""
     wall = timing.history.wall
@@ -87,3 +98,5 @@ def ground_truth(timing: Timing, verdict: Json) -> Iterator[str]:
         yield from map(str, verdict["details"])
     if verdict["violations"] < 100:
         yield f"the run had only {verdict['violations']} violations"
+    elif not verdict["reported"]:
+        yield "no violation was reported"

@@ -100,14 +100,14 @@ class Cluster:
 
     def await_members(self) -> None:
         def whole() -> bool:
-            voting = {
-                m["name"] for m in self.status().get("monitors", []) if m["voter"] and m["up"]
-            }
-            return voting == {self.addresses[i] for i in self.members} and all(
-                self.client(i).call("ready")[0] == 200 for i in self.members
+            up = [each for each in self.status().get("monitors", []) if each["up"]]
+            return (
+                {each["name"] for each in up} == {self.addresses[i] for i in self.members}
+                and sum(each["voter"] for each in up) == VOTERS
+                and all(self.client(i).call("ready")[0] == 200 for i in self.members)
             )
 
-        wait_until(whole, "every member votes and is ready")
+        wait_until(whole, "every member is ready and five vote")
 
     def close(self) -> None:
         for process in self.processes:

@@ -37,4 +37,5 @@ def of_status(status: Json) -> Json:
     return {name: status[name] for name in kept if name in status} | {
         "leader": [each["name"] for each in monitors if each.get("leader")],
         "figures": own[0] if own else None,
+        "triggers": sum(rule["counts"]["triggers"] for rule in status.get("rules", [])),
     }

@@ -1,27 +1,40 @@
-"""How many messages a second the monitors checked, by their own figures."""
+"""How much the monitors did in a second, by their own figures."""
 
+from collections.abc import Callable
 from itertools import pairwise
 
+from .client import Json
 from .history import History
 
-PARTITIONS = 60
+
+def messages_a_second(history: History, start: float, end: float) -> int:
+    """Each monitor counts the messages of its own slices."""
+    growths = (
+        growth(statuses(history, monitor), messages_linked, start, end)
+        for monitor in history.monitors
+    )
+    return round(sum(growths) / (end - start))
 
 
-def checking_rate(history: History, start: float, seconds: int) -> int:
-    return round(sum(checked_in_second(history, start + i) for i in range(seconds)) / seconds)
+def triggers_a_second(history: History, start: float, end: float) -> int:
+    """A message may be linked and never judged, so the rules' counts are a second measure."""
+    calls = statuses(history, history.monitors[0])
+    return round(growth(calls, lambda call: int(call["triggers"]), start, end) / (end - start))
 
 
-def checked_in_second(history: History, start: float) -> float:
-    """A monitor reads every message, but checks only the share of its unshed partitions."""
-    checked = partitions = 0.0
-    for monitor in history.monitors:
-        calls = [c for c in history.healthy if c["monitor"] == monitor and c.get("figures")]
-        for earlier, later in pairwise(calls):
-            overlap = min(start + 1, later["got"]) - max(start, earlier["got"])
-            if overlap > 0:
-                ends = (earlier["figures"], later["figures"])
-                read = ends[1]["messagesCheckedTotal"] - ends[0]["messagesCheckedTotal"]
-                kept = sum(each["partitionsActing"] - each["partitionsShed"] for each in ends) / 2
-                checked += read * kept * overlap / (later["got"] - earlier["got"])
-                partitions += kept * overlap
-    return checked / max(PARTITIONS, partitions)  # Two monitors may act for one partition.
+def messages_linked(status: Json) -> int:
+    return int(status["figures"]["messagesCheckedTotal"])
+
+
+def statuses(history: History, monitor: str) -> list[Json]:
+    return [call for call in history.healthy if call["monitor"] == monitor and call.get("figures")]
+
+
+def growth(calls: list[Json], counter: Callable[[Json], int], start: float, end: float) -> float:
+    """A counter is taken to rise evenly between two calls."""
+    total = 0.0
+    for earlier, later in pairwise(calls):
+        overlap = min(end, later["got"]) - max(start, earlier["got"])
+        if overlap > 0:
+            total += (counter(later) - counter(earlier)) * overlap / (later["got"] - earlier["got"])
+    return total

@@ -10,7 +10,7 @@ from .history import HighWater, History
 from .recorder import SWEEPS
 
 GROWING = ("events", "links", "matches")
-FIXED = ("rule", "clause", "summary", "bindings", "trigger", "settledAt", "acknowledgedAt")
+ADDED_MATCHES_MAX = 3
 
 
 def record_is_whole(history: History) -> Iterator[str]:
@@ -57,10 +57,14 @@ def reports_only_grow(history: History) -> Iterator[str]:
             if earlier.got < later.sent or field in altered(later.item, earlier.item)
         }
         yield from sorted(breaches)
+        sizes = [len(seen.item["matches"]) for seen in first.values()]
+        if max(sizes) - min(sizes) > ADDED_MATCHES_MAX:
+            yield f"report {report_id} grew from {min(sizes)} matches to {max(sizes)}"
 
 
 def altered(earlier: Json, later: Json) -> list[str]:
-    changed = [field for field in FIXED if earlier.get(field) != later.get(field)]
+    fixed = sorted((earlier.keys() | later.keys()) - set(GROWING))
+    changed = [field for field in fixed if earlier.get(field) != later.get(field)]
     shrunk = [f for f in GROWING if not set(earlier.get(f, [])) <= set(later.get(f, []))]
     return changed + shrunk
 
@@ -82,6 +86,13 @@ def chains_are_graphs(history: History) -> Iterator[str]:
     for report_id, sightings in history.reports.items():
         if any(seen.item["looseLinks"] or not seen.item["triggerTime"] for seen in sightings):
             yield f"report {report_id} names an event that its chain lacks"
+
+
+def reports_keep_their_rule(history: History) -> Iterator[str]:
+    for report_id, sightings in history.reports.items():
+        report = sightings[0].item
+        if report["rule"] not in report.get("ruleText", ""):
+            yield f"report {report_id} lacks the text of {report['rule']}"
 
 
 def one_feed(history: History) -> Iterator[str]:

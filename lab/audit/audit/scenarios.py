@@ -5,6 +5,8 @@ import signal
 
 from .trial import Trial
 
+DEAD_NODE_LIMITS = 4
+
 
 def healthy(trial: Trial) -> None:
     """No fault, and the rules installed again every few seconds with a new comment."""
@@ -110,6 +112,26 @@ def membership(trial: Trial) -> None:
     trial.expect_no_gap()
 
 
+def more_monitors(trial: Trial) -> None:
+    """Two monitors are added. One of them dies with the leader, and the other is removed."""
+    cluster = trial.cluster
+    trial.load(90)
+    trial.at(10)
+    for monitor in (5, 6):
+        cluster.start(monitor)
+        cluster.run("monitors", "add", cluster.addresses[monitor])
+        cluster.members.append(monitor)
+    cluster.await_members()
+    trial.at(45)
+    cluster.kill(next(i for i in cluster.by_rank() if i < 5), 5)
+    trial.at(70)
+    cluster.run("monitors", "remove", cluster.addresses[6])
+    cluster.members.remove(6)
+    cluster.kill(6)
+    trial.judge()
+    trial.expect_no_gap()
+
+
 def node_killed(trial: Trial) -> None:
     """One application node in 40 dies for good, halfway through a minute."""
     trial.load(60, "--kill", "7=30")
@@ -117,7 +139,7 @@ def node_killed(trial: Trial) -> None:
     trial.judge("--killed", "sim-7")
     lines = (trial.cluster.folder / "verify.log").read_text().splitlines()
     limits = [line for line in lines if line.startswith(("Kept: ", "BROKEN: "))]
-    kept = bool(limits) and all(line.startswith("Kept: ") for line in limits)
+    kept = [line.startswith("Kept: ") for line in limits] == [True] * DEAD_NODE_LIMITS
     trial.expect("loss-is-confined", kept, "; ".join(limits))
 
 
@@ -125,5 +147,12 @@ def node_paused(trial: Trial) -> None:
     """One application node is frozen for 15 s."""
     trial.load(60, "--pause", "7=20", "--pause-seconds", "15")
     trial.fault(20, 35)
-    trial.judge()
+    trial.judge_after_late_checking()
     trial.expect_gaps_end_by(45)
+
+
+def long_pause(trial: Trial) -> None:
+    """One application node is frozen for 70 s."""
+    trial.load(110, "--pause", "7=20", "--pause-seconds", "70")
+    trial.fault(20, 90)
+    trial.judge_after_late_checking()

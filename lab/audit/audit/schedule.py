@@ -10,6 +10,7 @@ from functools import partial
 
 MONITORS = [f"m{i}" for i in range(5)]
 APPLICATION = ["a0", "a1"]
+SPARE = "m5"
 STEPPED_SHARE = 0.3
 
 
@@ -103,6 +104,17 @@ class Dealer:
         half = self.dice.choice(APPLICATION)
         return Fault([f"pause {half}"], [f"resume {half}"], self.dice.randint(6, 8), 0).as_loss()
 
+    def recover(self) -> Fault:
+        """Three of five return, and are told to go on. The other two come back with empty disks."""
+        lost = self.victims(2)
+        begin = [step("power-off", MONITORS), "note outage-begins", step("wipe-disk", lost)]
+        begin.append(step("start", without(MONITORS, lost)))
+        end = ["note outage-ends", step("recover-without", lost), step("start", lost)]
+        return Fault(begin, end, self.dice.randint(20, 25), 50)
+
+    def extra_monitor(self) -> Fault:
+        return Fault([f"add {SPARE}"], [f"remove {SPARE}"], self.dice.randint(25, 35), 15)
+
     def deck(self) -> list[list[Card]]:
         """The episodes of about half an hour. The faults of one overlap."""
         power, pause = cards(self.power), cards(self.pause)
@@ -125,6 +137,8 @@ class Dealer:
             [power(3)],
             [pause(3)],
             [self.split],
+            [self.recover],
+            [self.extra_monitor, power(1, "wipe")],
             [cut(1), power(1, "wipe")],
             [power(1, "restore"), cut(1, "out")],
             [power(1, "wipe"), power(1, "wipe")],
@@ -172,6 +186,18 @@ def draw(seed: int, seconds: int) -> list[tuple[int, str]]:
             deck = dealer.deck()
             dealer.dice.shuffle(deck)
     return [*steps, (now, "note end")]
+
+
+def noted_spans(notes: str, kind: str) -> list[tuple[float, float]]:
+    """Pairs the Unix times at which the schedule's notes of one kind were taken."""
+    lines = [line.split() for line in notes.splitlines() if line.strip()]
+    begins, ends = (
+        sorted(float(time) for time, note in lines if note == f"{kind}-{edge}")
+        for edge in ("begins", "ends")
+    )
+    if len(begins) != len(ends):
+        raise ValueError(f"the notes have {len(begins)} {kind}-begins and {len(ends)} {kind}-ends")
+    return list(zip(begins, ends))
 
 
 def step(action: str, machines: list[str]) -> str:

@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from .checker import Outcome, check, check_no_gap
+from .checker import Outcome, check, check_no_gap, check_share_reported
 from .client import Json
 from .cluster import Cluster, wait_until
 from .history import History
@@ -16,6 +16,7 @@ from .timing import RECOVERY_SECONDS, WINDOW_SECONDS, Timing
 
 NODES = 40
 SIMULATOR_HEAP = 4 * GIB
+QUIET_SECONDS = 15
 
 
 class Trial:
@@ -59,10 +60,22 @@ class Trial:
         """Marks the seconds of the load that may cost a gap."""
         self.faults.append((self.began + start, self.began + end))
 
-    def judge(self, *options: str) -> None:
-        cluster = self.cluster
+    def await_simulator(self) -> None:
         if self.simulator.wait(timeout=600) != 0:
             raise AssertionError("the simulator failed: see sim.log")
+
+    def judge_after_late_checking(self) -> None:
+        """Late checking uses spare time, so it may go on until reports have stopped coming."""
+        self.await_simulator()
+        seen = -1
+        while seen < (seen := len(self.recorder.report_ids)):
+            time.sleep(QUIET_SECONDS)
+        self.judge()
+        self.expect_share_reported()
+
+    def judge(self, *options: str) -> None:
+        cluster = self.cluster
+        self.await_simulator()
         command = [str(cluster.causeline), "verify", "--truth", self.truth, "--json", *options]
         cluster.spawn("verify.log", command, "-Xmx8g").wait()
         self.recorder.finish()
@@ -76,6 +89,9 @@ class Trial:
 
     def expect(self, name: str, holds: bool, otherwise: str) -> None:
         self.outcome.breaches[name] = [] if holds else [otherwise]
+
+    def expect_share_reported(self) -> None:
+        self.outcome.breaches |= check_share_reported(self.outcome.figures)
 
     def expect_no_gap(self) -> None:
         self.outcome.breaches |= check_no_gap(self.history, self.outcome.figures)

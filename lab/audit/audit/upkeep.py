@@ -64,6 +64,23 @@ def recovered(trial: Trial) -> None:
     trial.judge()
 
 
+def joins_after_recovery(trial: Trial) -> None:
+    """Every application node starts after `monitors recover`."""
+    cluster = trial.cluster
+    cluster.start(0, 1, 2, 3, 4)
+    cluster.await_members()
+    cluster.kill(0, 1, 2, 3, 4)
+    cluster.wipe(3, 4)
+    cluster.start(0, 1, 2)
+    wait_until(
+        lambda: all(cluster.client(i).call("status")[0] == 200 for i in range(3)), "3 are up"
+    )
+    cluster.run("monitors", "recover", "--without", ",".join(cluster.addresses[3:5]))
+    trial.load(60, *LIGHT)
+    trial.judge()
+    trial.expect_no_gap()
+
+
 def subscribers(trial: Trial) -> None:
     """A webhook fails for 20 s. Meanwhile the leader, which also serves a stream, is killed."""
     cluster = trial.cluster
