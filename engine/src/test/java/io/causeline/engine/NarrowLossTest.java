@@ -9,7 +9,6 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.report.Gap;
-import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
 import java.time.Instant;
@@ -71,7 +70,7 @@ class NarrowLossTest {
     scene.east.start("Dock", 1).wakes().sends(new Charge(7, UNREADABLE));
     scene.pass(ofSeconds(2));
     int another = (Keys.partition("r", List.of()) + 1) % Keys.PARTITIONS;
-    scene.engine.adopt(another, null, Times.micros(scene.now()));
+    scene.adopt(another, List.of());
     scene.pass(ofSeconds(2));
 
     assertThat(scene.counts("r").triggers()).isEqualTo(1);
@@ -131,6 +130,6 @@ class NarrowLossTest {
     assertThat(shipments(scene.reports())).containsExactly(7L);
     assertThat(scene.isUnderGap("paid", 6, misdated)).isTrue();
     assertThat(scene.gaps()).allMatch(gap -> gap.reason().contains("clock"));
-    assertThat(Times.instant(scene.engine.progress())).isAfter(scene.now().minusSeconds(1));
+    assertThat(scene.checkedThrough()).isAfter(scene.now().minusSeconds(1));
   }
 }

@@ -1,28 +1,20 @@
 package io.causeline.recorder;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.FinishedBatch;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
  * A node's latest batches, kept off the heap to be sent again. When it is full it drops its oldest
- * epoch. A monitor that then finds batches missing knows from the next header what time they held.
+ * ones. A monitor that then finds batches missing knows from the next header what time they held.
  */
 final class Spool {
   /** Idle nodes make tiny batches, so their number needs a limit too: about 27 minutes of them. */
   private static final int BATCHES_MAX = 1 << 14;
 
-  /** A spool this small lies on the heap, so that it can be had when nothing else can. */
+  /** A spool this small lies on the heap, so that an application's JVM can have one. */
   static final int BYTES_MIN = 256 << 10;
 
   /** The batches from one number up to another were made by a clock that was off by this much. */
@@ -33,22 +25,14 @@ final class Spool {
   /** Where each batch begins, counted from the first byte ever added. */
   private final long[] starts = new long[BATCHES_MAX];
 
-  private final Deque<Long> epochs = new ArrayDeque<>();
   private final Deque<Jump> jumps = new ArrayDeque<>();
   private long oldest;
   private long next;
   private long end;
 
-  Spool(int capacity) throws IOException {
-    bytes = capacity <= BYTES_MIN ? ByteBuffer.allocate(capacity) : outsideAllLimits(capacity);
-  }
-
-  /** A private mapping is never written to its file, and is neither heap nor direct memory. */
-  private static ByteBuffer outsideAllLimits(int capacity) throws IOException {
-    Path empty = Files.createTempFile("causeline-", ".spool");
-    try (FileChannel file = FileChannel.open(empty, READ, WRITE, DELETE_ON_CLOSE)) {
-      return file.map(FileChannel.MapMode.PRIVATE, 0, capacity);
-    }
+  Spool(int capacity) {
+    bytes =
+        capacity <= BYTES_MIN ? ByteBuffer.allocate(capacity) : ByteBuffer.allocateDirect(capacity);
   }
 
   int capacity() {
@@ -66,27 +50,23 @@ final class Spool {
   }
 
   void clear() {
-    epochs.clear();
     jumps.clear();
     oldest = 0;
     next = 0;
   }
 
-  /** Takes batches in order. One that follows a hole is kept only if it starts an epoch. */
+  /** Takes batches in order. A hole empties it. */
   void add(byte[] batch) {
     BatchHeader header = BatchHeader.read(batch);
     if (header.number() != next) {
-      epochs.clear();
+      next = header.number();
+      oldest = next;
     }
-    while (!epochs.isEmpty() && !fits(batch.length)) {
-      epochs.removeFirst();
-      oldest = epochs.isEmpty() ? next : epochs.getFirst();
+    while (oldest < next && !fits(batch.length)) {
+      oldest++;
     }
-    next = header.number() + 1;
-    if (header.startsEpoch() && batch.length <= capacity()) {
-      epochs.addLast(header.number());
-    }
-    oldest = epochs.isEmpty() ? next : epochs.getFirst();
+    next++;
+    oldest = batch.length <= capacity() ? oldest : next;
     if (oldest < next) {
       starts[index(header.number())] = end;
       int at = (int) (end % capacity());
@@ -114,11 +94,6 @@ final class Spool {
   void widenClockError(long from, int micros) {
     jumps.removeIf(jump -> jump.until() <= oldest);
     jumps.addLast(new Jump(from, next, micros));
-  }
-
-  /** The first batch of the epoch that this batch is in, or the oldest if it has been dropped. */
-  long epochOf(long number) {
-    return epochs.stream().filter(first -> first <= number).max(Long::compare).orElse(oldest);
   }
 
   private boolean fits(int length) {

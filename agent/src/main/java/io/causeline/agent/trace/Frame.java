@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.agent.trace.Messages.Kind;
+import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
@@ -39,10 +40,17 @@ public final class Frame extends Slot {
   final Context context;
   final Activation activation = new Activation(this);
 
+  final Continuation continuation = new Continuation(this);
+
   Mode mode = Mode.THREAD;
   Relays relays = Relays.NOTHING;
   @Nullable Cell cell;
-  @Nullable Continuation continuation;
+
+  /** The latest set-up that others may share. */
+  @Nullable SetUp lastSetUp;
+
+  /** The message that a relay has in hand, in its wrappers. Mostly it passes just that on. */
+  @Nullable Object wrapped;
 
   /** The message of the timer that is being started. */
   @Nullable Object timerMessage;
@@ -61,6 +69,9 @@ public final class Frame extends Slot {
 
   /** Whether this is a thread that has sent or waited, and so has a strand of its own. */
   boolean onOwnStrand;
+
+  /** Whether an HTTP request has come in, and the application has not sent or waited since. */
+  private boolean untouchedRequest;
 
   /** What to call that strand, in place of the thread's name. */
   private @Nullable String rootName;
@@ -92,6 +103,7 @@ public final class Frame extends Slot {
     Frames stack = Frames.current();
     Frame frame = stack.next();
     stack.top().send(message, frame);
+    frame.wrapped = message;
     return frame.push(Mode.FRAMEWORK, Relays.ANY);
   }
 
@@ -119,7 +131,6 @@ public final class Frame extends Slot {
   public static Frame beginRoot(String name) {
     Frame frame = Frames.current().next().push(Mode.THREAD, Relays.NOTHING);
     frame.rootName = name;
-    frame.saveContext();
     return frame;
   }
 
@@ -164,26 +175,48 @@ public final class Frame extends Slot {
   /** A number for this step or strand, which no other in this JVM has. */
   long turn() {
     if (turn == 0) {
-      turn = stack.newTurn();
+      turn = stack.newTurn(mode == Mode.THREAD);
     }
     return turn;
   }
 
-  /** The turn whose own record the built-in send that was just made names. */
-  long turnOfSends() {
-    return mode == Mode.STRAND && continuation != null && continuation.addsNothing()
-        ? continuation.setUpIn
-        : turn();
+  /**
+   * An earlier set-up whose past is the same as that of a built-in send made now, if there is one.
+   * Its stamp can then be handed on, in place of a new send.
+   */
+  @Nullable SetUp unchangedSetUp() {
+    SetUp last = lastSetUp;
+    if (last == null) {
+      return null;
+    }
+    boolean unchanged;
+    if (mode == Mode.STRAND) {
+      unchanged =
+          (continuation.bare || (last.plain && last.turn == turn && context.isAt(last.record)))
+              && !continuation.hasRunLong();
+    } else {
+      unchanged =
+          mode == Mode.THREAD
+              && (onOwnStrand
+                  ? last.plain && Node.recorder().isFresh(context, last.record)
+                  : last.thread.equals(Thread.currentThread().getName()));
+    }
+    return unchanged ? last : null;
+  }
+
+  /** The actor for which continuations are set up here. */
+  @Nullable ActorState owner() {
+    return mode == Mode.ACTOR ? cell : mode == Mode.STRAND ? continuation.setUp().owner : null;
   }
 
   /** Whether a send is among the causes of what is done now, so that reading it adds nothing. */
   boolean follows(Completion send) {
-    return send.turn() == turn() || (continuation != null && continuation.follows(send));
+    return send.turn == turn() || continuation.follows(send);
   }
 
-  /** False if this turn is known to have taken the send already. */
+  /** False if this turn is known to have taken the send already, or one that orders as much. */
   boolean isNews(long record, long tick, boolean causes) {
-    return stack.isNews(turn(), record, causes ? ~tick : tick);
+    return stack.isNews(turn(), record, causes ? ~tick : Stamp.isRecord(record) ? 0 : tick);
   }
 
   /**
@@ -193,6 +226,7 @@ public final class Frame extends Slot {
    * @param causes whether the send also causes what follows
    */
   void receive(Object message, long record, long tick, String thread, boolean causes) {
+    untouchedRequest = false;
     open();
     Recorder recorder = Node.recorder();
     boolean root = Stamps.hasNoPast(record, tick);
@@ -218,6 +252,16 @@ public final class Frame extends Slot {
     }
   }
 
+  public void noteRequest() {
+    untouchedRequest = true;
+  }
+
+  public boolean takeUntouchedRequest() {
+    boolean untouched = untouchedRequest;
+    untouchedRequest = false;
+    return untouched;
+  }
+
   public void startingTimer(@Nullable Object message) {
     timerMessage = message;
   }
@@ -236,6 +280,10 @@ public final class Frame extends Slot {
 
   /** Decides the stamp of a message that is sent now, and puts it on {@code out}. */
   public void send(Object message, Carrier out) {
+    if (message == wrapped && payload != null) {
+      out.causelineCarry(record, tick, payload);
+      return;
+    }
     Kind kind = Messages.kindOf(message);
     if (kind == Kind.APPLICATION) {
       send(message, true, out);
@@ -254,13 +302,11 @@ public final class Frame extends Slot {
 
   /** Sends a set-up or a completion. A relay's own futures do not carry the message it relays. */
   void sendBuiltIn(BuiltIn message, Carrier out) {
-    if (mode == Mode.FRAMEWORK) {
+    SetUp same = unchangedSetUp();
+    if (same != null) {
+      out.causelineCarry(same.record, same.tick, message);
+    } else if (mode == Mode.FRAMEWORK) {
       Answers.send(this, message, out);
-    } else if (mode == Mode.STRAND
-        && continuation != null
-        && continuation.addsNothing()
-        && !continuation.hasRunLong()) {
-      out.causelineCarry(continuation.record, continuation.tick, message);
     } else {
       send(message, false, out);
     }
@@ -273,6 +319,7 @@ public final class Frame extends Slot {
       activation.resume(stashed);
     } else if (mode == Mode.FRAMEWORK) {
       Stamps.copy(stashed, this);
+      wrapped = null;
       answering = false;
     }
   }
@@ -281,6 +328,8 @@ public final class Frame extends Slot {
   void lose() {
     if (depth > 0) {
       mode = Mode.LOST;
+      wrapped = null;
+      continuation.bare = false;
       relays = Relays.NOTHING;
     }
   }
@@ -306,8 +355,9 @@ public final class Frame extends Slot {
 
   private void sendWrapped(Object message, Kind kind, Carrier out) {
     Object content = Messages.unwrap(message);
-    if (kind == Kind.TIMER && continuation != null && continuation.timerMessage != null) {
-      content = Messages.unwrap(continuation.timerMessage);
+    Object timed = kind == Kind.TIMER ? continuation.timerMessage() : null;
+    if (timed != null) {
+      content = Messages.unwrap(timed);
     }
     boolean relayed = passesOn(content);
     send(content, Messages.kindOf(content) == Kind.APPLICATION, out);
@@ -323,19 +373,18 @@ public final class Frame extends Slot {
 
   private void send(Object content, boolean applications, Carrier out) {
     if (passesOn(content)) {
-      if (continuation != null) {
-        continuation.passedOn = true;
-      }
+      continuation.passedOn = true;
       out.causelineCarry(record, tick, content);
       return;
     }
     if (mode == Mode.FRAMEWORK) {
       Answers.send(this, content, out);
       return;
-    } else if (mode == Mode.LOST || !(applications || hasPast() || Conduct.isRequest(content))) {
+    } else if (mode == Mode.LOST || !(applications || hasPast() || Messages.isRequest(content))) {
       out.causelineCarry(Stamp.NONE, mode == Mode.LOST ? 0 : Stamps.NO_PAST, content);
       return;
     }
+    untouchedRequest &= !applications;
     open();
     Node.recorder().send(context, content);
     out.causelineCarry(context.stampId(), context.stampBits(), content);
@@ -345,14 +394,15 @@ public final class Frame extends Slot {
   private void open() {
     if (mode == Mode.ACTOR) {
       activation.open();
-    } else if (mode == Mode.STRAND && continuation != null) {
-      continuation.open(this);
+    } else if (mode == Mode.STRAND) {
+      continuation.open();
       if (continuation.hasRunLong()) {
         Node.recorder().overrun(context, Thread.currentThread().getName());
         mode = Mode.THREAD;
         onOwnStrand = true;
       }
     } else if (!onOwnStrand) {
+      saveContext();
       String name = rootName == null ? Thread.currentThread().getName() : rootName;
       Node.recorder().thread(context, name);
       onOwnStrand = true;
@@ -363,6 +413,7 @@ public final class Frame extends Slot {
   void startAfresh() {
     turn = 0;
     onOwnStrand = false;
+    lastSetUp = null;
   }
 
   void clear() {
@@ -373,13 +424,17 @@ public final class Frame extends Slot {
       context.pop();
     }
     payload = null;
-    cell = null;
-    continuation = null;
+    wrapped = null;
+    continuation.clear();
     timerMessage = null;
     zipped = null;
     resultFrom = null;
     replying = false;
+    untouchedRequest = false;
     answering = false;
-    activation.clear();
+    if (cell != null) {
+      cell = null;
+      activation.clear();
+    }
   }
 }

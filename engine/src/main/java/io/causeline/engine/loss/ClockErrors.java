@@ -1,5 +1,7 @@
 package io.causeline.engine.loss;
 
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** The worst error of any node's clock since a given time. */
@@ -22,6 +24,19 @@ public final class ClockErrors {
     if (times.size() > STEPS_MAX) {
       times.removeLong(0);
       errors.removeLong(1);
+    }
+  }
+
+  void write(ByteWriter out) {
+    out.varint(times.size());
+    for (int at = 0; at < times.size(); at++) {
+      out.varint(times.getLong(at)).varint(errors.getLong(at));
+    }
+  }
+
+  void read(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      add(in.varint(), in.varint());
     }
   }
 

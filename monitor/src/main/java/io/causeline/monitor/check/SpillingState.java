@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.causeline.engine.StateMemory;
+import io.causeline.engine.host.StateMemory;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Counters.Count;
 import java.io.IOException;

@@ -20,7 +20,7 @@ final class SimAgent {
 
   final String name;
 
-  /** How many batches the spool keeps before it drops an epoch. */
+  /** How many batches the spool keeps before it drops the oldest. */
   int spoolBatches = 600;
 
   boolean cutOff;
@@ -76,13 +76,9 @@ final class SimAgent {
 
   private boolean work() {
     if (memory != null && running()) {
-      memory.flush();
+      memory.flushWholeSlices();
     }
-    if (spool.size() - oldest > spoolBatches) {
-      do {
-        oldest++;
-      } while (oldest < spool.size() && !BatchHeader.read(spool.get(oldest)).startsEpoch());
-    }
+    oldest = Math.max(oldest, spool.size() - spoolBatches);
     if (dead) {
       return false;
     }
@@ -127,6 +123,11 @@ final class SimAgent {
     }
 
     @Override
+    public void setPaused(boolean paused) {
+      throw new AssertionError("the load is too small to fill a relay");
+    }
+
+    @Override
     public void close() {
       down(() -> broken = true);
     }
@@ -146,11 +147,11 @@ final class SimAgent {
     }
 
     void toMonitor(Frame frame) {
-      up(() -> process.exchange.intake().received(this, frame));
+      up(() -> process.stages.intake().received(this, frame));
     }
 
     void hangUp() {
-      up(() -> process.exchange.intake().closed(this));
+      up(() -> process.stages.intake().closed(this));
       broken = true;
     }
 

@@ -1,0 +1,195 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.host.Owners;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.order.Directory;
+import io.causeline.engine.order.Lookup;
+import io.causeline.engine.protocol.Letters;
+import io.causeline.engine.protocol.Messages;
+import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Reply;
+import io.causeline.engine.protocol.Request;
+import io.causeline.engine.protocol.VertexReader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Takes the questions of waiting keys to the monitors that can answer them, until they do. */
+final class Questions {
+  private static final int EXTENTS_ASKED_AT_ONCE = 2_000;
+
+  /** With more questions open, a late answer more likely means load than a lost message. */
+  private static final int FEW_QUESTIONS = 200;
+
+  /** The part of a question that one monitor is asked. */
+  private static final class Part {
+    final Waiting waiting;
+    final Lookup lookup;
+    final Question question;
+    final String monitor;
+    final long firstAskedAt;
+    final long askedAt;
+    int repeats;
+
+    Part(
+        Waiting waiting,
+        Lookup lookup,
+        Question question,
+        String monitor,
+        long firstAskedAt,
+        long askedAt) {
+      this.waiting = waiting;
+      this.lookup = lookup;
+      this.question = question;
+      this.monitor = monitor;
+      this.firstAskedAt = firstAskedAt;
+      this.askedAt = askedAt;
+    }
+  }
+
+  private record ExtentsWanted(Waiting waiting, LongArrayList slices, long since) {}
+
+  private final Directory directory;
+  private final Letters toSlices;
+  private final Letters toKeys;
+  private final Long2ObjectLinkedOpenHashMap<Part> byTicket = new Long2ObjectLinkedOpenHashMap<>();
+  private final List<ExtentsWanted> extentsWanted = new ArrayList<>();
+  private final Long2LongOpenHashMap extentsAskedAt = new Long2LongOpenHashMap();
+  private long nextTicket;
+  private long reviewedAt;
+
+  Questions(Directory directory, Letters toSlices, Letters toKeys) {
+    this.directory = directory;
+    this.toSlices = toSlices;
+    this.toKeys = toKeys;
+  }
+
+  void ask(Waiting waiting, Situation situation) {
+    // An answer to an earlier process of this monitor must not be taken for one to this.
+    nextTicket = Math.max(nextTicket, situation.now() << 8);
+    waiting.unanswered++;
+    waiting.allAnswered &= !waiting.isOverdue();
+    for (Lookup lookup : waiting.allAnswered ? waiting.graph.open() : List.<Lookup>of()) {
+      if (lookup.question == null) {
+        waiting.unanswered++;
+        extentsWanted.add(
+            new ExtentsWanted(waiting, new LongArrayList(lookup.extents), situation.now()));
+      } else {
+        send(waiting, lookup, lookup.question, situation.now(), situation);
+      }
+    }
+    settle(waiting);
+  }
+
+  private void send(
+      Waiting waiting, Lookup lookup, Question question, long firstAskedAt, Situation situation) {
+    Owners owners = situation.owners();
+    Map<String, LongArrayList> byMonitor = new LinkedHashMap<>();
+    for (long slice : question.slices()) {
+      String linker = directory.linkerOf(slice);
+      String monitor = linker != null && owners.isLive(linker) ? linker : owners.ofSlice(slice);
+      byMonitor.computeIfAbsent(monitor, unused -> new LongArrayList()).add(slice);
+    }
+    boolean ofKeys = question.kind() == Question.Kind.OVERLAP;
+    if (ofKeys) {
+      byMonitor.put(
+          owners.ofPartition(Keys.partition(question.subjects()[0])), new LongArrayList());
+    }
+    byMonitor.forEach(
+        (monitor, slices) -> {
+          Question part = question.about(slices.toLongArray());
+          waiting.unanswered++;
+          Part asked = new Part(waiting, lookup, part, monitor, firstAskedAt, situation.now());
+          byTicket.put(nextTicket, asked);
+          write(asked, nextTicket++);
+        });
+  }
+
+  private void write(Part part, long ticket) {
+    Letters letters = part.question.kind() == Question.Kind.OVERLAP ? toKeys : toSlices;
+    part.question.write(letters.begin(part.monitor, Messages.Part.QUESTION).varint(ticket));
+  }
+
+  void answered(ByteReader in, VertexReader vertices) {
+    Part part = byTicket.remove(in.varint());
+    (part == null ? new Reply() : part.lookup.reply).read(in, vertices);
+    if (part != null) {
+      settle(part.waiting);
+    }
+  }
+
+  /** Asks again what is overdue, and gives up on what has waited too long. */
+  void review(Situation situation) {
+    long now = situation.now();
+    extentsWanted.removeIf(wanted -> isSettled(wanted, situation));
+    if (extentsWanted.isEmpty()) {
+      extentsAskedAt.clear();
+    }
+    if (now - reviewedAt < Slices.MICROS / 2) {
+      return;
+    }
+    reviewedAt = now;
+    List<Part> overdue = new ArrayList<>();
+    byTicket
+        .values()
+        .removeIf(
+            part ->
+                (now - part.askedAt >= Math.max(Timing.RETRY, part.askedAt - part.firstAskedAt)
+                        || part.waiting.isOverdue()
+ || !situation.owners().isLive(part.monitor))
+                    && overdue.add(part));
+    for (Part part : overdue) {
+      if (now - part.firstAskedAt >= Timing.ANSWER_AWAITED || part.waiting.isOverdue()) {
+        part.waiting.allAnswered = false;
+      } else if (!part.waiting.pass.isClosed()) {
+        send(part.waiting, part.lookup, part.question, part.firstAskedAt, situation);
+      }
+      settle(part.waiting);
+    }
+    if (byTicket.size() <= FEW_QUESTIONS) {
+      byTicket.forEach((ticket, part) -> repeatIfDue(part, ticket, now));
+    }
+  }
+
+  /** The ticket stays, so an answer that was only slow still counts. */
+  private void repeatIfDue(Part part, long ticket, long now) {
+    if (now - part.askedAt >= Timing.QUICK_RETRY << part.repeats) {
+      part.repeats++;
+      write(part, ticket);
+    }
+  }
+
+  private boolean isSettled(ExtentsWanted wanted, Situation situation) {
+    long now = situation.now();
+    wanted.slices.removeIf((long slice) -> directory.knows(slice));
+    if (wanted.slices.isEmpty() || now - wanted.since >= Timing.ANSWER_AWAITED || wanted.waiting.isOverdue()) {
+      wanted.waiting.allAnswered &= wanted.slices.isEmpty();
+      settle(wanted.waiting);
+      return true;
+    }
+    long patience = wanted.slices.size() <= FEW_QUESTIONS ? Timing.QUICK_RETRY : Timing.RETRY;
+    for (int at = 0; at < Math.min(wanted.slices.size(), EXTENTS_ASKED_AT_ONCE); at++) {
+      long slice = wanted.slices.getLong(at);
+      if (now - extentsAskedAt.get(slice) >= patience) {
+        extentsAskedAt.put(slice, now);
+        var request = new Request(Request.Purpose.FINDING_RECORDS, slice, 0);
+        request.write(toSlices.begin(situation.owners().ofSlice(slice), Messages.Part.REQUEST));
+      }
+    }
+    return false;
+  }
+
+  private static void settle(Waiting waiting) {
+    if (--waiting.unanswered == 0) {
+      waiting.pass.answered.add(waiting);
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package io.causeline.engine.pieces;
+
+import io.causeline.engine.protocol.Extent;
+import io.causeline.engine.protocol.Remark;
+import java.util.List;
+
+/**
+ * All that a slice will be linked from.
+ *
+ * @param pieces by node and number
+ * @param holes the times of the nodes whose pieces are not all here
+ * @param changes what {@link PieceIndex#changes} said before the pieces were gathered
+ */
+public record Sealed(Extent extent, List<Piece> pieces, List<Remark> holes, long changes) {}
