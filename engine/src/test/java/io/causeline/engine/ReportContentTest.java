@@ -10,7 +10,6 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
-import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.Report;

@@ -332,6 +332,23 @@ final class Scene {
       return new Entity(agent, actor);
     }
 
+    /** Starts a stream's interpreter, and stays in its first step. */
+    Strand streamStep() {
+      Sent wake = fromOutside("wake");
+      ActorState actor =
+          new ActorState(null, "flow", Object.class, () -> "") {
+            {
+              makeOpaque();
+            }
+          };
+      Strand step = new Strand(agent.recorder());
+      now++;
+      agent.recorder().start(step.own, actor, 0, 0);
+      now++;
+      agent.recorder().step(step.own, actor, wake.message(), wake.id(), wake.bits());
+      return step;
+    }
+
     /** Spawns an actor that is not sharded, whose kind is the name of its class. */
     Entity spawn(Class<?> type, String name, long identity, Sent spawn) {
       now++;

@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,6 +76,25 @@ class WaitTest {
         .sends(new Release(7));
 
     assertVerdicts("held", "held", "violated");
+  }
+
+  @Test
+  void whatAStreamPollsInAStepThatBeganEarlierMayCauseItsSends() {
+    Strand stream = scene.east.streamStep();
+    scene.pass(ofMillis(300));
+    stream.waitsFor(ack()).sends(new Release(7));
+
+    assertVerdicts("held", "held", "unchecked");
+  }
+
+  @Test
+  void whatAStreamPollsMayAlsoCauseWhatItsReceiversSend() {
+    Strand stream = scene.east.streamStep();
+    scene.pass(ofMillis(300));
+    Sent passed = stream.waitsFor(ack()).sends("on");
+    scene.west.start("Dock", 1).receives(passed).sends(new Release(7));
+
+    assertVerdicts("held", "violated", "unchecked");
   }
 
   @Test

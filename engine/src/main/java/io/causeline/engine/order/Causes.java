@@ -87,6 +87,12 @@ public final class Causes {
       }
       Reached.Visit visit = walk.inOrder.get(expanded);
       Vertex record = visit.record;
+      // A stream's step may have begun before the first event, and polled its element since.
+      whole &=
+          record.onStrand
+              || !record.type.liesInHidingStep()
+              || (expanded == 0 && record.type.readsResult())
+              || !hasEarlierStep(record);
       if (record.kind() == RecordKind.OVERRUN) {
         overruns.add(visit);
       } else if (record.kind() != RecordKind.WAIT || expanded == 0) {
@@ -97,6 +103,15 @@ public final class Causes {
         follow(record.previous, false, visit);
       }
     }
+  }
+
+  private boolean hasEarlierStep(Vertex record) {
+    if (from == null) {
+      return false;
+    }
+    long before = record.kind() == RecordKind.SEND ? record.cause : record.previous;
+    Vertex parent = graph.find(before, Walk.CAUSES, from.clock);
+    return parent == null || parent.clock < from.clock;
   }
 
   /** A send causes only its own receives. What else hangs on it passes through to its step. */

@@ -98,7 +98,7 @@ final class LateChecking {
     } else if (late != null) {
       // A late pass with keys that still wait for old answers would hold the present up.
       if (late.nextSlice >= partition.pass.nextSlice
- && late.judgedThrough() >= partition.pass.judgedThrough() - CALM_MICROS) {
+          && late.judgedThrough() >= partition.pass.judgedThrough() - CALM_MICROS) {
         replace(partition, copy, late);
       }
       return false;

@@ -144,7 +144,7 @@ final class Questions {
             part ->
                 (now - part.askedAt >= Math.max(Timing.RETRY, part.askedAt - part.firstAskedAt)
                         || part.waiting.isOverdue()
- || !situation.owners().isLive(part.monitor))
+                        || !situation.owners().isLive(part.monitor))
                     && overdue.add(part));
     for (Part part : overdue) {
       if (now - part.firstAskedAt >= Timing.ANSWER_AWAITED || part.waiting.isOverdue()) {
@@ -170,7 +170,9 @@ final class Questions {
   private boolean isSettled(ExtentsWanted wanted, Situation situation) {
     long now = situation.now();
     wanted.slices.removeIf((long slice) -> directory.knows(slice));
-    if (wanted.slices.isEmpty() || now - wanted.since >= Timing.ANSWER_AWAITED || wanted.waiting.isOverdue()) {
+    if (wanted.slices.isEmpty()
+        || now - wanted.since >= Timing.ANSWER_AWAITED
+        || wanted.waiting.isOverdue()) {
       wanted.waiting.allAnswered &= wanted.slices.isEmpty();
       settle(wanted.waiting);
       return true;

@@ -58,6 +58,11 @@ public final class RecordType {
     return kind == RecordKind.STEP && role.nature() == Role.Nature.OPAQUE;
   }
 
+  /** Whether this is a send or a read within such a step. */
+  public boolean liesInHidingStep() {
+    return (kind == RecordKind.SEND || readsResult()) && role.nature() == Role.Nature.OPAQUE;
+  }
+
   /** Whether this is a read of a future's result or a stream's element, within a step or strand. */
   public boolean readsResult() {
     return kind == RecordKind.JOIN || kind == RecordKind.WAIT;
