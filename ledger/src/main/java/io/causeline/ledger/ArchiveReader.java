@@ -23,6 +23,7 @@ final class ArchiveReader implements Archive {
   private static final long PAGE_BYTES = 1 << 20;
 
   private final Database.Reading reading;
+  private long bytesUnpacked;
 
   ArchiveReader(Database.Reading reading) {
     this.reading = reading;
@@ -31,7 +32,7 @@ final class ArchiveReader implements Archive {
   @Override
   public Optional<Report> report(String id) {
     return Optional.ofNullable(reading.get(Layout.report(id), StoredReport.class))
-        .map(StoredReport::report);
+        .map(this::unpack);
   }
 
   @Override
@@ -92,7 +93,7 @@ final class ArchiveReader implements Archive {
         });
     List<Report> reports = new ArrayList<>();
     for (String place : places) {
-      if (reports.size() == limit || (!reports.isEmpty() && reading.bytesRead() > PAGE_BYTES)) {
+      if (reports.size() == limit || (!reports.isEmpty() && isPageFull())) {
         return new Page(reports, place);
       }
       reports.add(report(Layout.idAt(place)).orElseThrow());
@@ -109,6 +110,15 @@ final class ArchiveReader implements Archive {
         (id, json) -> groups.add(group(id, Codec.read(json, StoredGroup.class))));
     groups.sort(Comparator.comparingLong(Group::count).reversed());
     return groups;
+  }
+
+  private Report unpack(StoredReport stored) {
+    bytesUnpacked += stored.packed() == null ? 0 : stored.packed().jsonBytes();
+    return stored.whole();
+  }
+
+  private boolean isPageFull() {
+    return reading.bytesRead() + bytesUnpacked > PAGE_BYTES;
   }
 
   private Gap withKeys(StoredGap stored) {
@@ -155,7 +165,7 @@ final class ArchiveReader implements Archive {
     List<Change<T>> page = new ArrayList<>();
     for (Change<Supplier<T>> change : changes) {
       page.add(new Change<>(change.sequence(), change.value().get()));
-      if (reading.bytesRead() > PAGE_BYTES) {
+      if (isPageFull()) {
         break;
       }
     }

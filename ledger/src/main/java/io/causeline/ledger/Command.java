@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.AdvanceCursor.class),
   @JsonSubTypes.Type(Command.Admit.class),
   @JsonSubTypes.Type(Command.Dismiss.class),
+  @JsonSubTypes.Type(Command.Reports.class),
+  @JsonSubTypes.Type(Command.Retain.class),
+  @JsonSubTypes.Type(Command.Expire.class),
   @JsonSubTypes.Type(Command.Assign.class),
   @JsonSubTypes.Type(Command.SetRoom.class),
   @JsonSubTypes.Type(Command.Lost.class)
@@ -33,7 +36,10 @@ sealed interface Command {
   /** Changes nothing. A monitor that has applied its own barrier has all that came before. */
   record Barrier() implements Command {}
 
+  /** Only in format 1 does it hold reports. */
   record Submit(Findings findings) implements Command {}
+
+  record Reports(List<PackedReport> reports) implements Command {}
 
   record RegisterNode(String run, String name, long keyPrint) implements Command {
     public RegisterNode {
@@ -63,6 +69,14 @@ sealed interface Command {
   record Admit(Member monitor, @Nullable String replaces) implements Command {}
 
   record Dismiss(String name) implements Command {}
+
+  record Retain(Retention retention) implements Command {}
+
+  record Expire(List<String> reports, List<String> gaps, List<Integer> nodes) implements Command {
+    public Expire {
+      nodes = List.copyOf(nodes);
+    }
+  }
 
   record Assign(List<String> workers) implements Command {}
 

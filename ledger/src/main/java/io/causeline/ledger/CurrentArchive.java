@@ -7,13 +7,18 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the replica only once it is known to be current. */
+/** Reads a source only once it is known to be current. */
 final class CurrentArchive implements Archive {
-  private final Replica replica;
+  /** Where the reports and gaps are. */
+  interface Source {
+    <T> T query(Function<Archive, T> query);
+  }
+
+  private final Source source;
   private final Runnable awaitCurrent;
 
-  CurrentArchive(Replica replica, Runnable awaitCurrent) {
-    this.replica = replica;
+  CurrentArchive(Source source, Runnable awaitCurrent) {
+    this.source = source;
     this.awaitCurrent = awaitCurrent;
   }
 
@@ -55,7 +60,7 @@ final class CurrentArchive implements Archive {
   private <T> T query(Function<Archive, T> query) {
     awaitCurrent.run();
     try {
-      return replica.query(query);
+      return source.query(query);
     } catch (Database.Failure e) {
       throw new UnavailableException("this monitor cannot read its disk: " + e.getMessage());
     }

@@ -4,7 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -22,7 +28,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
 import org.rocksdb.TablePropertiesCollectorFactory;
-import org.rocksdb.WriteBatchWithIndex;
+import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /** An ordered map from text to bytes on RocksDB, with atomic writes and consistent reads. */
@@ -31,6 +37,10 @@ final class Database implements AutoCloseable {
   private static final BloomFilter FILTER = new BloomFilter(10);
   private static final ReadOptions LATEST = new ReadOptions();
   private static final WriteOptions UNSYNCED = new WriteOptions();
+  private static final byte[] NO_VALUE = {};
+
+  /** Told from any value by its identity. */
+  private static final byte[] DELETED = {};
 
   /**
    * Has a file compacted at once if half of any 1,000 keys in a row, or a third of all, are
@@ -209,51 +219,80 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Changes that take effect together. Its reads see its own writes. */
-  final class Writing implements Source, AutoCloseable {
-    private final WriteBatchWithIndex batch = new WriteBatchWithIndex(true);
+  /**
+   * Changes that take effect together. Its reads see its own writes. They are kept in a map until
+   * the commit, so a key that changes many times in one entry is written once.
+   */
+  final class Writing implements Source {
+    private final Map<String, byte[]> changes = new HashMap<>();
+    private final List<Undo> undos = new ArrayList<>();
 
     @Override
     public byte @Nullable [] get(String key) {
-      return call(() -> batch.getFromBatchAndDB(db, LATEST, key.getBytes(UTF_8)));
+      byte[] changed = changes.get(key);
+      if (changed == null) {
+        return call(() -> db.get(key.getBytes(UTF_8)));
+      }
+      return changed == DELETED ? null : changed;
+    }
+
+    /** The keys with a prefix, less the prefix. Some may have been deleted by this writing. */
+    Set<String> keysUnder(String prefix) {
+      Set<String> keys = new TreeSet<>();
+      new Reading(LATEST).ascend(prefix, "", (key, value) -> keys.add(key));
+      changes.keySet().stream()
+          .filter(key -> key.startsWith(prefix))
+          .forEach(key -> keys.add(key.substring(prefix.length())));
+      return keys;
     }
 
     void put(String key, Object value) {
-      byte[] json = Codec.write(value);
-      perform(() -> batch.put(key.getBytes(UTF_8), json));
+      change(key, Codec.write(value));
     }
 
     /** Stores a key with no value. */
     void mark(String key) {
-      perform(() -> batch.put(key.getBytes(UTF_8), new byte[0]));
+      change(key, NO_VALUE);
     }
 
     void delete(String key) {
-      perform(() -> batch.delete(key.getBytes(UTF_8)));
+      change(key, DELETED);
     }
 
     /** Makes a change, and undoes all of it if it throws. */
     <T> T atomically(Supplier<T> change) {
-      batch.setSavePoint();
+      undos.clear();
       try {
-        T result = change.get();
-        perform(batch::popSavePoint);
-        return result;
+        return change.get();
       } catch (RuntimeException e) {
-        perform(batch::rollbackToSavePoint);
+        Collections.reverse(undos);
+        undos.forEach(undo -> changes.compute(undo.key(), (key, later) -> undo.earlier()));
         throw e;
       }
     }
 
     void commit() {
-      perform(() -> db.write(UNSYNCED, batch));
+      try (WriteBatch batch = new WriteBatch()) {
+        for (Map.Entry<String, byte[]> change : changes.entrySet()) {
+          byte[] key = change.getKey().getBytes(UTF_8);
+          if (change.getValue() == DELETED) {
+            batch.delete(key);
+          } else {
+            batch.put(key, change.getValue());
+          }
+        }
+        db.write(UNSYNCED, batch);
+      } catch (RocksDBException e) {
+        throw new Failure(e);
+      }
     }
 
-    @Override
-    public void close() {
-      batch.close();
+    private void change(String key, byte[] value) {
+      undos.add(new Undo(key, changes.put(key, value)));
     }
   }
+
+  private record Undo(String key, byte @Nullable [] earlier) {}
 
   private static <T> T call(Call<T> call) {
     try {

@@ -1,18 +1,19 @@
 package io.causeline.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.filter.FilteringParserDelegate;
 import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
 import com.fasterxml.jackson.core.filter.TokenFilter;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.util.RawValue;
 import io.causeline.report.Json;
 import io.causeline.wire.Release;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Writes and reads Raft entries. A committed entry cannot be taken back, and every monitor reads it
@@ -20,18 +21,24 @@ import java.util.Map;
  * read becomes a {@link Command.Lost}.
  */
 final class Entries {
-  private record RawEntry(int format, String release, long time, List<RawValue> batches) {}
+  private static final String ENTRY_START =
+      "{\"format\":" + Format.CURRENT + ",\"release\":\"" + Release.NAME + "\",\"time\":";
 
   private Entries() {}
 
+  /** Joins packed reports that are already JSON into a {@link Command.Reports}. */
+  static byte[] reports(List<byte[]> reports) {
+    return join("{\"do\":\"Reports\",\"reports\":", reports);
+  }
+
   /** Joins commands that are already JSON into a {@link Command.Batch}. */
   static byte[] batch(long session, long number, List<byte[]> commands) {
-    return Codec.write(Map.of("session", session, "number", number, "commands", raw(commands)));
+    return join("{\"session\":" + session + ",\"number\":" + number + ",\"commands\":", commands);
   }
 
   /** Joins batches that are already JSON into a {@link Command.Entry}. */
   static byte[] entry(long time, List<byte[]> batches) {
-    return Codec.write(new RawEntry(Format.CURRENT, Release.NAME, time, raw(batches)));
+    return join(ENTRY_START + time + ",\"batches\":", batches);
   }
 
   static Command.Entry read(byte[] json) {
@@ -88,11 +95,24 @@ final class Entries {
           ? Codec.read(Codec.write(command), Command.class)
           : new Command.Lost(true, "not a command");
     } catch (UncheckedIOException e) {
-      return new Command.Lost(command.has("findings"), e.toString());
+      return new Command.Lost(command.has("findings") || command.has("reports"), e.toString());
     }
   }
 
-  private static List<RawValue> raw(List<byte[]> parts) {
-    return parts.stream().map(Codec::raw).toList();
+  /** Ends an object with a list. Jackson would decode each part and encode it again. */
+  private static byte[] join(String start, List<byte[]> parts) {
+    var json =
+        new ByteArrayOutputStream(
+            start.length() + 3 + parts.stream().mapToInt(part -> part.length + 1).sum());
+    json.writeBytes((start + "[").getBytes(UTF_8));
+    for (int i = 0; i < parts.size(); i++) {
+      if (i > 0) {
+        json.write(',');
+      }
+      json.writeBytes(parts.get(i));
+    }
+    json.write(']');
+    json.write('}');
+    return json.toByteArray();
   }
 }

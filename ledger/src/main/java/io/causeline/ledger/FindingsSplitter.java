@@ -28,7 +28,18 @@ final class FindingsSplitter {
   static List<byte[]> split(Findings findings) {
     List<byte[]> commands = new ArrayList<>();
     try {
-      add(findings, commands);
+      // Reports first, so that no suspect is cleared or shown ahead of its own report.
+      List<Gap> gaps = new ArrayList<>(addReports(findings.reports(), commands));
+      gaps.addAll(findings.gaps());
+      add(
+          new Findings(
+              List.of(),
+              gaps,
+              findings.cleared(),
+              findings.checkedThrough(),
+              findings.counts(),
+              findings.openSince()),
+          commands);
     } catch (RuntimeException e) {
       LOG.error("some findings cannot be stored, and no narrow gap can stand for them", e);
       commands.add(
@@ -37,8 +48,54 @@ final class FindingsSplitter {
     return commands;
   }
 
+  /** Returns the gaps that stand for those that cannot be stored. */
+  private static List<Gap> addReports(List<Report> reports, List<byte[]> commands) {
+    List<Gap> substitutes = new ArrayList<>();
+    List<byte[]> part = new ArrayList<>();
+    int partBytes = 0;
+    for (Report report : reports) {
+      byte[] packed;
+      try {
+        packed = pack(report);
+      } catch (RuntimeException e) {
+        LOG.error("report {} cannot be stored", report.id(), e);
+        substitutes.add(SubstituteGaps.forReport(report));
+        continue;
+      }
+      if (!part.isEmpty() && partBytes + packed.length > Outbox.BATCH_BYTES) {
+        commands.add(Entries.reports(part));
+        part.clear();
+        partBytes = 0;
+      }
+      part.add(packed);
+      partBytes += packed.length;
+    }
+    if (!part.isEmpty()) {
+      commands.add(Entries.reports(part));
+    }
+    return substitutes;
+  }
+
+  /** Fails unless the report can be read back, and is small enough with its chain cut. */
+  private static byte[] pack(Report report) {
+    byte[] json = Codec.write(report);
+    byte[] packed =
+        json.length > Outbox.COMMAND_BYTES_MAX
+            ? json
+            : Codec.write(PackedReport.of(Codec.read(json, Report.class), json));
+    if (packed.length <= Outbox.COMMAND_BYTES_MAX) {
+      return packed;
+    }
+    Report shorter = shortened(report);
+    if (shorter.events().size() == report.events().size()) {
+      throw new IllegalArgumentException("it is too large");
+    }
+    return pack(shorter);
+  }
+
+  /** For findings with no reports. */
   private static void add(Findings all, List<byte[]> commands) {
-    int items = all.reports().size() + all.gaps().size() + all.cleared().size();
+    int items = all.gaps().size() + all.cleared().size();
     byte[] json = readable(all, items <= 1);
     if (json != null
         && json.length <= (items > 1 ? Outbox.BATCH_BYTES : Outbox.COMMAND_BYTES_MAX)) {
@@ -46,7 +103,7 @@ final class FindingsSplitter {
       return;
     }
     if (items <= 1 && !(all.counts().isEmpty() && all.openSince().byRule().isEmpty())) {
-      add(new Findings(all.reports(), all.gaps(), all.cleared(), Map.of(), Map.of()), commands);
+      add(new Findings(List.of(), all.gaps(), all.cleared(), Map.of(), Map.of()), commands);
       // Counts vouch for nothing, so they may be left out if they are what cannot be stored.
       add(
           new Findings(
@@ -59,38 +116,23 @@ final class FindingsSplitter {
           commands);
       return;
     }
-    List<Report> reports = all.reports();
-    List<Gap> gaps = all.gaps();
-    if (items == 1 && !reports.isEmpty()) {
-      Report shorter = json == null ? reports.get(0) : shortened(reports.get(0));
-      boolean hopeless = shorter.events().size() == reports.get(0).events().size();
-      gaps = hopeless ? List.of(SubstituteGaps.forReport(reports.get(0))) : List.of();
-      reports = hopeless ? List.of() : List.of(shorter);
-    } else if (items == 1 && !gaps.isEmpty()) {
-      gaps = smaller(gaps.get(0), json != null);
-    }
-    if (items <= 1 && reports.equals(all.reports()) && gaps.equals(all.gaps())) {
+    List<Gap> gaps =
+        items == 1 && !all.gaps().isEmpty() ? smaller(all.gaps().get(0), json != null) : all.gaps();
+    if (items <= 1 && gaps.equals(all.gaps())) {
       throw new IllegalArgumentException("these findings cannot be made smaller");
     }
-    // Reports first, so that no suspect is cleared or shown ahead of its own report.
-    int half = (reports.size() + gaps.size() + all.cleared().size()) / 2;
-    int r = Math.min(half, reports.size());
-    int g = Math.min(half - r, gaps.size());
-    int c = half - r - g;
-
+    int half = (gaps.size() + all.cleared().size()) / 2;
+    int g = Math.min(half, gaps.size());
+    int c = half - g;
     if (half > 0) {
       add(
           new Findings(
-              reports.subList(0, r),
-              gaps.subList(0, g),
-              all.cleared().subList(0, c),
-              Map.of(),
-              Map.of()),
+              List.of(), gaps.subList(0, g), all.cleared().subList(0, c), Map.of(), Map.of()),
           commands);
     }
     add(
         new Findings(
-            rest(reports, r),
+            List.of(),
             rest(gaps, g),
             rest(all.cleared(), c),
             all.checkedThrough(),

@@ -13,7 +13,9 @@ final class FindingsWriter {
 
   static void add(Findings findings, RuleBook rules, Head head, Database.Writing writing) {
     GapWriter gaps = new GapWriter(head, writing);
-    findings.reports().forEach(new ReportWriter(head, writing, gaps)::add);
+    findings.reports().stream()
+        .map(PackedReport::of)
+        .forEach(new ReportWriter(head, writing, gaps)::add);
     findings.gaps().forEach(gaps::add);
     findings.cleared().forEach(gaps::clear);
     if (!findings.counts().isEmpty()) {

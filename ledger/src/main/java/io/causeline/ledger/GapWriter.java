@@ -51,6 +51,27 @@ final class GapWriter {
     dropSuspect(suspect);
   }
 
+  void deleteIfClosed(String id) {
+    StoredGap old = writing.get(Layout.gap(id), StoredGap.class);
+    if (old == null || old.gap().to() == null) {
+      return;
+    }
+    for (String suspect : writing.keysUnder(Layout.suspectsOf(id))) {
+      writing.delete(Layout.suspectsOf(id) + suspect);
+      List<String> others = new ArrayList<>(writing.texts(Layout.gapsOf(suspect)));
+      others.remove(id);
+      if (others.isEmpty()) {
+        writing.delete(Layout.gapsOf(suspect));
+      } else {
+        writing.put(Layout.gapsOf(suspect), others);
+      }
+    }
+    old.keyLists().forEach(list -> writing.delete(Layout.keysOf(id) + list));
+    writing.delete(Layout.GAP_CHANGES + Layout.sortable(old.sequence()));
+    writing.delete(Layout.gap(id));
+    head.gaps--;
+  }
+
   void dropSuspect(String suspect) {
     for (String gap : writing.texts(Layout.gapsOf(suspect))) {
       writing.delete(Layout.gapsOf(suspect));

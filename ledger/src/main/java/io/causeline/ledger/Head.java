@@ -29,6 +29,9 @@ final class Head implements Cloneable {
   long openGaps;
   Set<String> openLosses = Set.of();
   int lastNode;
+  long rosterChangedAt;
+  long reportBytes;
+  Retention retention = Retention.EVERYTHING;
   boolean fleetOff;
   Set<String> nodesOff = Set.of();
   List<Long> checkedThrough = List.of();
@@ -70,6 +73,6 @@ final class Head implements Cloneable {
             .skip(Math.max(0, voters.size() - 1) / 2)
             .findFirst()
             .orElse(0L);
-    return new View.Storage(low, fullSince);
+    return new View.Storage(low, fullSince, reportBytes, retention);
   }
 }

@@ -1,15 +1,16 @@
 package io.causeline.ledger;
 
-import io.causeline.report.Event;
+import static java.util.Objects.requireNonNull;
+
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The database's keys and the values under them. All of it is part of the stored format. */
 final class Layout {
@@ -26,7 +27,42 @@ final class Layout {
   /** The index that holds every report. */
   static final String BY_TIME = "by/time/";
 
-  record StoredReport(long sequence, String group, Report report) {}
+  /** What a report of format 1 is taken to use of the disk. */
+  static final long UNPACKED_REPORT_BYTES = 1_500;
+
+  private static final long INDEX_KEY_BYTES = 45;
+
+  /**
+   * Holds {@code report} in format 1, and otherwise {@code packed}.
+   *
+   * @param acknowledgedAt of a packed report, in microseconds of cluster time
+   */
+  record StoredReport(
+      long sequence,
+      String group,
+      @Nullable Report report,
+      @Nullable PackedReport packed,
+      long acknowledgedAt) {
+    Report whole() {
+      return packed == null
+          ? requireNonNull(report)
+          : packed.unpack().acknowledged(Times.instant(acknowledgedAt));
+    }
+
+    long acknowledgedMicros() {
+      return report == null
+          ? acknowledgedAt
+          : Times.micros(requireNonNull(report.acknowledgedAt()));
+    }
+
+    /** An estimate, with its index keys. The compressed JSON is stored in Base64. */
+    long diskBytes() {
+      return packed == null
+          ? UNPACKED_REPORT_BYTES
+          : packed.deflated().length * 4L / 3
+              + INDEX_KEY_BYTES * (7L + packed.keys().size() + packed.actors().size());
+    }
+  }
 
   /**
    * Suspects and keys are stored apart, so that adding some does not rewrite the others.
@@ -37,7 +73,11 @@ final class Layout {
 
   record KeyList(List<Map<String, Object>> keys) {}
 
-  record StoredGroup(String rule, int clause, List<String> shape, long count) {}
+  record StoredGroup(String rule, int clause, List<String> shape, long count) {
+    StoredGroup plus(long reports) {
+      return new StoredGroup(rule, clause, shape, count + reports);
+    }
+  }
 
   private Layout() {}
 
@@ -84,19 +124,16 @@ final class Layout {
   }
 
   /** Each index key of a report: an index's prefix, then its settling time and id. */
-  static Set<String> indexKeys(StoredReport stored) {
-    Report report = stored.report();
+  static List<String> indexKeys(StoredReport stored) {
+    PackedReport report =
+        stored.packed() == null ? PackedReport.of(stored.whole()) : stored.packed();
     String place = sortable(report.settledAt()) + report.id();
-    Set<String> keys = new LinkedHashSet<>();
+    List<String> keys = new ArrayList<>();
     keys.add(BY_TIME + place);
     keys.add(byRule(report.rule()) + place);
     keys.add(byGroup(stored.group()) + place);
-    report.bindings().values().forEach(value -> keys.add(byKey(String.valueOf(value)) + place));
-    for (Event event : report.events()) {
-      if (event.actor() != null) {
-        keys.add(byActor(event.actor()) + place);
-      }
-    }
+    report.keys().forEach(value -> keys.add(byKey(value) + place));
+    report.actors().forEach(actor -> keys.add(byActor(actor) + place));
     return keys;
   }
 

@@ -4,14 +4,11 @@ import io.causeline.ledger.Peers.Call;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -19,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What a monitor does for the others while it leads: it logs their writes and gives them votes. */
+/**
+ * The leader's duty of logging every monitor's writes, in as few entries as their urgency allows.
+ */
 final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
@@ -37,17 +36,15 @@ final class Leadership {
   private static final int REST_PER_COMMIT = 5;
 
   private static final int ENTRY_BYTES = 1 << 20;
-  private static final int WAITING_MAX = 64;
-  private static final long CANDIDATE_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  private record Candidate(Voter voter, long askedAtNanos) {}
+  private static final int WAITING_MAX = 4 * Membership.MEMBERS_MAX;
+  private static final long ROUTINE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Supplier<@Nullable Life> life;
   private final LongSupplier clock;
   private final Executor thread;
   private final Queue<byte[]> waiting = new ArrayDeque<>();
-  private final Map<String, Candidate> candidates = new HashMap<>();
-  private Future<?> change = CompletableFuture.completedFuture(null);
+  private boolean routineDue;
+  private long waitingSinceNanos;
   private boolean gathering;
   private boolean resting;
   private long gatheredAtNanos = System.nanoTime();
@@ -62,17 +59,22 @@ final class Leadership {
 
   Map<Call, Peers.Handler> handlers() {
     return Map.of(
-        Call.WRITE, batch -> write(batch, true),
-        Call.GATHER, batch -> write(batch, false),
-        Call.JOIN, request -> join(Codec.read(request, Voter.class)));
+        Call.WRITE,
+        batch -> write(batch, Urgency.NOW),
+        Call.GATHER,
+        batch -> write(batch, Urgency.SOON),
+        Call.PROGRESS,
+        batch -> write(batch, Urgency.ROUTINE));
   }
 
   /** Takes a batch. Its sender learns of success by applying it, and otherwise sends it again. */
-  synchronized byte[] write(byte[] batch, boolean urgent) throws IOException {
+  synchronized byte[] write(byte[] batch, Urgency urgency) throws IOException {
+    boolean urgent = urgency == Urgency.NOW;
     Life current = life.get();
     if (current == null || !current.leading() || waiting.size() >= WAITING_MAX) {
       throw new IOException("not the leader, or too busy");
     }
+    waitingSinceNanos = waiting.isEmpty() ? System.nanoTime() : waitingSinceNanos;
     waiting.add(batch);
     long restLeft = loggedAtNanos + restNanos - System.nanoTime();
     if (urgent && (restLeft <= 0 || batch.length >= Outbox.BATCH_BYTES)) {
@@ -80,7 +82,10 @@ final class Leadership {
     } else if (urgent && !resting) {
       resting = true;
       after(restLeft, this::endRest);
-    } else if (!urgent && !gathering) {
+    } else if (urgency == Urgency.ROUTINE && !routineDue) {
+      routineDue = true;
+      after(ROUTINE_NANOS, this::endRoutineWait);
+    } else if (urgency == Urgency.SOON && !gathering) {
       gathering = true;
       long roundLeft = gatheredAtNanos + ROUND_NANOS - System.nanoTime();
       after(Math.max(GATHER_NANOS, roundLeft), this::endGathering);
@@ -88,33 +93,18 @@ final class Leadership {
     return Peers.NOTHING;
   }
 
-  /** Starts the change of voters that the membership and the candidates call for, if any. */
-  synchronized void reconcile(Life current, Membership membership) {
-    List<Voter> voters = current.voters();
-    candidates
-        .values()
-        .removeIf(
-            one ->
-                voters.contains(one.voter())
-                    || System.nanoTime() - one.askedAtNanos() > CANDIDATE_NANOS);
-    List<Voter> target =
-        membership.target(voters, candidates.values().stream().map(Candidate::voter).toList());
-    if (change.isDone() && !Set.copyOf(target).equals(Set.copyOf(voters))) {
-      try {
-        change = current.changeVoters(target);
-      } catch (IOException e) {
-        LOG.debug("cannot change the voters yet", e);
-      }
-    }
-  }
-
-  private synchronized byte[] join(Voter voter) {
-    candidates.put(voter.name(), new Candidate(voter, System.nanoTime()));
-    return Peers.NOTHING;
-  }
-
   private void after(long nanos, Runnable task) {
     CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, thread).execute(task);
+  }
+
+  private synchronized void endRoutineWait() {
+    long left = waitingSinceNanos + ROUTINE_NANOS - System.nanoTime();
+    routineDue = !waiting.isEmpty() && left > 0;
+    if (routineDue) {
+      after(left, this::endRoutineWait);
+    } else {
+      flush();
+    }
   }
 
   private synchronized void endRest() {

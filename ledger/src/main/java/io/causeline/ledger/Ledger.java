@@ -79,7 +79,10 @@ public interface Ledger extends AutoCloseable {
   /** Stores which monitors share the checking. The ledger does not look at the names. */
   CompletableFuture<Void> assign(List<String> workers);
 
-  /** Admits a monitor. It votes once it has been started and has caught up. */
+  /** Sets what is kept. The leader deletes the rest, from now on. */
+  CompletableFuture<Void> retain(Retention retention);
+
+  /** Admits a monitor. If fewer than five vote, it votes once it has caught up. */
   CompletableFuture<Void> addMonitor(Member monitor);
 
   CompletableFuture<Void> removeMonitor(String name);

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dir for this ledger alone
  * @param self the ledger listens on the port of its {@code ledgerAddress}
- * @param founders a new cluster is formed only when all of these are up and none has any data;
- *     later they are just the first places to ask for the cluster. A monitor that is added later is
- *     not among them.
+ * @param founders the first five vote. A new cluster is formed only when those are up and none has
+ *     any data; later they are just the first places to ask for the cluster. A monitor that is
+ *     added later is not among them.
  * @param credentials a monitor's credentials folder; needed off loopback
  * @param clock microseconds of cluster time; the leader's stamps each entry
  * @param bind the host to listen on, if not that of its own address

@@ -11,13 +11,16 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whom the operator has admitted, and who votes. The leader moves the second towards the first.
+ * Whom the operator has admitted, and who votes. The leader gives a vote to five of them.
  *
  * @param replacing for a monitor that does not vote yet, the one whose vote it will take
  * @param voters as of the latest applied configuration
  */
 record Membership(List<Member> members, Map<String, String> replacing, List<Voter> voters) {
   static final Membership NONE = new Membership(List.of(), Map.of(), List.of());
+
+  static final int VOTERS_MAX = 5;
+  static final int MEMBERS_MAX = 40;
 
   /** A majority of this many is three disks. */
   static final int VOTERS_FOR_THREE_DISKS = 4;
@@ -31,8 +34,15 @@ record Membership(List<Member> members, Map<String, String> replacing, List<Vote
   }
 
   Membership admit(Member monitor, @Nullable String replaces) {
-    if (admits(monitor.name())) {
-      throw new RefusedException(monitor.name() + " is already one of the cluster's monitors");
+    String name = monitor.name();
+    boolean takesAVote = replaces != null && names(voters).contains(replaces);
+    // A member without a vote may be chosen to take one.
+    if (admits(name)
+        && (!takesAVote || names(voters).contains(name) || replacing.containsKey(name))) {
+      throw new RefusedException(name + " is already one of the cluster's monitors");
+    }
+    if (replaces == null && members.size() >= MEMBERS_MAX) {
+      throw new RefusedException("a cluster can have at most " + MEMBERS_MAX + " monitors");
     }
     Map<String, String> next = new TreeMap<>(replacing);
     if (replaces != null) {
@@ -41,17 +51,33 @@ record Membership(List<Member> members, Map<String, String> replacing, List<Vote
         throw new RefusedException(
             replaces + " is already being replaced; remove its replacement first");
       }
-      next.put(monitor.name(), replaces);
+      next.put(name, replaces);
     }
-    List<Member> more = new ArrayList<>(members);
+    List<Member> more = new ArrayList<>(without(Set.of(name)).members);
     more.add(monitor);
-    return new Membership(more, next, voters);
+    Membership admitted = new Membership(more, next, voters);
+    return replaces == null || takesAVote ? admitted : admitted.without(Set.of(replaces));
+  }
+
+  /** The names of those among these voters that are still members. */
+  Set<String> seated(List<Voter> among) {
+    Set<String> seated = names(among);
+    seated.removeIf(name -> !admits(name));
+    return seated;
+  }
+
+  /** Whether a monitor is a member for which no vote is waiting. */
+  boolean leavesWithoutVote(String name) {
+    Set<String> seated = seated(voters);
+    return admits(name)
+        && !seated.contains(name)
+        && !replacing.containsKey(name)
+        && seated.size() >= VOTERS_MAX;
   }
 
   Membership dismiss(String name) {
     requireMember(name);
-    Set<String> voting = names(voters);
-    voting.removeIf(voter -> !admits(voter));
+    Set<String> voting = seated(voters);
     if (voting.contains(name) && voting.size() == 1) {
       throw new RefusedException(name + " is the only monitor that votes");
     }
@@ -86,8 +112,16 @@ record Membership(List<Member> members, Map<String, String> replacing, List<Vote
   List<Voter> target(List<Voter> current, List<Voter> candidates) {
     Map<String, Voter> seats = new TreeMap<>();
     current.forEach(voter -> seats.put(voter.name(), voter));
-    candidates.forEach(voter -> seats.put(voter.name(), voter));
     seats.keySet().removeIf(name -> !admits(name));
+    for (Voter voter : candidates) {
+      String name = voter.name();
+      if (admits(name)
+          && (seats.containsKey(name)
+              || replacing.containsKey(name)
+              || seats.size() < VOTERS_MAX)) {
+        seats.put(name, voter);
+      }
+    }
     replacing.forEach(
         (replacement, replaced) -> {
           if (seats.containsKey(replacement)) {

@@ -33,12 +33,12 @@ final class Outbox {
   interface Courier {
     @Nullable Voter leader();
 
-    CompletableFuture<?> send(Voter leader, byte[] batch, boolean urgent);
+    CompletableFuture<?> send(Voter leader, byte[] batch, Urgency urgency);
   }
 
-  private record Write(byte[] json, boolean urgent, CompletableFuture<Long> result) {}
+  private record Write(byte[] json, Urgency urgency, CompletableFuture<Long> result) {}
 
-  private final long session = ThreadLocalRandom.current().nextLong();
+  final long session = ThreadLocalRandom.current().nextLong();
   private final Courier courier;
   private final Executor afterHold;
   private final Queue<Write> queued = new ArrayDeque<>();
@@ -47,7 +47,7 @@ final class Outbox {
   private @Nullable Voter sentTo;
   private long sentAtNanos;
   private long resendNanos;
-  private boolean sentUrgently;
+  private Urgency sentWith = Urgency.ROUTINE;
   private boolean full;
   private boolean holding;
   private CompletableFuture<?> delivery = CompletableFuture.completedFuture(null);
@@ -59,9 +59,9 @@ final class Outbox {
   }
 
   /** A write whose result is completed by someone else before it is sent is dropped. */
-  void add(byte[] command, boolean urgent, CompletableFuture<Long> result) {
-    queued.add(new Write(command, urgent, result));
-    if (out.isEmpty() || urgent) {
+  void add(byte[] command, Urgency urgency, CompletableFuture<Long> result) {
+    queued.add(new Write(command, urgency, result));
+    if (out.isEmpty() || urgency.compareTo(sentWith) > 0) {
       pump();
     }
   }
@@ -102,14 +102,14 @@ final class Outbox {
       queued.removeIf(write -> write.result().isDone());
       return;
     }
-    if (out.isEmpty() && (!holding || full || hasUrgent(queued))) {
+    if (out.isEmpty() && (!holding || full || urgencyOf(queued) == Urgency.NOW)) {
       fill();
     }
-    // A batch that holds up a read is sent again, to be logged at once.
-    boolean urgent = full || hasUrgent(queued) || hasUrgent(out);
+    // A batch that holds up a more urgent write is sent again, to be logged sooner.
+    Urgency urgency = full ? Urgency.NOW : urgencyOf(queued).or(urgencyOf(out));
     boolean due =
         !leader.equals(sentTo)
-            || (urgent && !sentUrgently)
+            || urgency.compareTo(sentWith) > 0
             || delivery.isCompletedExceptionally()
             || System.nanoTime() - sentAtNanos > resendNanos;
     if (due && !out.isEmpty()) {
@@ -119,8 +119,8 @@ final class Outbox {
       resendNanos = taken ? Math.min(2 * resendNanos, RESEND_NANOS_MAX) : RESEND_NANOS;
       sentTo = leader;
       sentAtNanos = System.nanoTime();
-      sentUrgently = urgent;
-      delivery = courier.send(leader, batch, urgent);
+      sentWith = urgency;
+      delivery = courier.send(leader, batch, urgency);
     }
   }
 
@@ -140,8 +140,12 @@ final class Outbox {
     pump();
   }
 
-  private static boolean hasUrgent(Collection<Write> writes) {
-    return writes.stream().anyMatch(Write::urgent);
+  private static Urgency urgencyOf(Collection<Write> writes) {
+    Urgency most = Urgency.ROUTINE;
+    for (Write write : writes) {
+      most = most.or(write.urgency());
+    }
+    return most;
   }
 
   private void fill() {

@@ -41,12 +41,20 @@ final class Peers implements AutoCloseable {
   enum Call {
     /** Gives the monitor's {@link Standing}. */
     STANDING(700),
+    /** Asks the leader whether a monitor may vote; see {@link Seats}. */
+    SEAT(1_000),
     /** Asks the leader for a vote for a {@link Voter}. */
     JOIN(1_000),
     /** Hands the leader a {@link Command.Batch}. */
     WRITE(2_000),
     /** The same, for a batch that may wait to share an entry with others. */
     GATHER(2_000),
+    /** The same, for a batch that may wait longer. */
+    PROGRESS(2_000),
+    /** See {@link StateFeed}. */
+    WATCH(1_200),
+    /** See {@link RemoteArchive}. */
+    QUERY(10_000),
     /** See {@link TailTransfer}. */
     TAIL(10_000),
     /** See {@link StoreTransfer}. */

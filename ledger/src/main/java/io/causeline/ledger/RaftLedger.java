@@ -4,6 +4,7 @@ import io.causeline.ledger.Peers.Call;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +12,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +47,7 @@ public final class RaftLedger implements Ledger {
   private final Views views;
   private final Replica replica;
   private final Peers peers;
+  private final Observer observer;
   private final Supervisor supervisor;
   private final Outbox outbox = new Outbox(new ToLeader(), events);
 
@@ -52,6 +56,11 @@ public final class RaftLedger implements Ledger {
 
   private CompletableFuture<?> proof = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> roomTold = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> expiry = CompletableFuture.completedFuture(null);
+
+  /** The latest state from the replica or the observer. It has every write that was answered. */
+  private final AtomicReference<Store.Summary> latest = new AtomicReference<>();
+
   private volatile long readyAtNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
   /** Opens the data and the port, and joins the cluster in the background. */
@@ -67,6 +76,9 @@ public final class RaftLedger implements Ledger {
     if (config.credentials() == null && !Loopback.holds(config.self())) {
       throw new IOException(Loopback.refusal(config.self().ledgerAddress()));
     }
+    if (config.founders().size() > Membership.MEMBERS_MAX) {
+      throw new IOException("a cluster can have at most " + Membership.MEMBERS_MAX + " monitors");
+    }
     RaftLedger ledger = new RaftLedger(config, limits);
     try {
       ledger.supervisor.open();
@@ -76,6 +88,7 @@ public final class RaftLedger implements Ledger {
     }
     repeat(ledger.supervision, ledger.supervisor::step);
     repeat(ledger.events, ledger::tick);
+    repeat(ledger.supervision, ledger::expire);
     return ledger;
   }
 
@@ -89,7 +102,8 @@ public final class RaftLedger implements Ledger {
     views = new Views(config.founders());
     replica = new Replica(folder, this::onStored);
     peers = new Peers(tls, Format.CURRENT);
-    supervisor = new Supervisor(config, folder, replica, peers, tls, limits, events);
+    observer = new Observer(config.self().name(), peers, outbox.session, this::onStored, events);
+    supervisor = new Supervisor(config, folder, replica, peers, tls, limits, observer, events);
   }
 
   @Override
@@ -99,7 +113,7 @@ public final class RaftLedger implements Ledger {
 
   @Override
   public View unconfirmed() {
-    Store.Summary summary = replica.summary();
+    Store.Summary summary = latest.get();
     return summary == null ? view() : summary.view();
   }
 
@@ -110,13 +124,13 @@ public final class RaftLedger implements Ledger {
 
   @Override
   public Archive archive() {
-    return new CurrentArchive(replica, () -> await(barrier(true)));
+    return new CurrentArchive(this::query, () -> await(barrier(Urgency.NOW)));
   }
 
   @Override
   public Archive archiveFromNow() {
-    CompletableFuture<?> barrier = barrier(false);
-    return new CurrentArchive(replica, () -> await(barrier));
+    CompletableFuture<?> barrier = barrier(Urgency.ROUTINE);
+    return new CurrentArchive(this::query, () -> await(barrier));
   }
 
   @Override
@@ -126,7 +140,9 @@ public final class RaftLedger implements Ledger {
         FindingsSplitter.split(
             fullSince == 0 ? findings : SubstituteGaps.forFullDisks(findings, fullSince));
     return CompletableFuture.allOf(
-        commands.stream().map(json -> enqueue(json, false)).toArray(CompletableFuture<?>[]::new));
+        commands.stream()
+            .map(json -> enqueue(json, Urgency.of(findings)))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   @Override
@@ -178,6 +194,11 @@ public final class RaftLedger implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> retain(Retention retention) {
+    return write(new Command.Retain(retention));
+  }
+
+  @Override
   public CompletableFuture<Void> addMonitor(Member monitor) {
     return admit(monitor, null);
   }
@@ -219,12 +240,12 @@ public final class RaftLedger implements Ledger {
    * Sends a barrier through the log. Ratis's own linearizable read trusts a leader that has already
    * confirmed its commit index once, though it may have been deposed since.
    */
-  private CompletableFuture<?> barrier(boolean urgent) {
+  private CompletableFuture<?> barrier(Urgency urgency) {
     if (!view().health().ready()
         && System.nanoTime() - readyAtNanos > TimeUnit.MILLISECONDS.toNanos(READ_MILLIS)) {
       throw unavailable();
     }
-    return enqueue(BARRIER, urgent).orTimeout(READ_MILLIS, TimeUnit.MILLISECONDS);
+    return enqueue(BARRIER, urgency).orTimeout(READ_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private void await(CompletableFuture<?> barrier) {
@@ -253,7 +274,7 @@ public final class RaftLedger implements Ledger {
           new RefusedException(
               "the request is larger than " + (Outbox.COMMAND_BYTES_MAX >> 20) + " MB"));
     }
-    return enqueue(json, true)
+    return enqueue(json, Urgency.NOW)
         .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
         .exceptionally(
             cause -> {
@@ -261,10 +282,10 @@ public final class RaftLedger implements Ledger {
             });
   }
 
-  private CompletableFuture<Long> enqueue(byte[] json, boolean urgent) {
+  private CompletableFuture<Long> enqueue(byte[] json, Urgency urgency) {
     CompletableFuture<Long> result = new CompletableFuture<>();
     try {
-      events.execute(() -> outbox.add(json, urgent, result));
+      events.execute(() -> outbox.add(json, urgency, result));
     } catch (RejectedExecutionException closed) {
       result.completeExceptionally(new UnavailableException("this monitor is stopping"));
     }
@@ -276,7 +297,43 @@ public final class RaftLedger implements Ledger {
         Objects.requireNonNullElse(view().health().problem(), "the leader did not answer in time"));
   }
 
+  /** A monitor that has just been given a vote has a replica that may be behind its observer. */
+  private <T> T query(Function<Archive, T> query) {
+    if (observer.leader() != null) {
+      return query.apply(observer.archive());
+    }
+    Position needed = Objects.requireNonNull(latest.get()).applied();
+    try {
+      if (replica.await(applied -> applied.compareTo(needed) >= 0, READ_MILLIS) != null) {
+        return replica.query(query);
+      }
+    } catch (InterruptedIOException e) {
+      LOG.debug("a read was interrupted", e);
+    }
+    throw unavailable();
+  }
+
+  /** Runs on the supervisor's thread, since it reads the disk. */
+  private void expire() {
+    Life life = supervisor.life();
+    View view = view();
+    if (life != null
+        && life.leading()
+        && expiry.isDone()
+        && !view.storage().retention().equals(Retention.EVERYTHING)) {
+      Command.Expire expired = replica.expired(view);
+      expiry =
+          expired == null
+              ? CompletableFuture.completedFuture(null)
+              : enqueue(Codec.write(expired), Urgency.ROUTINE);
+    }
+  }
+
   private void onStored(Store.Summary summary) {
+    latest.accumulateAndGet(
+        summary,
+        (known, next) ->
+            known == null || next.applied().compareTo(known.applied()) >= 0 ? next : known);
     events.execute(
         () -> {
           views.onStored(summary.view(), outbox.isKnownTo(summary.sessions()));
@@ -290,16 +347,18 @@ public final class RaftLedger implements Ledger {
     if (problem == null && !Objects.equals(life, provenLife)) {
       problem = "this monitor is catching up";
       if (proof.isDone()) {
-        proof = enqueue(BARRIER, true).thenRun(() -> provenLife = life);
+        proof = enqueue(BARRIER, Urgency.NOW).thenRun(() -> provenLife = life);
       }
     } else if (problem == null && outbox.stalledMillis() > READ_MILLIS) {
       problem = "the leader is not storing this monitor's writes";
     }
-    Voter leader = life == null ? null : life.leader();
-    List<String> voters = List.copyOf(Membership.names(replica.membership().voters()));
+    Voter leader = supervisor.leader();
+    Store.Summary known = latest.get();
+    List<String> voters =
+        List.copyOf(Membership.names(known == null ? List.of() : known.membership().voters()));
     if (problem == null) {
       readyAtNanos = System.nanoTime();
-      tellRoom();
+      tellRoom(voters);
     }
     String before = view().health().problem();
     if (!Objects.equals(problem, before)) {
@@ -314,9 +373,9 @@ public final class RaftLedger implements Ledger {
     outbox.pump();
   }
 
-  private void tellRoom() {
-    boolean low = supervisor.lowOnDisk();
+  private void tellRoom(List<String> voters) {
     String self = config.self().name();
+    boolean low = supervisor.lowOnDisk() && voters.contains(self);
     if (roomTold.isDone() && low != view().storage().lowMonitors().contains(self)) {
       roomTold = write(new Command.SetRoom(self, low));
     }
@@ -356,18 +415,24 @@ public final class RaftLedger implements Ledger {
   private final class ToLeader implements Outbox.Courier {
     @Override
     public @Nullable Voter leader() {
-      Life life = supervisor.life();
-      return life == null ? null : life.leader();
+      return supervisor.leader();
     }
 
     @Override
-    public CompletableFuture<?> send(Voter leader, byte[] batch, boolean urgent) {
+    public CompletableFuture<?> send(Voter leader, byte[] batch, Urgency urgency) {
       Life life = supervisor.life();
       if (life == null || !leader.equals(life.self())) {
-        return peers.call(leader.address(), urgent ? Call.WRITE : Call.GATHER, batch);
+        return peers.call(
+            leader.address(),
+            switch (urgency) {
+              case NOW -> Call.WRITE;
+              case SOON -> Call.GATHER;
+              case ROUTINE -> Call.PROGRESS;
+            },
+            batch);
       }
       try {
-        return CompletableFuture.completedFuture(supervisor.leadership().write(batch, urgent));
+        return CompletableFuture.completedFuture(supervisor.leadership().write(batch, urgency));
       } catch (IOException e) {
         return CompletableFuture.failedFuture(e);
       }

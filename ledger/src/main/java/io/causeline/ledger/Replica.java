@@ -1,16 +1,20 @@
 package io.causeline.ledger;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.function.CheckedFunction;
@@ -41,6 +45,7 @@ final class Replica implements AutoCloseable {
   /** Held for writing while the native store is closed or exchanged. */
   private final ReadWriteLock exchange = new ReentrantReadWriteLock();
 
+  private final Object applying = new Object();
   private @Nullable Store store;
   private volatile Store.@Nullable Summary summary;
 
@@ -179,6 +184,35 @@ final class Replica implements AutoCloseable {
               summary = after;
               return after;
             }));
+    synchronized (applying) {
+      applying.notifyAll();
+    }
+  }
+
+  /** Waits for the store to reach a position, and gives it then; null if it does not in time. */
+  Store.@Nullable Summary await(Predicate<Position> reached, long millis)
+      throws InterruptedIOException {
+    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
+    synchronized (applying) {
+      for (Store.Summary now = summary; ; now = summary) {
+        if (now != null && reached.test(now.applied())) {
+          return now;
+        }
+        if (deadline - System.nanoTime() <= 0) {
+          return null;
+        }
+        try {
+          TimeUnit.NANOSECONDS.timedWait(applying, deadline - System.nanoTime());
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+          throw new InterruptedIOException();
+        }
+      }
+    }
+  }
+
+  Command.@Nullable Expire expired(View view) {
+    return use(current -> Optional.ofNullable(current.expired(view))).orElse(null);
   }
 
   /** Syncs the store, and gives a position that it has on disk. */

@@ -3,8 +3,7 @@ package io.causeline.ledger;
 import io.causeline.ledger.Layout.StoredGroup;
 import io.causeline.ledger.Layout.StoredReport;
 import io.causeline.report.Report;
-import io.causeline.report.Times;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Objects;
 
 /** Merges one entry's reports into the database. A repeat changes nothing. */
@@ -19,24 +18,23 @@ final class ReportWriter {
     this.gaps = gaps;
   }
 
-  void add(Report report) {
+  void add(PackedReport report) {
     StoredReport old = writing.get(Layout.report(report.id()), StoredReport.class);
     if (old == null) {
-      List<String> shape = ChainShape.of(report);
-      String group = ChainShape.groupId(report, shape);
-      StoredGroup known = writing.get(Layout.GROUPS + group, StoredGroup.class);
-      long count = known == null ? 1 : known.count() + 1;
-      writing.put(
-          Layout.GROUPS + group, new StoredGroup(report.rule(), report.clause(), shape, count));
+      String key = Layout.GROUPS + report.group();
+      StoredGroup group = writing.get(key, StoredGroup.class);
+      writing.put(key, (group == null ? emptyGroup(report.unpack()) : group).plus(1));
       head.reports++;
-      store(group, report.acknowledged(Times.instant(head.time)));
+      store(report.group(), report, head.time);
       gaps.dropSuspect(report.id());
-      return;
-    }
-    Report grown = old.report().grownBy(report);
-    if (!grown.equals(old.report())) {
-      writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
-      store(old.group(), grown);
+    } else if (old.packed() == null || !Arrays.equals(old.packed().deflated(), report.deflated())) {
+      Report known = old.whole();
+      Report grown = known.grownBy(report.unpack());
+      if (!grown.equals(known)) {
+        writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
+        head.reportBytes -= old.diskBytes();
+        store(old.group(), PackedReport.of(grown), old.acknowledgedMicros());
+      }
     }
   }
 
@@ -53,17 +51,22 @@ final class ReportWriter {
     if (group.count() == 1) {
       writing.delete(key);
     } else {
-      writing.put(
-          key, new StoredGroup(group.rule(), group.clause(), group.shape(), group.count() - 1));
+      writing.put(key, group.plus(-1));
     }
     head.reports--;
+    head.reportBytes -= old.diskBytes();
     return true;
   }
 
-  private void store(String group, Report report) {
-    StoredReport stored = new StoredReport(++head.sequence, group, report);
+  private static StoredGroup emptyGroup(Report example) {
+    return new StoredGroup(example.rule(), example.clause(), ChainShape.of(example), 0);
+  }
+
+  private void store(String group, PackedReport report, long acknowledgedAt) {
+    StoredReport stored = new StoredReport(++head.sequence, group, null, report, acknowledgedAt);
     writing.put(Layout.report(report.id()), stored);
     writing.put(Layout.REPORT_CHANGES + Layout.sortable(stored.sequence()), report.id());
     Layout.indexKeys(stored).forEach(writing::mark);
+    head.reportBytes += stored.diskBytes();
   }
 }

@@ -8,13 +8,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Every run of an application node that the cluster has known. */
+/** Every run of an application node that the cluster has known, until its retention ends. */
 final class Roster {
   private record StoredNode(String run, NodeState state, long keyPrint) {}
 
   private final Map<Integer, StoredNode> byId = new TreeMap<>();
   private final Map<String, Integer> idByRun = new HashMap<>();
-  private Map<String, Integer> sharedIds = Map.of();
+  private @Nullable Map<String, Integer> sharedIds;
   private @Nullable List<NodeState> listed;
 
   Roster(Database.Reading stored) {
@@ -34,11 +34,11 @@ final class Roster {
     }
     int id = ++head.lastNode;
     NodeState state = new NodeState(id, name, head.time, Status.LIVE, head.time);
-    store(new StoredNode(run, state, keyPrint), writing);
+    store(new StoredNode(run, state, keyPrint), head, writing);
     return id;
   }
 
-  void setStatus(int id, Status status, long since, Database.Writing writing) {
+  void setStatus(int id, Status status, long since, Head head, Database.Writing writing) {
     StoredNode node = byId.get(id);
     if (node == null) {
       throw new RefusedException("no node has the id " + id);
@@ -46,7 +46,18 @@ final class Roster {
     NodeState old = node.state();
     if (old.status() != Status.EXITED && old.status() != Status.GONE) {
       NodeState next = new NodeState(id, old.name(), old.joinedAt(), status, since);
-      store(new StoredNode(node.run(), next, node.keyPrint()), writing);
+      store(new StoredNode(node.run(), next, node.keyPrint()), head, writing);
+    }
+  }
+
+  void forget(int id, Head head, Database.Writing writing) {
+    StoredNode node = byId.remove(id);
+    if (node != null) {
+      idByRun.remove(node.run());
+      listed = null;
+      sharedIds = null;
+      head.rosterChangedAt = head.time;
+      writing.delete(Layout.NODES + id);
     }
   }
 
@@ -74,13 +85,14 @@ final class Roster {
   }
 
   Map<String, Integer> idByRun() {
-    if (sharedIds.size() != idByRun.size()) {
+    if (sharedIds == null || sharedIds.size() != idByRun.size()) {
       sharedIds = Map.copyOf(idByRun);
     }
     return sharedIds;
   }
 
-  private void store(StoredNode node, Database.Writing writing) {
+  private void store(StoredNode node, Head head, Database.Writing writing) {
+    head.rosterChangedAt = head.time;
     remember(node);
     writing.put(Layout.NODES + node.state().id(), node);
   }

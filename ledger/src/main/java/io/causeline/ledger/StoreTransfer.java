@@ -36,7 +36,12 @@ final class StoreTransfer {
   }
 
   /** Brings the replica up to the store of the monitor at the address. */
-  synchronized void copyFrom(String address) throws IOException {
+  void copyFrom(String address) throws IOException {
+    copyFrom(address, () -> {});
+  }
+
+  /** The same, with a task to run after each part of a file. */
+  synchronized void copyFrom(String address, Runnable meanwhile) throws IOException {
     Path copy = Files.createDirectories(folder.scratch());
     try {
       Offer offer = Codec.read(call(address, Call.OFFER, Peers.NOTHING), Offer.class);
@@ -48,6 +53,7 @@ final class StoreTransfer {
           do {
             bytes = call(address, Call.READ, Codec.write(new Chunk(offer.id(), file, offset)));
             out.write(bytes);
+            meanwhile.run();
             offset += bytes.length;
           } while (bytes.length == CHUNK_BYTES);
         }

@@ -20,7 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this monitor in the cluster's Raft group, through as many lives as it takes.
+ * Keeps this monitor in the cluster's Raft group, through as many lives as it takes. One that the
+ * leader gives no seat stays idle, and its {@link Observer} follows a voter.
  *
  * <p>A life begins idle. If some monitor leads, the life catches up with it and asks for the vote
  * of its earlier self. If none does, {@link Recovery} says when a new group may be founded; that
@@ -49,6 +50,8 @@ final class Supervisor implements AutoCloseable {
   private final Survey survey;
   private final StoreTransfer transfer;
   private final Leadership leadership;
+  private final Seats seats;
+  private final Observer observer;
   private final @Nullable GrpcTlsConfig tls;
   private final Limits limits;
   private final DiskRoom room;
@@ -76,7 +79,9 @@ final class Supervisor implements AutoCloseable {
       Peers peers,
       @Nullable GrpcTlsConfig tls,
       Limits limits,
+      Observer observer,
       Executor timers) {
+    this.observer = observer;
     this.config = config;
     this.folder = folder;
     this.replica = replica;
@@ -86,6 +91,7 @@ final class Supervisor implements AutoCloseable {
     room = new DiskRoom(config.dir(), limits);
     transfer = new StoreTransfer(replica, folder, peers);
     leadership = new Leadership(() -> life, config.clock(), timers);
+    seats = new Seats(() -> life, replica::membership);
     survey = new Survey(peers, config.founders());
   }
 
@@ -101,14 +107,20 @@ final class Supervisor implements AutoCloseable {
     return leadership;
   }
 
-  /** Null while this monitor has a vote and a leader. */
+  /** Null while this monitor has a vote and a leader, or follows a voter that has. */
   @Nullable String problem() {
-    return problem;
+    return observer.leader() == null ? problem : null;
+  }
+
+  @Nullable Voter leader() {
+    Life current = life;
+    Voter own = current == null ? null : current.leader();
+    return own == null ? observer.leader() : own;
   }
 
   /** Records the operator's word, if it would let the cluster go on. */
   void consentTo(List<String> lost) {
-    if (problem == null) {
+    if (problem() == null) {
       throw new RefusedException(
           "the cluster has a majority and needs no recovery; remove or replace a lost monitor");
     }
@@ -124,6 +136,13 @@ final class Supervisor implements AutoCloseable {
   void step() {
     try {
       Life current = life;
+      // A monitor without a vote stores nothing here, so its disk may be full.
+      if (current != null
+          && !current.entered()
+          && observer.leader() != null
+          && observer.membership().leavesWithoutVote(config.self().name())) {
+        return;
+      }
       room.check();
       if (current == null) {
         if (voted || calmMillis() > RETRY_MILLIS) {
@@ -164,6 +183,10 @@ final class Supervisor implements AutoCloseable {
     promised = folder.promised();
     Map<Call, Peers.Handler> handlers = new EnumMap<>(leadership.handlers());
     handlers.putAll(transfer.handlers());
+    handlers.putAll(seats.handlers());
+    handlers.put(
+        Call.WATCH, new StateFeed(replica, () -> problem == null ? leader() : null)::answer);
+    handlers.put(Call.QUERY, question -> RemoteArchive.answer(question, replica));
     handlers.put(Call.STANDING, question -> survey.answer(question, standing()));
     handlers.put(Call.TAIL, request -> tailFor(Codec.read(request, TailTransfer.Request.class)));
     life = new Life(config, folder, tls, Peers.service(handlers), limits.entriesKept());
@@ -171,6 +194,7 @@ final class Supervisor implements AutoCloseable {
 
   @Override
   public void close() {
+    observer.stop();
     end(null);
   }
 
@@ -209,18 +233,36 @@ final class Supervisor implements AutoCloseable {
       return;
     }
     if (!leader.admitted().contains(current.self().name())) {
+      observer.stop();
       problem =
           "this monitor is not one of the cluster's; to admit it, run `causeline monitors add %s`"
               .formatted(current.self().name());
       return;
     }
-    committed = true;
     problem = "this monitor is catching up";
+    Boolean seated = askForSeat(leader).exceptionally(silent -> null).join();
+    if (!Boolean.TRUE.equals(seated)) {
+      if (seated != null) {
+        observer.follow(leader.voters());
+      }
+      return;
+    }
+    committed = true;
     if (replica.applied().generation() != leader.position().generation()) {
-      transfer.copyFrom(leader.self().address());
+      transfer.copyFrom(
+          leader.self().address(),
+          () -> {
+            var unused = askForSeat(leader);
+          });
     }
     folder.promise(replica.applied().generation());
     enter(current, List.of());
+  }
+
+  private CompletableFuture<Boolean> askForSeat(Standing leader) {
+    return peers
+        .call(leader.self().address(), Call.SEAT, Codec.write(config.self().name()))
+        .thenApply(json -> Codec.read(json, Boolean.class));
   }
 
   /** Waits for the accepted group to be founded, and enters it. */
@@ -309,9 +351,10 @@ final class Supervisor implements AutoCloseable {
         replica.sync();
         folder.forgetAllBut(current.self());
         voted = true;
+        observer.stop();
       }
       if (current.leading()) {
-        leadership.reconcile(current, replica.membership());
+        seats.reconcile(current);
       }
       problem = null;
       consent = null;
@@ -363,6 +406,9 @@ final class Supervisor implements AutoCloseable {
             ? "this monitor does not hear from the leader, " + leader.self().name()
             : "this monitor is catching up";
     if (!votes) {
+      if (!askForSeat(leader).exceptionally(silent -> true).join()) {
+        throw new IOException("another monitor has taken the vote");
+      }
       var unused = peers.call(leader.self().address(), Call.JOIN, Codec.write(current.self()));
     }
   }
@@ -414,7 +460,10 @@ final class Supervisor implements AutoCloseable {
     List<Voter> voters = phase == Phase.IDLE ? still.voters() : replica.membership().voters();
     if (voters.isEmpty()) {
       voters =
-          config.founders().stream().map(m -> new Voter(m.name(), "", m.ledgerAddress())).toList();
+          config.founders().stream()
+              .limit(Membership.VOTERS_MAX)
+              .map(m -> new Voter(m.name(), "", m.ledgerAddress()))
+              .toList();
     }
     return new Standing(
         current.self(),

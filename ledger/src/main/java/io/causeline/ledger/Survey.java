@@ -15,11 +15,13 @@ final class Survey {
   private final Peers peers;
   private final Set<String> addresses = ConcurrentHashMap.newKeySet();
 
+  private final List<String> founders;
   private volatile @Nullable String mismatch;
 
   Survey(Peers peers, List<Member> founders) {
     this.peers = peers;
-    founders.forEach(founder -> addresses.add(founder.ledgerAddress()));
+    this.founders = founders.stream().map(Member::ledgerAddress).toList();
+    addresses.addAll(this.founders.subList(0, Math.min(founders.size(), Membership.VOTERS_MAX)));
   }
 
   /** The asker's own standing, then that of each other monitor that answers in time. */
@@ -50,6 +52,10 @@ final class Survey {
         .filter(Objects::nonNull)
         .forEach(answers::add);
     answers.forEach(this::learnFrom);
+    // The other founders are asked only at need, since forty that all ask each other are a load.
+    if (answers.size() == 1) {
+      founders.stream().filter(it -> !addresses.contains(it)).findFirst().ifPresent(addresses::add);
+    }
     mismatch = mismatches.stream().sorted().findFirst().orElse(null);
     return answers;
   }

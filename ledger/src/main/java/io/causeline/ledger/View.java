@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId random; 0 until this monitor has first caught up
  * @param rosterTime the time of the latest entry; any node not in the roster joins later
  * @param earlierRules the versions that were in force until shortly before the latest, oldest first
- * @param roster in the order of node ids
+ * @param roster in the order of node ids; nodes that ended long ago may leave it
  * @param nodeByRun node ids by run token
  * @param checkedThrough by partition; starts at the cluster's birth
  * @param counts by rule name, since the rule was installed
@@ -67,13 +67,15 @@ public record View(
   }
 
   /**
-   * How much room the monitors have.
+   * How much room the voters have, and what they keep.
    *
    * @param lowMonitors those whose disks are under the ledger's reserve
    * @param fullSince since when no majority has had room, so that new reports become a gap; else 0
+   * @param reportBytes about how much of each voter's disk the reports take
    */
-  public record Storage(List<String> lowMonitors, long fullSince) {
-    public static final Storage ROOMY = new Storage(List.of(), 0);
+  public record Storage(
+      List<String> lowMonitors, long fullSince, long reportBytes, Retention retention) {
+    public static final Storage ROOMY = new Storage(List.of(), 0, 0, Retention.EVERYTHING);
   }
 
   /**

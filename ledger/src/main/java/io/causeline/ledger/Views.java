@@ -75,9 +75,9 @@ final class Views {
         && health.equals(old.health())) {
       return;
     }
-    shown =
-        join(
-            state, state.members().equals(old.members()) ? old.members() : state.members(), health);
+    boolean sameMonitors =
+        state.members().equals(old.members()) && state.workers().equals(old.workers());
+    shown = join(state, state, state, sameMonitors ? old : state, health);
     for (Consumer<View> listener : listeners) {
       try {
         listener.accept(shown);
@@ -87,14 +87,15 @@ final class Views {
     }
   }
 
-  static View join(View state, List<Member> members, View.Health health) {
+  /** A view with its rules, its roster, and its members and workers each from another. */
+  static View join(View state, View rules, View roster, View monitors, View.Health health) {
     return new View(
         state.clusterId(),
         state.rosterTime(),
-        state.rules(),
-        state.earlierRules(),
-        state.roster(),
-        state.nodeByRun(),
+        rules.rules(),
+        rules.earlierRules(),
+        roster.roster(),
+        roster.nodeByRun(),
         state.checkedThrough(),
         state.openSince(),
         state.counts(),
@@ -106,8 +107,8 @@ final class Views {
         state.openGaps(),
         state.openLosses(),
         state.cursors(),
-        members,
-        state.workers(),
+        monitors.members(),
+        monitors.workers(),
         state.storage(),
         health);
   }

@@ -90,7 +90,7 @@ class DiskTest {
           .isEqualTo(2_000);
       cluster.await("space is back", () -> storeBytes(cluster.dir(0)) < before / 50);
       cluster.freeBytes.clear();
-      cluster.await("room", () -> ledger.view().storage().equals(View.Storage.ROOMY));
+      cluster.await("room", () -> ledger.view().storage().lowMonitors().isEmpty());
       ledger.submit(Samples.reports(0, 3)).get();
       cluster.assertAllServe(3);
     }

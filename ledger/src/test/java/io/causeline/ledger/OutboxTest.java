@@ -58,12 +58,15 @@ class OutboxTest implements Outbox.Courier {
   }
 
   @Override
-  public CompletableFuture<?> send(Voter leader, byte[] batch, boolean urgent) {
+  public CompletableFuture<?> send(Voter leader, byte[] batch, Urgency urgency) {
     batchSizes.add(Codec.read(batch, Command.Batch.class).commands().size());
     return new CompletableFuture<>();
   }
 
   private void add(boolean urgent) {
-    outbox.add(Codec.write(new Command.Barrier()), urgent, new CompletableFuture<>());
+    outbox.add(
+        Codec.write(new Command.Barrier()),
+        urgent ? Urgency.NOW : Urgency.SOON,
+        new CompletableFuture<>());
   }
 }

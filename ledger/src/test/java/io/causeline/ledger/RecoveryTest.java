@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,8 +47,8 @@ class RecoveryTest {
       cluster.entriesKept = 4096;
       cluster.startAll().get(0).submit(Samples.reports(0, 10)).get();
       cluster.stop(4);
-      try (Database database = databaseOf(cluster.dir(4));
-          Database.Writing writing = database.write()) {
+      try (Database database = databaseOf(cluster.dir(4))) {
+        Database.Writing writing = database.write();
         writing.mark("~own");
         writing.commit();
       }
@@ -62,6 +63,62 @@ class RecoveryTest {
         assertThat(kept).isTrue();
       }
     }
+  }
+
+  @Test
+  void ofSevenFoundersTwoDoNotVoteAndTakeTheSeatsOfALostMajority() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 7).startAll()) {
+      assertThat(cluster.get(6).view().health().voters())
+          .containsExactly("m0", "m1", "m2", "m3", "m4");
+      cluster.get(6).submit(Samples.reports(0, 10)).get();
+      cluster.assertAllServe(10);
+
+      // These two are the voters that m5 and m6 follow at first.
+      cluster.stop(Math.floorMod("m5".hashCode(), 5), Math.floorMod("m6".hashCode(), 5));
+      cluster.get(5).submit(Samples.reports(10, 15)).get();
+      cluster.get(6).submit(Samples.reports(15, 20)).get();
+      cluster.startAll().assertAllServe(20);
+
+      cluster.stop(0, 1, 2);
+      cluster.awaitProblem(6, "there is no majority");
+      assertThatThrownBy(() -> cluster.get(6).archive().groups())
+          .isInstanceOf(UnavailableException.class);
+      var held = cluster.get(6).submit(Samples.reports(20, 30));
+      cluster.awaitProblem(3, "there is no majority");
+      cluster.get(3).recoverWithout(List.of("m0", "m1", "m2")).get();
+      held.get();
+      cluster.awaitReady();
+      cluster.assertAllServe(30);
+      assertThat(cluster.get(3).view().health().voters()).hasSize(5).contains("m5", "m6");
+    }
+  }
+
+  private static void assertWorksWithoutAVote(TestCluster cluster, int monitor) throws Exception {
+    Ledger ledger = cluster.get(monitor);
+    var rules = List.of(new RuleSet.Definition("even", "1"));
+    assertThat(ledger.applyRules("text", rules).get().text()).isEqualTo("text");
+    int node = ledger.registerNode("run", "node", 0).get().id();
+    ledger.submit(Samples.findings(List.of(), List.of(Samples.keyedGap("g", 0, 3)))).get();
+    assertThatThrownBy(() -> ledger.switchRule("none", false).get())
+        .hasMessageContaining("no rule");
+    assertThat(ledger.view().rules().text()).isEqualTo("text");
+    assertThat(ledger.view().node(node)).isNotNull();
+
+    List<Function<Archive, Object>> reads =
+        List.of(
+            it -> it.report(Samples.id(3)),
+            it -> it.report("none"),
+            it -> it.gap("g"),
+            it -> it.gapsAfter(0, 9),
+            it -> it.changesAfter(8, 9),
+            it -> it.search(Search.ALL, null, 4),
+            Archive::groups);
+    for (Function<Archive, Object> read : reads) {
+      assertThat(read.apply(ledger.archive())).isEqualTo(read.apply(cluster.get(0).archive()));
+    }
+    assertThatThrownBy(() -> ledger.archive().search(Search.ALL, "2", 1))
+        .isInstanceOf(RefusedException.class);
+    assertThat(cluster.dir(monitor).resolve("store-1")).doesNotExist();
   }
 
   private static Database databaseOf(Path monitor) throws Exception {
@@ -167,21 +224,29 @@ class RecoveryTest {
       cluster.awaitProblem(5, "causeline monitors add m5");
       cluster.get(0).addMonitor(cluster.member(5)).get();
       cluster.awaitReady();
-      assertThat(cluster.get(5).view().health().voters()).hasSize(6);
+      Ledger sixth = cluster.get(5);
+      assertThat(sixth.view().health().voters()).hasSize(5).doesNotContain("m5");
+      assertWorksWithoutAVote(cluster, 5);
 
       int leader = cluster.leader();
-      cluster.get(5).replaceMonitor("m" + leader, cluster.member(6)).get();
+      sixth.replaceMonitor("m" + leader, cluster.member(6)).get();
       cluster.start(6);
       cluster.awaitProblem(leader, "not one of the cluster's");
       cluster.stop(leader);
       cluster.awaitReady();
       assertThat(cluster.get(6).view().members()).hasSize(6).doesNotContain(cluster.member(leader));
+      assertThat(cluster.get(6).view().health().voters())
+          .hasSize(5)
+          .contains("m6")
+          .doesNotContain("m5");
 
       for (int step = 1; step <= 2; step++) {
         int gone = (leader + step) % 5;
-        cluster.get(6).removeMonitor("m" + gone).get();
+        sixth.removeMonitor("m" + gone).get();
         cluster.awaitProblem(gone, "not one of the cluster's");
         cluster.stop(gone);
+        cluster.await(
+            "the sixth takes the free vote", () -> sixth.view().health().voters().contains("m5"));
       }
       assertThatThrownBy(() -> cluster.get(6).removeMonitor("m6").get())
           .hasMessageContaining("only two disks");

@@ -108,8 +108,8 @@ class StoreTest {
   @Test
   void aCopiedDatabaseOfALaterFormatIsRefusedByName() throws Exception {
     Path copy = folder.scratch();
-    try (Database later = new Database(copy, true);
-        Database.Writing writing = later.write()) {
+    try (Database later = new Database(copy, true)) {
+      Database.Writing writing = later.write();
       writing.put(Layout.HEAD, Map.of("format", 3, "release", "9.9", "applied", "another shape"));
       writing.commit();
     }

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +46,7 @@ final class TestCluster implements AutoCloseable {
   final Map<Integer, Long> freeBytes = new ConcurrentHashMap<>();
 
   @Nullable Path credentials;
+  LongSupplier clock = TestCluster::now;
 
   TestCluster(Path root, int size) {
     this.root = root;
@@ -90,8 +92,7 @@ final class TestCluster implements AutoCloseable {
   void start(int... monitors) throws IOException {
     List<Member> founders = IntStream.range(0, size).mapToObj(this::member).toList();
     for (int i : monitors) {
-      LedgerConfig config =
-          new LedgerConfig(dir(i), member(i), founders, credentials, TestCluster::now);
+      LedgerConfig config = new LedgerConfig(dir(i), member(i), founders, credentials, clock);
       running.put(
           i,
           RaftLedger.open(

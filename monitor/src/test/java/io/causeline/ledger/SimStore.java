@@ -53,7 +53,7 @@ public final class SimStore implements AutoCloseable {
   }
 
   public static View withHealth(View state, View.Health health) {
-    return Views.join(state, state.members(), health);
+    return Views.join(state, state, state, state, health);
   }
 
   public static View beforeCatchingUp(List<Member> members) {
@@ -70,12 +70,8 @@ public final class SimStore implements AutoCloseable {
 
   /** Submits findings with a field renamed throughout, so that the store refuses them. */
   public void submitWithout(String field, Findings findings, long time) {
-    apply(
-        FindingsSplitter.split(findings).stream()
-            .map(json -> new String(json, UTF_8).replace('"' + field + "\":", "\"spoilt\":"))
-            .map(json -> json.getBytes(UTF_8))
-            .toList(),
-        time);
+    String json = new String(Codec.write(new Command.Submit(findings)), UTF_8);
+    apply(List.of(json.replace('"' + field + "\":", "\"spoilt\":").getBytes(UTF_8)), time);
   }
 
   public void applyRules(String text, List<RuleSet.Definition> rules, long time) {

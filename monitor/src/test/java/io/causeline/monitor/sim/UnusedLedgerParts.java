@@ -3,6 +3,7 @@ package io.causeline.monitor.sim;
 import io.causeline.ledger.Archive;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
+import io.causeline.ledger.Retention;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
 import java.util.List;
@@ -48,6 +49,11 @@ abstract class UnusedLedgerParts implements Ledger {
 
   @Override
   public CompletableFuture<Long> deleteReports(List<String> ids) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> retain(Retention retention) {
     throw new UnsupportedOperationException();
   }
 

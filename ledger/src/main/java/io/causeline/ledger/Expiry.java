@@ -1,0 +1,93 @@
+package io.causeline.ledger;
+
+import io.causeline.ledger.Layout.StoredGap;
+import io.causeline.report.NodeState;
+import io.causeline.report.Times;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what the {@link Retention} no longer keeps. Only the leader looks, and the others delete
+ * what its command names, so that no entry takes long to apply.
+ */
+final class Expiry {
+  private static final int IDS_MAX = 5_000;
+
+  private Expiry() {}
+
+  /** The next things to delete, oldest first; null if there are none. */
+  static Command.@Nullable Expire find(View view, Database.Reading stored) {
+    Retention kept = view.storage().retention();
+    List<String> reports = reports(view, stored, cutOff(view, kept.reportSeconds()));
+    List<String> gaps = gaps(stored, cutOff(view, kept.gapSeconds()));
+    List<Integer> nodes = nodes(view, cutOff(view, kept.nodeSeconds()));
+    return reports.isEmpty() && gaps.isEmpty() && nodes.isEmpty()
+        ? null
+        : new Command.Expire(reports, gaps, nodes);
+  }
+
+  private static long cutOff(View view, long seconds) {
+    return seconds == 0 ? Long.MIN_VALUE : view.rosterTime() - seconds * 1_000_000;
+  }
+
+  private static List<String> reports(View view, Database.Reading stored, long cutOff) {
+    long allowed = view.storage().retention().reportBytes();
+    long[] excess = {allowed == 0 ? 0 : view.storage().reportBytes() - allowed};
+    List<String> ids = new ArrayList<>();
+    if (excess[0] > 0 || cutOff != Long.MIN_VALUE) {
+      stored.ascend(
+          Layout.BY_TIME,
+          "",
+          (place, none) -> {
+            String id = Layout.idAt(place);
+            if (excess[0] > 0) {
+              var report = stored.get(Layout.report(id), Layout.StoredReport.class);
+              excess[0] -= Objects.requireNonNull(report).diskBytes();
+            } else if (Layout.number(place) >= cutOff) {
+              return false;
+            }
+            return ids.add(id) && ids.size() < IDS_MAX;
+          });
+    }
+    return ids;
+  }
+
+  /** Gaps are in the order of their last change, so the search ends at a recent closed one. */
+  private static List<String> gaps(Database.Reading stored, long cutOff) {
+    List<String> ids = new ArrayList<>();
+    if (cutOff != Long.MIN_VALUE) {
+      stored.ascend(
+          Layout.GAP_CHANGES,
+          "",
+          (sequence, json) -> {
+            String id = Codec.read(json, String.class);
+            Instant end =
+                Objects.requireNonNull(stored.get(Layout.gap(id), StoredGap.class)).gap().to();
+            return end == null
+                || (Times.micros(end) < cutOff && ids.add(id) && ids.size() < IDS_MAX);
+          });
+    }
+    return ids;
+  }
+
+  private static List<Integer> nodes(View view, long cutOff) {
+    long oldestRule =
+        view.rules().rules().stream()
+            .mapToLong(RuleSet.Installed::installedAt)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    long before = Math.min(cutOff, view.overallCheckedThrough());
+    return view.roster().stream()
+        .filter(node -> node.since() < before)
+        .filter(
+            node ->
+                node.status() == NodeState.Status.EXITED
+                    || (node.status() == NodeState.Status.GONE && node.since() < oldestRule))
+        .map(NodeState::id)
+        .limit(IDS_MAX)
+        .toList();
+  }
+}

@@ -1,0 +1,122 @@
+package io.causeline.ledger;
+
+import io.causeline.ledger.Peers.Call;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a monitor that does not vote up to date. Such a monitor is in no Raft group and stores no
+ * report. It waits at one voter for each change of the small state, and sends its reads there too.
+ * Its writes go to the leader as any monitor's do, and their receipts come back with the state.
+ */
+final class Observer {
+  private static final long RETRY_MILLIS = 100;
+
+  private final String self;
+  private final Peers peers;
+  private final long session;
+  private final Consumer<Store.Summary> onChange;
+  private final Executor thread;
+  private final Executor afterPause;
+  private volatile List<Voter> sources = List.of();
+  private volatile int failures;
+  private volatile boolean wanted;
+  private volatile boolean asking;
+  private volatile Store.@Nullable Summary latest;
+  private volatile @Nullable Voter leader;
+
+  Observer(
+      String self, Peers peers, long session, Consumer<Store.Summary> onChange, Executor thread) {
+    this.self = self;
+    this.peers = peers;
+    this.session = session;
+    this.onChange = onChange;
+    this.thread = thread;
+    afterPause = CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS, thread);
+  }
+
+  /** Begins to follow one of these voters, or goes on with them in place of those it knew. */
+  void follow(List<Voter> voters) {
+    thread.execute(
+        () -> {
+          sources = voters;
+          wanted = true;
+          if (!asking) {
+            ask();
+          }
+        });
+  }
+
+  void stop() {
+    wanted = false;
+    leader = null;
+  }
+
+  /** The leader, while a voter that is in touch with it answers; else null. */
+  @Nullable Voter leader() {
+    return wanted ? leader : null;
+  }
+
+  Membership membership() {
+    Store.Summary known = latest;
+    return known == null ? Membership.NONE : known.membership();
+  }
+
+  /** The reports and gaps, no older than the state that was last passed on. */
+  Archive archive() {
+    return new RemoteArchive(this::query, Objects.requireNonNull(latest).applied());
+  }
+
+  private byte[] query(byte[] question) {
+    String address = source();
+    try {
+      return peers.call(address, Call.QUERY, question).get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw new UnavailableException(address + ", which holds the reports, did not answer");
+    }
+  }
+
+  /** Names spread the observers over the voters. */
+  private String source() {
+    List<Voter> voters = sources;
+    return voters.get(Math.floorMod(self.hashCode() + failures, voters.size())).address();
+  }
+
+  private void ask() {
+    asking = wanted;
+    if (asking) {
+      var unused =
+          peers
+              .call(source(), Call.WATCH, Codec.write(StateFeed.question(latest, session)))
+              .thenAcceptAsync(this::take, thread)
+              .whenCompleteAsync((done, failure) -> askAgain(failure == null), thread);
+    }
+  }
+
+  private void take(byte[] json) {
+    StateFeed.Answer answer = Codec.read(json, StateFeed.Answer.class);
+    Store.Summary next = StateFeed.completed(answer, latest);
+    if (next != null && wanted) {
+      latest = next;
+      sources = next.membership().voters();
+      onChange.accept(next);
+    }
+    leader = latest == null ? null : answer.leader();
+  }
+
+  private void askAgain(boolean answered) {
+    if (answered && leader != null) {
+      ask();
+    } else {
+      leader = null;
+      failures = (failures + 1) % 1_000;
+      afterPause.execute(this::ask);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.causeline.ledger;
+
+import io.causeline.report.Event;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.DataFormatException;
+import java.util.zip.Deflater;
+import java.util.zip.Inflater;
+
+/**
+ * A report as it travels and is stored: compressed, with all that its indexes need beside it. The
+ * monitor that found it packs it once, and the five that store it never parse its chain.
+ *
+ * @param settledAt microseconds of cluster time
+ * @param keys the values of its bindings, as text
+ * @param actors those of its chain
+ * @param jsonBytes the size of its JSON
+ * @param deflated that JSON, in the zlib format
+ */
+record PackedReport(
+    String id,
+    String rule,
+    long settledAt,
+    String group,
+    List<String> keys,
+    List<String> actors,
+    int jsonBytes,
+    byte[] deflated) {
+  private static final ThreadLocal<Deflater> DEFLATER =
+      ThreadLocal.withInitial(() -> new Deflater(Deflater.BEST_SPEED));
+
+  static PackedReport of(Report report) {
+    return of(report, Codec.write(report));
+  }
+
+  static PackedReport of(Report report, byte[] json) {
+    return new PackedReport(
+        Objects.requireNonNull(report.id()),
+        Objects.requireNonNull(report.rule()),
+        Times.micros(report.settledAt()),
+        ChainShape.groupId(report, ChainShape.of(report)),
+        report.bindings().values().stream().map(String::valueOf).distinct().toList(),
+        report.events().stream().map(Event::actor).filter(Objects::nonNull).distinct().toList(),
+        json.length,
+        deflate(json));
+  }
+
+  Report unpack() {
+    Inflater inflater = new Inflater();
+    try {
+      byte[] json = new byte[jsonBytes];
+      inflater.setInput(deflated);
+      inflater.inflate(json);
+      return Codec.read(json, Report.class);
+    } catch (DataFormatException e) {
+      throw new IllegalStateException("report " + id + " is malformed", e);
+    } finally {
+      inflater.end();
+    }
+  }
+
+  private static byte[] deflate(byte[] json) {
+    Deflater deflater = DEFLATER.get();
+    deflater.reset();
+    deflater.setInput(json);
+    deflater.finish();
+    // This is more than zlib's bound for input that does not compress.
+    byte[] deflated = new byte[json.length + json.length / 8 + 64];
+    return Arrays.copyOf(deflated, deflater.deflate(deflated));
+  }
+}

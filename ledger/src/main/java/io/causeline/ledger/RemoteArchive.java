@@ -1,0 +1,145 @@
+package io.causeline.ledger;
+
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a voter's reports and gaps from a monitor that stores none. Both ends are here. */
+final class RemoteArchive implements Archive {
+  /** A voter that the asker has just turned to may be a little behind it. */
+  private static final long CATCH_UP_MILLIS = 2_000;
+
+  private enum Kind {
+    REPORT,
+    GAP,
+    REPORTS_AFTER,
+    GAPS_AFTER,
+    CHANGES_AFTER,
+    SEARCH,
+    GROUPS
+  }
+
+  /** {@code text} is an id, or a search's page. */
+  private record Question(
+      Position from,
+      Kind kind,
+      @Nullable String text,
+      long sequence,
+      int limit,
+      @Nullable Search search) {}
+
+  private record Item(long sequence, @Nullable Report report, @Nullable Gap gap) {
+    Record value() {
+      return gap == null ? Objects.requireNonNull(report) : gap;
+    }
+  }
+
+  private record Answer(
+      List<Item> items, @Nullable Page page, List<Group> groups, @Nullable String refusal) {}
+
+  private final UnaryOperator<byte[]> voter;
+  private final Position from;
+
+  RemoteArchive(UnaryOperator<byte[]> voter, Position from) {
+    this.voter = voter;
+    this.from = from;
+  }
+
+  @Override
+  public Optional<Report> report(String id) {
+    return ask(Kind.REPORT, id, 0, 0, null).items().stream().findAny().map(Item::report);
+  }
+
+  @Override
+  public Optional<Gap> gap(String id) {
+    return ask(Kind.GAP, id, 0, 0, null).items().stream().findAny().map(Item::gap);
+  }
+
+  @Override
+  public List<Change<Report>> reportsAfter(long sequence, int limit) {
+    return changes(Kind.REPORTS_AFTER, sequence, limit, Report.class);
+  }
+
+  @Override
+  public List<Change<Gap>> gapsAfter(long sequence, int limit) {
+    return changes(Kind.GAPS_AFTER, sequence, limit, Gap.class);
+  }
+
+  @Override
+  public List<Change<Record>> changesAfter(long sequence, int limit) {
+    return changes(Kind.CHANGES_AFTER, sequence, limit, Record.class);
+  }
+
+  @Override
+  public Page search(Search search, @Nullable String page, int limit) {
+    return Objects.requireNonNull(ask(Kind.SEARCH, page, 0, limit, search).page());
+  }
+
+  @Override
+  public List<Group> groups() {
+    return ask(Kind.GROUPS, null, 0, 0, null).groups();
+  }
+
+  /** The voter's end. */
+  static byte[] answer(byte[] json, Replica replica) throws IOException {
+    Question asked = Codec.read(json, Question.class);
+    if (replica.await(applied -> applied.compareTo(asked.from()) >= 0, CATCH_UP_MILLIS) == null) {
+      throw new IOException("this monitor is behind");
+    }
+    try {
+      return Codec.write(replica.query(archive -> answer(asked, archive)));
+    } catch (RefusedException e) {
+      return Codec.write(new Answer(List.of(), null, List.of(), e.getMessage()));
+    }
+  }
+
+  private static Answer answer(Question asked, Archive archive) {
+    String id = String.valueOf(asked.text());
+    return switch (asked.kind()) {
+      case REPORT -> listing(archive.report(id).map(it -> new Change<>(0, it)).stream().toList());
+      case GAP -> listing(archive.gap(id).map(it -> new Change<>(0, it)).stream().toList());
+      case REPORTS_AFTER -> listing(archive.reportsAfter(asked.sequence(), asked.limit()));
+      case GAPS_AFTER -> listing(archive.gapsAfter(asked.sequence(), asked.limit()));
+      case CHANGES_AFTER -> listing(archive.changesAfter(asked.sequence(), asked.limit()));
+      case SEARCH -> {
+        Search search = Objects.requireNonNull(asked.search());
+        yield new Answer(
+            List.of(), archive.search(search, asked.text(), asked.limit()), List.of(), null);
+      }
+      case GROUPS -> new Answer(List.of(), null, archive.groups(), null);
+    };
+  }
+
+  private static Answer listing(List<? extends Change<?>> changes) {
+    List<Item> items =
+        changes.stream()
+            .map(
+                it ->
+                    it.value() instanceof Report report
+                        ? new Item(it.sequence(), report, null)
+                        : new Item(it.sequence(), null, (Gap) it.value()))
+            .toList();
+    return new Answer(items, null, List.of(), null);
+  }
+
+  private <T> List<Change<T>> changes(Kind kind, long sequence, int limit, Class<T> type) {
+    return ask(kind, null, sequence, limit, null).items().stream()
+        .map(it -> new Change<>(it.sequence(), type.cast(it.value())))
+        .toList();
+  }
+
+  private Answer ask(
+      Kind kind, @Nullable String text, long sequence, int limit, @Nullable Search search) {
+    byte[] question = Codec.write(new Question(from, kind, text, sequence, limit, search));
+    Answer answer = Codec.read(voter.apply(question), Answer.class);
+    if (answer.refusal() != null) {
+      throw new RefusedException(answer.refusal());
+    }
+    return answer;
+  }
+}

@@ -1,0 +1,23 @@
+package io.causeline.ledger;
+
+import io.causeline.report.Findings;
+
+/** How long a write may wait to share an entry. An entry costs about the same whatever it holds. */
+enum Urgency {
+  /** Progress and counts alone. They go with the next entry, or within half a second. */
+  ROUTINE,
+  /** Reports and gaps, and the empty findings that move the ledger's time on: the next round. */
+  SOON,
+  /** Someone waits for it: a command or a read. */
+  NOW;
+
+  static Urgency of(Findings findings) {
+    boolean found = !findings.reports().isEmpty() || !findings.gaps().isEmpty();
+    boolean empty = findings.checkedThrough().isEmpty() && findings.counts().isEmpty();
+    return found || empty ? SOON : ROUTINE;
+  }
+
+  Urgency or(Urgency other) {
+    return compareTo(other) >= 0 ? this : other;
+  }
+}

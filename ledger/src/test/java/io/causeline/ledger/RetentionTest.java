@@ -1,0 +1,103 @@
+package io.causeline.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.causeline.report.Findings;
+import io.causeline.report.NodeState;
+import io.causeline.report.NodeState.Status;
+import io.causeline.report.Times;
+import io.causeline.wire.Keys;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(90)
+class RetentionTest {
+  private static final long HOUR_SECONDS = 3_600;
+  private static final long START = Times.micros(Samples.START);
+
+  @TempDir Path dir;
+
+  private final AtomicLong now = new AtomicLong(START);
+
+  @Test
+  void theOldestReportsGoBySizeAndThenByAge() throws Exception {
+    try (TestCluster cluster = start()) {
+      Ledger ledger = cluster.get(0);
+      ledger.submit(Samples.reports(0, 2_000)).get();
+      assertThatThrownBy(() -> ledger.retain(new Retention(5, 0, 0, 0)).get())
+          .hasMessageContaining("from one hour");
+
+      ledger.retain(new Retention(HOUR_SECONDS, 1 << 20, 0, 0)).get();
+      cluster.await("the size holds", () -> ledger.view().storage().reportBytes() <= 1 << 20);
+      int kept = (int) ledger.view().reports();
+      assertThat(ledger.view().storage().reportBytes()).isGreaterThan((1 << 20) - 5_000);
+      assertThat(ledger.archive().report(Samples.id(2_000 - kept))).isPresent();
+      assertThat(ledger.archive().report(Samples.id(1_999 - kept))).isEmpty();
+
+      // Report N was settled N milliseconds after the start.
+      passTo(ledger, START + HOUR_SECONDS * 1_000_000 + 1_989_500);
+      cluster.await("the age holds", () -> ledger.view().reports() == 10);
+      assertThat(ledger.archive().groups()).map(Archive.Group::count).containsExactly(5L, 5L);
+      ledger.deleteReports(IntStream.range(1_990, 2_000).mapToObj(Samples::id).toList()).get();
+      assertThat(ledger.view().storage().reportBytes()).isZero();
+    }
+  }
+
+  @Test
+  void onlyGapsAndNodesThatHaveEndedGo() throws Exception {
+    try (TestCluster cluster = start()) {
+      Ledger ledger = cluster.get(0);
+      end(ledger, "goneBeforeTheRules", Status.GONE);
+      now.addAndGet(1_000);
+      ledger.applyRules("", List.of(new RuleSet.Definition("even", ""))).get();
+      now.addAndGet(1_000);
+      end(ledger, "gone", Status.GONE);
+      end(ledger, "silent", Status.SILENT);
+      end(ledger, "exited", Status.EXITED);
+      var open = Samples.gap("open", null, Samples.report(1));
+      var old = Samples.gap("old", Samples.START, Samples.report(1), Samples.report(2));
+      var recent = Samples.gap("recent", Samples.START.plusSeconds(HOUR_SECONDS));
+      ledger.submit(Samples.findings(List.of(), List.of(open, old, recent))).get();
+      ledger.retain(new Retention(0, 0, HOUR_SECONDS, HOUR_SECONDS)).get();
+
+      passTo(ledger, START + (HOUR_SECONDS + 1) * 1_000_000);
+      cluster.await("a gap goes", () -> ledger.view().gaps() == 2);
+      assertThat(ledger.archive().gapsAfter(0, 9))
+          .map(Archive.Change::value)
+          .containsExactly(open, recent);
+      assertThat(ledger.view().roster()).map(NodeState::name).containsExactly("gone", "silent");
+      assertThat(ledger.view().nodeByRun()).containsOnlyKeys("gone", "silent");
+      assertThat(ledger.registerNode("new", "new", 0).get().id()).isEqualTo(5);
+
+      // The deleted gap's suspects no longer lead to it.
+      ledger.submit(Samples.reports(1, 3)).get();
+      assertThat(ledger.view().reports()).isEqualTo(2);
+      assertThat(ledger.archive().gap("open")).contains(Samples.gap("open", null));
+    }
+  }
+
+  private TestCluster start() throws Exception {
+    TestCluster cluster = new TestCluster(dir, 1);
+    cluster.clock = now::get;
+    return cluster.startAll();
+  }
+
+  private void end(Ledger ledger, String name, Status status) throws Exception {
+    ledger.setNodeStatus(ledger.registerNode(name, name, 0).get().id(), status, now.get()).get();
+  }
+
+  private void passTo(Ledger ledger, long time) throws Exception {
+    now.set(time);
+    Map<Integer, Long> through =
+        IntStream.range(0, Keys.PARTITIONS).boxed().collect(Collectors.toMap(it -> it, it -> time));
+    ledger.submit(new Findings(List.of(), List.of(), List.of(), through, Map.of())).get();
+  }
+}
