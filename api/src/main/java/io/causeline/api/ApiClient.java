@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Retention;
 import io.causeline.ledger.Archive;
 import io.causeline.ledger.Search;
 import io.causeline.report.Gap;
@@ -180,7 +181,12 @@ public final class ApiClient {
     }
   }
 
-  public RuleFile rules() {
+  public Stored stored() { return read("/api/v1/retention", Stored.class); }
+
+/** Sets every limit. What is past one is deleted for good. */
+public void retain(Retention retention) { write("/api/v1/retention", retention); }
+
+public RuleFile rules() {
     return read("/api/v1/rules", RuleFile.class);
   }
 

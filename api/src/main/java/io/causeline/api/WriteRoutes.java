@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Retention;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -33,7 +34,8 @@ final class WriteRoutes {
   void addTo(RoutesConfig routes) {
     post(routes, "rules", Requests.ApplyRules.class, this::applyRules);
     post(routes, "rules/clear", Requests.Nothing.class, unused -> clearRules());
-    post(routes, "switches", Requests.SetSwitch.class, this::setSwitch);
+    post(routes, "retention", Retention.class, ledger::retain);
+post(routes, "switches", Requests.SetSwitch.class, this::setSwitch);
     post(routes, "nodes/gone", Requests.Named.class, node -> backend.nodeGone(node.name()));
     post(
         routes,

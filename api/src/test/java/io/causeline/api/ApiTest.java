@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Retention;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -89,8 +90,14 @@ class ApiTest {
     assertThat(found).extracting(Report::id).containsExactly(Samples.id(2000));
   }
 
-  @Test
-  void deletesOnlyWhatIsAsked() {
+  @Test void setsAndShowsTheRetention() {
+ Retention kept = new Retention(0, 1L << 40, 0, 86_400);
+ client.retain(kept);
+ assertThat(client.stored().retention()).isEqualTo(kept);
+ assertThatThrownBy(() -> client.retain(new Retention(-1, 0, 0, 0))).hasMessageContaining("from one hour");
+}
+
+@Test void deletesOnlyWhatIsAsked() {
     monitor.store(Samples.reports(3000, 2, "deleted"));
 
     assertThat(client.deleteReports(List.of(Samples.id(3001)))).isEqualTo(1);

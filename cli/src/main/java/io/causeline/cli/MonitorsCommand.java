@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND")
 final class MonitorsCommand {
 
-  @Command(description = "Admit a monitor. It votes once it runs and has caught up.")
+  @Command(description = "Admit a monitor. It shares the work, and votes if fewer than five do.")
   int add(
       @Mixin ClusterOptions cluster,
       @Parameters(paramLabel = "HOST:PORT", description = "Its --address.") MonitorAddress monitor)

@@ -57,6 +57,7 @@ class CommandsTest {
       status --dir $D --cluster localhost:1       | either --dir
       nodes gone a --dir $D --credentials $D      | either --dir
       agent-flag --cluster localhost:1 --credentials $D/none | none/cert.pem
+      retention --reports 30m --dir $D            | not an age such as 12h
       credentials $D --host a/b                   | not a host name
       """)
   void badInputExitsWithTwoAndItsCause(String line, String cause) {

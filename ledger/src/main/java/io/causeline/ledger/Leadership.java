@@ -37,11 +37,11 @@ final class Leadership {
 
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int WAITING_MAX = 4 * Membership.MEMBERS_MAX;
-  private static final long ROUTINE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  static final long ROUTINE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Supplier<@Nullable Life> life;
   private final LongSupplier clock;
-  private final Executor thread;
+  private final Timers timers;
   private final Queue<byte[]> waiting = new ArrayDeque<>();
   private boolean routineDue;
   private long waitingSinceNanos;
@@ -51,10 +51,10 @@ final class Leadership {
   private long loggedAtNanos = System.nanoTime();
   private volatile long restNanos;
 
-  Leadership(Supplier<@Nullable Life> life, LongSupplier clock, Executor thread) {
+  Leadership(Supplier<@Nullable Life> life, LongSupplier clock, Timers timers) {
     this.life = life;
     this.clock = clock;
-    this.thread = thread;
+    this.timers = timers;
   }
 
   Map<Call, Peers.Handler> handlers() {
@@ -81,27 +81,23 @@ final class Leadership {
       flush();
     } else if (urgent && !resting) {
       resting = true;
-      after(restLeft, this::endRest);
+      timers.after(restLeft, this::endRest);
     } else if (urgency == Urgency.ROUTINE && !routineDue) {
       routineDue = true;
-      after(ROUTINE_NANOS, this::endRoutineWait);
+      timers.after(ROUTINE_NANOS, this::endRoutineWait);
     } else if (urgency == Urgency.SOON && !gathering) {
       gathering = true;
       long roundLeft = gatheredAtNanos + ROUND_NANOS - System.nanoTime();
-      after(Math.max(GATHER_NANOS, roundLeft), this::endGathering);
+      timers.after(Math.max(GATHER_NANOS, roundLeft), this::endGathering);
     }
     return Peers.NOTHING;
-  }
-
-  private void after(long nanos, Runnable task) {
-    CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, thread).execute(task);
   }
 
   private synchronized void endRoutineWait() {
     long left = waitingSinceNanos + ROUTINE_NANOS - System.nanoTime();
     routineDue = !waiting.isEmpty() && left > 0;
     if (routineDue) {
-      after(left, this::endRoutineWait);
+      timers.after(left, this::endRoutineWait);
     } else {
       flush();
     }

@@ -1,5 +1,12 @@
 package io.causeline.ledger;
 
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import io.causeline.ledger.Peers.Call;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -40,10 +47,13 @@ final class Life implements AutoCloseable {
     ExitUtils.disableSystemExit();
   }
 
-  /** About 2.5 s. Counted in checks, so that a pause of this process does not count. */
-  private static final int STALLED_CHECKS_MAX = 25;
+  /** About 2.4 s. Counted in checks, so that a pause of this process does not count. */
+  private static final int STALLED_CHECKS_MAX = (int) (2_500 / RaftLedger.CALM_TICK_MILLIS);
 
-  private final Voter self;
+  private static final Set<String> FREQUENT_CALLS = Set.of("appendEntries", Call.GATHER.name(), Call.PROGRESS.name());
+private static final Executor BLOCKING_CALLS = Executors.newCachedThreadPool(new DefaultThreadFactory("ledger-call", true));
+
+private final Voter self;
   private final RaftServer server;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
@@ -66,7 +76,7 @@ final class Life implements AutoCloseable {
         parameters,
         (builder, types) ->
             (tls == null ? builder.addTransportFilter(new OwnerFilter()) : builder)
-                .addService(service)
+                .executor(Runnable::run).callExecutor(Life::executorFor).addService(service)
                 .intercept(new AddresseeCheck(self.id())));
     if (tls != null) {
       GrpcConfigKeys.TLS.setConf(parameters, tls);
@@ -198,7 +208,12 @@ final class Life implements AutoCloseable {
     server.close();
   }
 
-  private RaftGroupId groupId() {
+  /** The calls that come with each entry do not block, so they stay on the network's thread. */
+private static @Nullable Executor executorFor(ServerCall<?, ?> call, Metadata headers) {
+  return FREQUENT_CALLS.contains(call.getMethodDescriptor().getBareMethodName()) ? null : BLOCKING_CALLS;
+}
+
+private RaftGroupId groupId() {
     return Objects.requireNonNull(division).getMemberId().getGroupId();
   }
 

@@ -11,5 +11,5 @@ import java.util.function.ToLongFunction;
  * @param spareMegabytes the size of the file that is given up when the disk fills
  */
 record Limits(int entriesKept, ToLongFunction<Path> freeBytes, int spareMegabytes) {
-  static final Limits DEFAULT = new Limits(4096, dir -> dir.toFile().getUsableSpace(), 32);
+  static final Limits DEFAULT = new Limits(2048, dir -> dir.toFile().getUsableSpace(), 32);
 }

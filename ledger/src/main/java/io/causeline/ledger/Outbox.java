@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
   static final int BATCH_BYTES = 1 << 20;
   static final int COMMAND_BYTES_MAX = 3 << 20;
-  static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(90);
+  static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(165);
   private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RESEND_NANOS_MAX = TimeUnit.SECONDS.toNanos(8);
 
@@ -40,7 +40,7 @@ final class Outbox {
 
   final long session = ThreadLocalRandom.current().nextLong();
   private final Courier courier;
-  private final Executor afterHold;
+  private final Timers timers;
   private final Queue<Write> queued = new ArrayDeque<>();
   private final List<Write> out = new ArrayList<>();
   private long number;
@@ -49,16 +49,14 @@ final class Outbox {
   private long resendNanos;
   private Urgency sentWith = Urgency.ROUTINE;
   private boolean full;
-  private boolean holding;
+  private long heldUntilNanos = System.nanoTime();
+private boolean waitingForHold;
   private CompletableFuture<?> delivery = CompletableFuture.completedFuture(null);
   private volatile long outSinceNanos;
 
-  Outbox(Courier courier, Executor thread) {
-    this.courier = courier;
-    afterHold = CompletableFuture.delayedExecutor(HOLD_NANOS, TimeUnit.NANOSECONDS, thread);
-  }
+  Outbox(Courier courier, Timers timers) { this.courier = courier; this.timers = timers; }
 
-  /** A write whose result is completed by someone else before it is sent is dropped. */
+/** A write whose result is completed by someone else before it is sent is dropped. */
   void add(byte[] command, Urgency urgency, CompletableFuture<Long> result) {
     queued.add(new Write(command, urgency, result));
     if (out.isEmpty() || urgency.compareTo(sentWith) > 0) {
@@ -72,14 +70,11 @@ final class Outbox {
   }
 
   void onApplied(Map<Long, Receipt> sessions) {
-    if (!holding) {
-      holding = true;
-      afterHold.execute(this::endHold);
-    }
-    Receipt receipt = sessions.get(session);
+    if (holdLeftNanos() <= 0) { heldUntilNanos = System.nanoTime() + HOLD_NANOS; }
+Receipt receipt = sessions.get(session);
     if (out.isEmpty() || receipt == null || receipt.number() != number) {
-      return;
-    }
+// The entry may be a new leader's first.
+pump(); return; }
     List<Write> done = List.copyOf(out);
     out.clear();
     outSinceNanos = 0;
@@ -102,16 +97,16 @@ final class Outbox {
       queued.removeIf(write -> write.result().isDone());
       return;
     }
-    if (out.isEmpty() && (!holding || full || urgencyOf(queued) == Urgency.NOW)) {
-      fill();
-    }
-    // A batch that holds up a more urgent write is sent again, to be logged sooner.
+    if (out.isEmpty() && !queued.isEmpty()) {
+if (holdLeftNanos() <= 0 || full || urgencyOf(queued) == Urgency.NOW) { fill(); }
+else if (!waitingForHold) { waitingForHold = true; timers.after(holdLeftNanos(), this::endHold); }
+}
+// A batch that holds up a more urgent write is sent again, to be logged sooner.
     Urgency urgency = full ? Urgency.NOW : urgencyOf(queued).or(urgencyOf(out));
     boolean due =
         !leader.equals(sentTo)
             || urgency.compareTo(sentWith) > 0
-            || delivery.isCompletedExceptionally()
-            || System.nanoTime() - sentAtNanos > resendNanos;
+            || delivery.isCompletedExceptionally() || System.nanoTime() - sentAtNanos > resendNanos + (sentWith == Urgency.ROUTINE ? Leadership.ROUTINE_NANOS : 0);
     if (due && !out.isEmpty()) {
       byte[] batch = Entries.batch(session, number, out.stream().map(Write::json).toList());
       // A leader that took the batch is most likely slow, and each copy makes it slower.
@@ -124,7 +119,10 @@ final class Outbox {
     }
   }
 
-  /** How long the batch that is out has gone unanswered. For any thread. */
+  /** Whether a batch that failed to reach the leader needs {@link #pump} to be called again. */
+boolean isRetrying() { return !out.isEmpty() && delivery.isCompletedExceptionally(); }
+
+/** How long the batch that is out has gone unanswered. For any thread. */
   long stalledMillis() {
     long since = outSinceNanos;
     return since == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since);
@@ -135,10 +133,9 @@ final class Outbox {
     queued.forEach(write -> write.result().completeExceptionally(cause));
   }
 
-  private void endHold() {
-    holding = false;
-    pump();
-  }
+  private long holdLeftNanos() { return heldUntilNanos - System.nanoTime(); }
+
+private void endHold() { waitingForHold = false; pump(); }
 
   private static Urgency urgencyOf(Collection<Write> writes) {
     Urgency most = Urgency.ROUTINE;

@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import java.util.function.BooleanSupplier;
 import io.causeline.ledger.Peers.Call;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
@@ -35,6 +36,10 @@ public final class RaftLedger implements Ledger {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLedger.class);
   private static final byte[] BARRIER = Codec.write(new Command.Barrier());
   private static final long TICK_MILLIS = 100;
+
+/** Waking a thread is most of what an idle ledger costs, so all is looked at less often while it is well. */
+static final long CALM_TICK_MILLIS = 400;
+
   private static final long WRITE_MILLIS = 10_000;
 
   /** Lets a read ride out an election. */
@@ -49,7 +54,7 @@ public final class RaftLedger implements Ledger {
   private final Peers peers;
   private final Observer observer;
   private final Supervisor supervisor;
-  private final Outbox outbox = new Outbox(new ToLeader(), events);
+  private final Outbox outbox = new Outbox(new ToLeader(), this::after);
 
   /** The life that has seen a write of its own come back, and so has caught up. */
   private @Nullable Life provenLife;
@@ -86,9 +91,7 @@ public final class RaftLedger implements Ledger {
       ledger.close();
       throw e;
     }
-    repeat(ledger.supervision, ledger.supervisor::step);
-    repeat(ledger.events, ledger::tick);
-    repeat(ledger.supervision, ledger::expire);
+    repeat(ledger.supervision, ledger::supervise); repeat(ledger.events, ledger::tick);
     return ledger;
   }
 
@@ -103,7 +106,7 @@ public final class RaftLedger implements Ledger {
     replica = new Replica(folder, this::onStored);
     peers = new Peers(tls, Format.CURRENT);
     observer = new Observer(config.self().name(), peers, outbox.session, this::onStored, events);
-    supervisor = new Supervisor(config, folder, replica, peers, tls, limits, observer, events);
+    supervisor = new Supervisor(config, folder, replica, peers, tls, limits, observer, this::after);
   }
 
   @Override
@@ -313,8 +316,10 @@ public final class RaftLedger implements Ledger {
     throw unavailable();
   }
 
-  /** Runs on the supervisor's thread, since it reads the disk. */
-  private void expire() {
+  /** Returns whether all is well. */
+private boolean supervise() { supervisor.step(); expire(); return supervisor.problem() == null; }
+
+/** Runs on the supervisor's thread, since it reads the disk. */ private void expire() {
     Life life = supervisor.life();
     View view = view();
     if (life != null
@@ -325,7 +330,7 @@ public final class RaftLedger implements Ledger {
       expiry =
           expired == null
               ? CompletableFuture.completedFuture(null)
-              : enqueue(Codec.write(expired), Urgency.ROUTINE);
+              : enqueue(Codec.write(expired), Urgency.SOON);
     }
   }
 
@@ -341,7 +346,8 @@ public final class RaftLedger implements Ledger {
         });
   }
 
-  private void tick() {
+  /** Returns whether all is well. */
+private boolean tick() {
     Life life = supervisor.life();
     String problem = supervisor.problem();
     if (problem == null && !Objects.equals(life, provenLife)) {
@@ -371,7 +377,7 @@ public final class RaftLedger implements Ledger {
             problem,
             Warnings.of(voters, view().storage())));
     outbox.pump();
-  }
+return problem == null && !outbox.isRetrying(); }
 
   private void tellRoom(List<String> voters) {
     String self = config.self().name();
@@ -391,20 +397,23 @@ public final class RaftLedger implements Ledger {
         });
   }
 
-  private static void repeat(ScheduledThreadPoolExecutor thread, Runnable task) {
-    Runnable guarded =
-        () -> {
-          try {
-            task.run();
-          } catch (RuntimeException e) {
-            LOG.error("the ledger hit an unexpected error", e);
-          }
-        };
-    var unused = thread.scheduleWithFixedDelay(guarded, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
-  }
+  private static void repeat(ScheduledThreadPoolExecutor thread, BooleanSupplier isAllWell) {
+  schedule(thread, 0, new Runnable() { @Override public void run() {
+    long pauseMillis = TICK_MILLIS;
+    try { pauseMillis = isAllWell.getAsBoolean() ? CALM_TICK_MILLIS : TICK_MILLIS; } catch (RuntimeException e) { LOG.error("the ledger hit an unexpected error", e); }
+    schedule(thread, TimeUnit.MILLISECONDS.toNanos(pauseMillis), this);
+  }});
+}
 
-  private static void stop(ScheduledThreadPoolExecutor thread) {
-    thread.shutdown();
+private void after(long nanos, Runnable task) { schedule(events, nanos, task); }
+
+private static void schedule(ScheduledThreadPoolExecutor thread, long nanos, Runnable task) {
+  try { var unused = thread.schedule(task, nanos, TimeUnit.NANOSECONDS); } catch (RejectedExecutionException e) { LOG.debug("the ledger is closing", e); }
+}
+
+private static void stop(ScheduledThreadPoolExecutor thread) {
+    thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+thread.shutdown();
     try {
       thread.awaitTermination(1, TimeUnit.MINUTES);
     } catch (InterruptedException e) {

@@ -26,11 +26,16 @@ final class RaftSettings {
     GrpcConfigKeys.Server.setHost(p, address.getHostString());
     GrpcConfigKeys.Server.setPort(p, address.getPort());
     GrpcConfigKeys.Server.setHeartbeatChannel(p, false);
-    GrpcConfigKeys.setMessageSizeMax(p, SizeInBytes.valueOf("8MB"));
+    // With one thread each way, the four followers' messages share its wake-ups.
+GrpcConfigKeys.Server.setBossGroupSize(p, 1);
+GrpcConfigKeys.Server.setWorkerGroupSize(p, 1);
+GrpcConfigKeys.Client.setWorkerGroupSize(p, 1);
+Log.Appender.setWaitTimeMin(p, TimeDuration.ZERO);
+GrpcConfigKeys.setMessageSizeMax(p, SizeInBytes.valueOf("8MB"));
     RaftServerConfigKeys.setStorageDir(p, List.of(logDir.toFile()));
 
-    Rpc.setTimeoutMin(p, millis(600));
-    Rpc.setTimeoutMax(p, millis(1100));
+    // The leader sends a heartbeat after half of the least timeout.
+Rpc.setTimeoutMin(p, millis(1000)); Rpc.setTimeoutMax(p, millis(1400));
     Rpc.setFirstElectionTimeoutMin(p, millis(300));
     Rpc.setFirstElectionTimeoutMax(p, millis(900));
     Rpc.setSlownessTimeout(p, millis(2000));

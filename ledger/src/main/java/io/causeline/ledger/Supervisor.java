@@ -80,7 +80,7 @@ final class Supervisor implements AutoCloseable {
       @Nullable GrpcTlsConfig tls,
       Limits limits,
       Observer observer,
-      Executor timers) {
+      Timers timers) {
     this.observer = observer;
     this.config = config;
     this.folder = folder;

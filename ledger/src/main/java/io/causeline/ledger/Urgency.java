@@ -4,7 +4,7 @@ import io.causeline.report.Findings;
 
 /** How long a write may wait to share an entry. An entry costs about the same whatever it holds. */
 enum Urgency {
-  /** Progress and counts alone. They go with the next entry, or within half a second. */
+  /** Progress and counts alone. They go with the next entry, or within a second. */
   ROUTINE,
   /** Reports and gaps, and the empty findings that move the ledger's time on: the next round. */
   SOON,

@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class OutboxTest implements Outbox.Courier {
   private final BlockingQueue<Runnable> timers = new LinkedBlockingQueue<>();
-  private final Outbox outbox = new Outbox(this, timers::add);
+  private final Outbox outbox = new Outbox(this, (nanos, task) -> CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, timers::add).execute(task));
   private final List<Integer> batchSizes = new ArrayList<>();
 
   @Test
