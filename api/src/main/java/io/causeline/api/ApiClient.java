@@ -1,7 +1,7 @@
 package io.causeline.api;
 
-import io.causeline.ledger.Retention;
 import io.causeline.ledger.Archive;
+import io.causeline.ledger.Retention;
 import io.causeline.ledger.Search;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
@@ -181,12 +181,16 @@ public final class ApiClient {
     }
   }
 
-  public Stored stored() { return read("/api/v1/retention", Stored.class); }
+  public Stored stored() {
+    return read("/api/v1/retention", Stored.class);
+  }
 
-/** Sets every limit. What is past one is deleted for good. */
-public void retain(Retention retention) { write("/api/v1/retention", retention); }
+  /** Sets every limit. What is past one is deleted for good. */
+  public void retain(Retention retention) {
+    write("/api/v1/retention", retention);
+  }
 
-public RuleFile rules() {
+  public RuleFile rules() {
     return read("/api/v1/rules", RuleFile.class);
   }
 

@@ -1,6 +1,5 @@
 package io.causeline.api;
 
-import io.causeline.ledger.View;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -9,6 +8,7 @@ import io.causeline.api.export.Export;
 import io.causeline.ledger.Archive;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.UnavailableException;
+import io.causeline.ledger.View;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
 import io.javalin.config.RoutesConfig;
@@ -59,7 +59,7 @@ final class ReadRoutes {
     routes.get("/api/v1/gaps", turns.inTurn(this::gaps));
     routes.get("/api/v1/gaps/{id}", turns.inTurn(this::gap));
     routes.get("/api/v1/rules", this::rules);
-routes.get("/api/v1/retention", this::retention);
+    routes.get("/api/v1/retention", this::retention);
     // Left to itself, Javalin answers HEAD with 200 and never asks the path's handler.
     routes.head("/api/v1/ready", http -> awaitCurrent());
     routes.head("/api/v1/*", http -> http.status(405).header("Allow", "GET"));
@@ -134,9 +134,20 @@ routes.get("/api/v1/retention", this::retention);
     answer(http, archive().gap(id).orElseThrow(() -> Refusal.notFound("no gap has the id " + id)));
   }
 
-  private void retention(Context http) { awaitCurrent(); View view = backend.ledger().view(); View.Storage storage = view.storage(); http.json(new Stored(storage.retention(), view.reports(), storage.reportBytes(), view.gaps(), view.roster().size())); }
+  private void retention(Context http) {
+    awaitCurrent();
+    View view = backend.ledger().view();
+    View.Storage storage = view.storage();
+    http.json(
+        new Stored(
+            storage.retention(),
+            view.reports(),
+            storage.reportBytes(),
+            view.gaps(),
+            view.roster().size()));
+  }
 
-private void rules(Context http) {
+  private void rules(Context http) {
     awaitCurrent();
     RuleSet rules = backend.ledger().view().rules();
     http.json(new RuleFile(rules.version(), rules.text()));

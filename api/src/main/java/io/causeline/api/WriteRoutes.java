@@ -1,12 +1,12 @@
 package io.causeline.api;
 
-import io.causeline.ledger.Retention;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
+import io.causeline.ledger.Retention;
 import io.causeline.report.Json;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -35,7 +35,7 @@ final class WriteRoutes {
     post(routes, "rules", Requests.ApplyRules.class, this::applyRules);
     post(routes, "rules/clear", Requests.Nothing.class, unused -> clearRules());
     post(routes, "retention", Retention.class, ledger::retain);
-post(routes, "switches", Requests.SetSwitch.class, this::setSwitch);
+    post(routes, "switches", Requests.SetSwitch.class, this::setSwitch);
     post(routes, "nodes/gone", Requests.Named.class, node -> backend.nodeGone(node.name()));
     post(
         routes,

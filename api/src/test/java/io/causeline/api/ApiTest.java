@@ -1,11 +1,11 @@
 package io.causeline.api;
 
-import io.causeline.ledger.Retention;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.causeline.ledger.Retention;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.Search;
 import io.causeline.report.Findings;
@@ -90,14 +90,17 @@ class ApiTest {
     assertThat(found).extracting(Report::id).containsExactly(Samples.id(2000));
   }
 
-  @Test void setsAndShowsTheRetention() {
- Retention kept = new Retention(0, 1L << 40, 0, 86_400);
- client.retain(kept);
- assertThat(client.stored().retention()).isEqualTo(kept);
- assertThatThrownBy(() -> client.retain(new Retention(-1, 0, 0, 0))).hasMessageContaining("from one hour");
-}
+  @Test
+  void setsAndShowsTheRetention() {
+    Retention kept = new Retention(0, 1L << 40, 0, 86_400);
+    client.retain(kept);
+    assertThat(client.stored().retention()).isEqualTo(kept);
+    assertThatThrownBy(() -> client.retain(new Retention(-1, 0, 0, 0)))
+        .hasMessageContaining("from one hour");
+  }
 
-@Test void deletesOnlyWhatIsAsked() {
+  @Test
+  void deletesOnlyWhatIsAsked() {
     monitor.store(Samples.reports(3000, 2, "deleted"));
 
     assertThat(client.deleteReports(List.of(Samples.id(3001)))).isEqualTo(1);

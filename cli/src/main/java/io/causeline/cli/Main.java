@@ -38,7 +38,7 @@ import picocli.CommandLine.ScopeType;
       SwitchCommand.Off.class,
       SwitchCommand.On.class,
       NodesCommand.class,
-RetentionCommand.class,
+      RetentionCommand.class,
       ReplayCommand.class,
       MonitorCommand.class,
       MonitorsCommand.class,

@@ -30,16 +30,32 @@ final class RetentionCommand implements Callable<Integer> {
 
   @Mixin ClusterOptions cluster;
 
-  @Option(names = "--reports", paramLabel = "AGE", converter = Age.class, description = "Such as 12h or 90d, from when a report was settled.")
+  @Option(
+      names = "--reports",
+      paramLabel = "AGE",
+      converter = Age.class,
+      description = "Such as 12h or 90d, from when a report was settled.")
   @Nullable Long reportSeconds;
 
-  @Option(names = "--reports-size", paramLabel = "SIZE", converter = Bytes.class, description = "Such as 50g. The oldest reports go first.")
+  @Option(
+      names = "--reports-size",
+      paramLabel = "SIZE",
+      converter = Bytes.class,
+      description = "Such as 50g. The oldest reports go first.")
   @Nullable Long reportBytes;
 
-  @Option(names = "--gaps", paramLabel = "AGE", converter = Age.class, description = "From a gap's end. Open gaps stay.")
+  @Option(
+      names = "--gaps",
+      paramLabel = "AGE",
+      converter = Age.class,
+      description = "From a gap's end. Open gaps stay.")
   @Nullable Long gapSeconds;
 
-  @Option(names = "--nodes", paramLabel = "AGE", converter = Age.class, description = "From a node's end.")
+  @Option(
+      names = "--nodes",
+      paramLabel = "AGE",
+      converter = Age.class,
+      description = "From a node's end.")
   @Nullable Long nodeSeconds;
 
   @Override
@@ -58,7 +74,11 @@ final class RetentionCommand implements Callable<Integer> {
     }
     String size = kept.reportBytes() == 0 ? NONE : megabytes(kept.reportBytes());
     Table table = new Table("", "stored", "age limit", "size limit");
-    table.row("reports", stored.reports() + ", " + megabytes(stored.reportBytes()), age(kept.reportSeconds()), size);
+    table.row(
+        "reports",
+        stored.reports() + ", " + megabytes(stored.reportBytes()),
+        age(kept.reportSeconds()),
+        size);
     table.row("gaps", String.valueOf(stored.gaps()), age(kept.gapSeconds()), "");
     table.row("nodes", String.valueOf(stored.nodes()), age(kept.nodeSeconds()), "");
     Out.line(table.toString());
@@ -85,7 +105,8 @@ final class RetentionCommand implements Callable<Integer> {
       String word = text.strip().toLowerCase(Locale.ROOT);
       Matcher age = FORM.matcher(word);
       if (age.matches()) {
-        return Long.parseLong(age.group(1)) * (age.group(2).startsWith("h") ? HOUR_SECONDS : DAY_SECONDS);
+        return Long.parseLong(age.group(1))
+            * (age.group(2).startsWith("h") ? HOUR_SECONDS : DAY_SECONDS);
       } else if (word.equals(NONE)) {
         return 0L;
       }

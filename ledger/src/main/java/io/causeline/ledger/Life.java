@@ -1,18 +1,16 @@
 package io.causeline.ledger;
 
-import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import io.causeline.ledger.Peers.Call;
-import org.apache.ratis.thirdparty.io.grpc.ServerCall;
-import org.apache.ratis.thirdparty.io.grpc.Metadata;
-import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -32,9 +30,14 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
+import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
 import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.NettyUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,13 +51,19 @@ final class Life implements AutoCloseable {
   }
 
   /** About 2.4 s. Counted in checks, so that a pause of this process does not count. */
-  private static final int STALLED_CHECKS_MAX = (int) (2_500 / RaftLedger.CALM_TICK_MILLIS);
+  private static final int STALLED_CHECKS_MAX = (int) (2_500 / LedgerThread.CALM_TICK_MILLIS);
 
-  private static final Set<String> FREQUENT_CALLS = Set.of("appendEntries", Call.GATHER.name(), Call.PROGRESS.name());
-private static final Executor BLOCKING_CALLS = Executors.newCachedThreadPool(new DefaultThreadFactory("ledger-call", true));
+  private static final Set<String> FREQUENT_CALLS =
+      Set.of("appendEntries", Call.GATHER.name(), Call.PROGRESS.name());
+  private static final Executor BLOCKING_CALLS =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("ledger-call", true));
 
-private final Voter self;
+  private final Voter self;
   private final RaftServer server;
+
+  /** For calls that come in. Ratis would take two seconds to stop a thread of its own making. */
+  private final EventLoopGroup network = NettyUtils.newEventLoopGroup("ledger-network", 1, true);
+
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private volatile @Nullable RaftMachine machine;
@@ -76,7 +85,12 @@ private final Voter self;
         parameters,
         (builder, types) ->
             (tls == null ? builder.addTransportFilter(new OwnerFilter()) : builder)
-                .executor(Runnable::run).callExecutor(Life::executorFor).addService(service)
+                .channelType(NettyUtils.getServerChannelClass(network))
+                .bossEventLoopGroup(network)
+                .workerEventLoopGroup(network)
+                .executor(Runnable::run)
+                .callExecutor(Life::executorFor)
+                .addService(service)
                 .intercept(new AddresseeCheck(self.id())));
     if (tls != null) {
       GrpcConfigKeys.TLS.setConf(parameters, tls);
@@ -94,7 +108,7 @@ private final Voter self;
       server.start();
     } catch (ExitUtils.ExitException e) {
       ExitUtils.clear();
-      server.close();
+      close();
       throw new IOException("the ledger cannot listen on " + config.listenAddress(), e.getCause());
     }
   }
@@ -205,15 +219,21 @@ private final Voter self;
     if (group != null) {
       group.close();
     }
-    server.close();
+    try {
+      server.close();
+    } finally {
+      var unused = network.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
   }
 
   /** The calls that come with each entry do not block, so they stay on the network's thread. */
-private static @Nullable Executor executorFor(ServerCall<?, ?> call, Metadata headers) {
-  return FREQUENT_CALLS.contains(call.getMethodDescriptor().getBareMethodName()) ? null : BLOCKING_CALLS;
-}
+  private static @Nullable Executor executorFor(ServerCall<?, ?> call, Metadata headers) {
+    return FREQUENT_CALLS.contains(call.getMethodDescriptor().getBareMethodName())
+        ? null
+        : BLOCKING_CALLS;
+  }
 
-private RaftGroupId groupId() {
+  private RaftGroupId groupId() {
     return Objects.requireNonNull(division).getMemberId().getGroupId();
   }
 

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -50,13 +49,16 @@ final class Outbox {
   private Urgency sentWith = Urgency.ROUTINE;
   private boolean full;
   private long heldUntilNanos = System.nanoTime();
-private boolean waitingForHold;
+  private boolean waitingForHold;
   private CompletableFuture<?> delivery = CompletableFuture.completedFuture(null);
   private volatile long outSinceNanos;
 
-  Outbox(Courier courier, Timers timers) { this.courier = courier; this.timers = timers; }
+  Outbox(Courier courier, Timers timers) {
+    this.courier = courier;
+    this.timers = timers;
+  }
 
-/** A write whose result is completed by someone else before it is sent is dropped. */
+  /** A write whose result is completed by someone else before it is sent is dropped. */
   void add(byte[] command, Urgency urgency, CompletableFuture<Long> result) {
     queued.add(new Write(command, urgency, result));
     if (out.isEmpty() || urgency.compareTo(sentWith) > 0) {
@@ -70,11 +72,15 @@ private boolean waitingForHold;
   }
 
   void onApplied(Map<Long, Receipt> sessions) {
-    if (holdLeftNanos() <= 0) { heldUntilNanos = System.nanoTime() + HOLD_NANOS; }
-Receipt receipt = sessions.get(session);
+    if (holdLeftNanos() <= 0) {
+      heldUntilNanos = System.nanoTime() + HOLD_NANOS;
+    }
+    Receipt receipt = sessions.get(session);
     if (out.isEmpty() || receipt == null || receipt.number() != number) {
-// The entry may be a new leader's first.
-pump(); return; }
+      // The entry may be a new leader's first.
+      pump();
+      return;
+    }
     List<Write> done = List.copyOf(out);
     out.clear();
     outSinceNanos = 0;
@@ -98,15 +104,21 @@ pump(); return; }
       return;
     }
     if (out.isEmpty() && !queued.isEmpty()) {
-if (holdLeftNanos() <= 0 || full || urgencyOf(queued) == Urgency.NOW) { fill(); }
-else if (!waitingForHold) { waitingForHold = true; timers.after(holdLeftNanos(), this::endHold); }
-}
-// A batch that holds up a more urgent write is sent again, to be logged sooner.
+      if (holdLeftNanos() <= 0 || full || urgencyOf(queued) == Urgency.NOW) {
+        fill();
+      } else if (!waitingForHold) {
+        waitingForHold = true;
+        timers.after(holdLeftNanos(), this::endHold);
+      }
+    }
+    // A batch that holds up a more urgent write is sent again, to be logged sooner.
     Urgency urgency = full ? Urgency.NOW : urgencyOf(queued).or(urgencyOf(out));
     boolean due =
         !leader.equals(sentTo)
             || urgency.compareTo(sentWith) > 0
-            || delivery.isCompletedExceptionally() || System.nanoTime() - sentAtNanos > resendNanos + (sentWith == Urgency.ROUTINE ? Leadership.ROUTINE_NANOS : 0);
+            || delivery.isCompletedExceptionally()
+            || System.nanoTime() - sentAtNanos
+                > resendNanos + (sentWith == Urgency.ROUTINE ? Leadership.ROUTINE_NANOS : 0);
     if (due && !out.isEmpty()) {
       byte[] batch = Entries.batch(session, number, out.stream().map(Write::json).toList());
       // A leader that took the batch is most likely slow, and each copy makes it slower.
@@ -120,9 +132,11 @@ else if (!waitingForHold) { waitingForHold = true; timers.after(holdLeftNanos(),
   }
 
   /** Whether a batch that failed to reach the leader needs {@link #pump} to be called again. */
-boolean isRetrying() { return !out.isEmpty() && delivery.isCompletedExceptionally(); }
+  boolean isRetrying() {
+    return !out.isEmpty() && delivery.isCompletedExceptionally();
+  }
 
-/** How long the batch that is out has gone unanswered. For any thread. */
+  /** How long the batch that is out has gone unanswered. For any thread. */
   long stalledMillis() {
     long since = outSinceNanos;
     return since == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since);
@@ -133,9 +147,14 @@ boolean isRetrying() { return !out.isEmpty() && delivery.isCompletedExceptionall
     queued.forEach(write -> write.result().completeExceptionally(cause));
   }
 
-  private long holdLeftNanos() { return heldUntilNanos - System.nanoTime(); }
+  private long holdLeftNanos() {
+    return heldUntilNanos - System.nanoTime();
+  }
 
-private void endHold() { waitingForHold = false; pump(); }
+  private void endHold() {
+    waitingForHold = false;
+    pump();
+  }
 
   private static Urgency urgencyOf(Collection<Write> writes) {
     Urgency most = Urgency.ROUTINE;

@@ -178,7 +178,9 @@ final class Peers implements AutoCloseable {
         NettyChannelBuilder.forAddress(host, target.getPort())
             .intercept(new FormatCheck(format).forCalls())
             .maxInboundMessageSize(2 * TailTransfer.BYTES_MAX)
-            .directExecutor().disableRetry().proxyDetector(any -> null);
+            .directExecutor()
+            .disableRetry()
+            .proxyDetector(any -> null);
     return (tls == null
             ? builder.usePlaintext()
             : builder.sslContext(GrpcUtil.buildSslContextForClient(tls)))

@@ -1,6 +1,5 @@
 package io.causeline.ledger;
 
-import java.util.function.BooleanSupplier;
 import io.causeline.ledger.Peers.Call;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
@@ -11,7 +10,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -31,22 +29,20 @@ public final class RaftLedger implements Ledger {
     String ratis = "org.slf4j.simpleLogger.log.org.apache.ratis";
     System.getProperties().putIfAbsent(ratis, "error");
     System.getProperties().putIfAbsent(ratis + ".server.RaftServer$Division", "off");
+    // With one thread for calls that go out, the four followers' messages share its wake-ups.
+    System.getProperties()
+        .putIfAbsent("org.apache.ratis.thirdparty.io.netty.eventLoopThreads", "1");
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftLedger.class);
   private static final byte[] BARRIER = Codec.write(new Command.Barrier());
-  private static final long TICK_MILLIS = 100;
-
-/** Waking a thread is most of what an idle ledger costs, so all is looked at less often while it is well. */
-static final long CALM_TICK_MILLIS = 400;
-
   private static final long WRITE_MILLIS = 10_000;
 
   /** Lets a read ride out an election. */
   private static final long READ_MILLIS = 3_000;
 
-  private final ScheduledThreadPoolExecutor supervision = thread("ledger-supervisor");
-  private final ScheduledThreadPoolExecutor events = thread("ledger");
+  private final LedgerThread supervision = new LedgerThread("ledger-supervisor");
+  private final LedgerThread events = new LedgerThread("ledger");
   private final LedgerConfig config;
   private final DataFolder folder;
   private final Views views;
@@ -54,7 +50,7 @@ static final long CALM_TICK_MILLIS = 400;
   private final Peers peers;
   private final Observer observer;
   private final Supervisor supervisor;
-  private final Outbox outbox = new Outbox(new ToLeader(), this::after);
+  private final Outbox outbox = new Outbox(new ToLeader(), events);
 
   /** The life that has seen a write of its own come back, and so has caught up. */
   private @Nullable Life provenLife;
@@ -91,7 +87,8 @@ static final long CALM_TICK_MILLIS = 400;
       ledger.close();
       throw e;
     }
-    repeat(ledger.supervision, ledger::supervise); repeat(ledger.events, ledger::tick);
+    ledger.supervision.repeat(ledger::supervise);
+    ledger.events.repeat(ledger::tick);
     return ledger;
   }
 
@@ -106,7 +103,7 @@ static final long CALM_TICK_MILLIS = 400;
     replica = new Replica(folder, this::onStored);
     peers = new Peers(tls, Format.CURRENT);
     observer = new Observer(config.self().name(), peers, outbox.session, this::onStored, events);
-    supervisor = new Supervisor(config, folder, replica, peers, tls, limits, observer, this::after);
+    supervisor = new Supervisor(config, folder, replica, peers, tls, limits, observer, events);
   }
 
   @Override
@@ -223,14 +220,14 @@ static final long CALM_TICK_MILLIS = 400;
 
   @Override
   public synchronized void close() {
-    if (supervision.isShutdown()) {
+    if (supervision.isStopped()) {
       return;
     }
     peers.close();
-    stop(supervision);
+    supervision.stop();
     supervisor.close();
     events.execute(() -> outbox.failAll(new UnavailableException("this monitor is stopping")));
-    stop(events);
+    events.stop();
     replica.close();
     try {
       folder.close();
@@ -317,9 +314,14 @@ static final long CALM_TICK_MILLIS = 400;
   }
 
   /** Returns whether all is well. */
-private boolean supervise() { supervisor.step(); expire(); return supervisor.problem() == null; }
+  private boolean supervise() {
+    supervisor.step();
+    expire();
+    return supervisor.problem() == null;
+  }
 
-/** Runs on the supervisor's thread, since it reads the disk. */ private void expire() {
+  /** Runs on the supervisor's thread, since it reads the disk. */
+  private void expire() {
     Life life = supervisor.life();
     View view = view();
     if (life != null
@@ -347,7 +349,7 @@ private boolean supervise() { supervisor.step(); expire(); return supervisor.pro
   }
 
   /** Returns whether all is well. */
-private boolean tick() {
+  private boolean tick() {
     Life life = supervisor.life();
     String problem = supervisor.problem();
     if (problem == null && !Objects.equals(life, provenLife)) {
@@ -377,47 +379,14 @@ private boolean tick() {
             problem,
             Warnings.of(voters, view().storage())));
     outbox.pump();
-return problem == null && !outbox.isRetrying(); }
+    return problem == null && !outbox.isRetrying();
+  }
 
   private void tellRoom(List<String> voters) {
     String self = config.self().name();
     boolean low = supervisor.lowOnDisk() && voters.contains(self);
     if (roomTold.isDone() && low != view().storage().lowMonitors().contains(self)) {
       roomTold = write(new Command.SetRoom(self, low));
-    }
-  }
-
-  private static ScheduledThreadPoolExecutor thread(String name) {
-    return new ScheduledThreadPoolExecutor(
-        1,
-        task -> {
-          Thread thread = new Thread(task, name);
-          thread.setDaemon(true);
-          return thread;
-        });
-  }
-
-  private static void repeat(ScheduledThreadPoolExecutor thread, BooleanSupplier isAllWell) {
-  schedule(thread, 0, new Runnable() { @Override public void run() {
-    long pauseMillis = TICK_MILLIS;
-    try { pauseMillis = isAllWell.getAsBoolean() ? CALM_TICK_MILLIS : TICK_MILLIS; } catch (RuntimeException e) { LOG.error("the ledger hit an unexpected error", e); }
-    schedule(thread, TimeUnit.MILLISECONDS.toNanos(pauseMillis), this);
-  }});
-}
-
-private void after(long nanos, Runnable task) { schedule(events, nanos, task); }
-
-private static void schedule(ScheduledThreadPoolExecutor thread, long nanos, Runnable task) {
-  try { var unused = thread.schedule(task, nanos, TimeUnit.NANOSECONDS); } catch (RejectedExecutionException e) { LOG.debug("the ledger is closing", e); }
-}
-
-private static void stop(ScheduledThreadPoolExecutor thread) {
-    thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-thread.shutdown();
-    try {
-      thread.awaitTermination(1, TimeUnit.MINUTES);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
     }
   }
 

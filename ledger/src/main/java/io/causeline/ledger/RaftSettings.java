@@ -26,16 +26,14 @@ final class RaftSettings {
     GrpcConfigKeys.Server.setHost(p, address.getHostString());
     GrpcConfigKeys.Server.setPort(p, address.getPort());
     GrpcConfigKeys.Server.setHeartbeatChannel(p, false);
-    // With one thread each way, the four followers' messages share its wake-ups.
-GrpcConfigKeys.Server.setBossGroupSize(p, 1);
-GrpcConfigKeys.Server.setWorkerGroupSize(p, 1);
-GrpcConfigKeys.Client.setWorkerGroupSize(p, 1);
-Log.Appender.setWaitTimeMin(p, TimeDuration.ZERO);
-GrpcConfigKeys.setMessageSizeMax(p, SizeInBytes.valueOf("8MB"));
+    // Ratis would sleep for a millisecond between two messages to a follower.
+    Log.Appender.setWaitTimeMin(p, TimeDuration.ZERO);
+    GrpcConfigKeys.setMessageSizeMax(p, SizeInBytes.valueOf("8MB"));
     RaftServerConfigKeys.setStorageDir(p, List.of(logDir.toFile()));
 
     // The leader sends a heartbeat after half of the least timeout.
-Rpc.setTimeoutMin(p, millis(1000)); Rpc.setTimeoutMax(p, millis(1400));
+    Rpc.setTimeoutMin(p, millis(1000));
+    Rpc.setTimeoutMax(p, millis(1400));
     Rpc.setFirstElectionTimeoutMin(p, millis(300));
     Rpc.setFirstElectionTimeoutMax(p, millis(900));
     Rpc.setSlownessTimeout(p, millis(2000));

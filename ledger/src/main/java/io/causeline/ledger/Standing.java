@@ -1,6 +1,8 @@
 package io.causeline.ledger;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,5 +41,13 @@ record Standing(
 
   boolean idle() {
     return phase == Phase.IDLE;
+  }
+
+  /** A leader of an earlier generation than this copy's has yet to notice that it is alone. */
+  static Optional<Standing> leaderAmong(List<Standing> answers, long clusterId, Position own) {
+    return answers.stream()
+        .filter(one -> one.phase == Phase.LEADING)
+        .filter(one -> one.clusterId != clusterId || one.position.generation() >= own.generation())
+        .max(Comparator.comparing(Standing::position));
   }
 }

@@ -4,7 +4,6 @@ import io.causeline.ledger.Peers.Call;
 import io.causeline.ledger.Standing.Phase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.jspecify.annotations.Nullable;
@@ -479,15 +477,8 @@ final class Supervisor implements AutoCloseable {
         consent);
   }
 
-  /** A leader of an earlier generation has yet to notice that it is alone. */
   private Optional<Standing> leaderAmong(List<Standing> answers) {
-    return answers.stream()
-        .filter(one -> one.phase() == Phase.LEADING)
-        .filter(
-            one ->
-                one.clusterId() != replica.clusterId()
-                    || one.position().generation() >= replica.applied().generation())
-        .max(Comparator.comparing(Standing::position));
+    return Standing.leaderAmong(answers, replica.clusterId(), replica.applied());
   }
 
   private long calmMillis() {

@@ -1,6 +1,5 @@
 package io.causeline.ledger;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -10,13 +9,19 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class OutboxTest implements Outbox.Courier {
   private final BlockingQueue<Runnable> timers = new LinkedBlockingQueue<>();
-  private final Outbox outbox = new Outbox(this, (nanos, task) -> CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, timers::add).execute(task));
+  private final Outbox outbox =
+      new Outbox(
+          this,
+          (nanos, task) ->
+              CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, timers::add)
+                  .execute(task));
   private final List<Integer> batchSizes = new ArrayList<>();
 
   @Test
