@@ -69,6 +69,14 @@ final class ScalaWaitScenes(shared: Shared) {
       Claims.causes(reply, sent)
       Claims.before(sent, mark())
     }
+    play("silentLoop") {
+      import system.dispatcher
+      def loop(left: Int): Future[Int] = if (left == 0) Future(0) else Future(left).flatMap(_ => loop(left - 1))
+      val sent = new LinkedBlockingQueue[Note]
+      val go = Note.root("go")
+      Doer.spawn(system, "looper", (_, _) => loop(1000).foreach(_ => sent.add(mark()))) ! go
+      Claims.causes(go, take(sent))
+    }
     play("typedProbe") {
       val probe = TestProbe[Note]()(system.toTyped)
       echo.tell(Note.root("question"), probe.ref.toClassic)

@@ -33,6 +33,10 @@ class OrderIT {
       assertThat(result.errors()).doesNotContain("causeline");
       assertThat(records.losses()).isEmpty();
       assertThat(records.withUnknownPast()).isEmpty();
+      assertThat(records.all())
+          .as("the records of 2,000 callbacks, of which one sends")
+          .filteredOn(entry -> entry.actorId().equals("silentLoop-looper"))
+          .hasSizeBetween(3, 10);
       records.all().forEach(entry -> byId.put(entry.id(), entry));
       records.all().stream()
           .filter(OrderIT::isSend)
