@@ -6,7 +6,7 @@
   <description>The Java agent: hooks for Pekko and Akka.</description>
   <dependencies>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-recorder</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>net.bytebuddy</groupId><artifactId>byte-buddy</artifactId><version>1.18.17</version></dependency>
+    <dependency><groupId>org.ow2.asm</groupId><artifactId>asm-commons</artifactId><version>9.11.1</version></dependency>
     <dependency><groupId>com.github.spotbugs</groupId><artifactId>spotbugs-annotations</artifactId><version>4.9.8</version><scope>provided</scope></dependency>
     <!-- Only the start-up probe is compiled against the framework. -->
     <dependency><groupId>org.apache.pekko</groupId><artifactId>pekko-actor-typed_2.13</artifactId><version>${pekko.version}</version><scope>provided</scope></dependency>
@@ -24,6 +24,11 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <!-- Each new shape of concatenation would otherwise be linked while the application starts. -->
+        <configuration><compilerArgs combine.children="append"><arg>-XDstringConcat=inline</arg></compilerArgs></configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-shade-plugin</artifactId>
         <executions>
           <execution>
@@ -32,14 +37,14 @@
               <outputFile>${project.build.directory}/causeline-agent.jar</outputFile>
               <createDependencyReducedPom>false</createDependencyReducedPom>
               <relocations>
-                <relocation><pattern>net.bytebuddy</pattern><shadedPattern>io.causeline.agent.shaded.bytebuddy</shadedPattern></relocation>
+                <relocation><pattern>org.objectweb.asm</pattern><shadedPattern>io.causeline.agent.shaded.asm</shadedPattern></relocation>
                 <relocation><pattern>io.causeline.recorder</pattern><shadedPattern>io.causeline.agent.shaded.recorder</shadedPattern></relocation>
                 <relocation><pattern>io.causeline.wire</pattern><shadedPattern>io.causeline.agent.shaded.wire</shadedPattern></relocation>
               </relocations>
               <filters>
                 <filter>
                   <artifact>*:*</artifact>
-                  <excludes><exclude>META-INF/versions/**</exclude><exclude>META-INF/maven/**</exclude><exclude>META-INF/MANIFEST.MF</exclude></excludes>
+                  <excludes><exclude>module-info.class</exclude><exclude>META-INF/maven/**</exclude><exclude>META-INF/MANIFEST.MF</exclude></excludes>
                 </filter>
               </filters>
               <transformers>

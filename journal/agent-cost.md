@@ -119,8 +119,13 @@ The agent added 1.04 s to the start of an empty typed system (0.83 s without it;
 Timing each part gave 0.47 s before `main`, most of it Byte Buddy's first use on the JDK's futures; 0.35 s for weaving 39
 framework classes as they loaded; and about 0.3 s in the probe, part of which loads classes that the application needs anyway.
 
-Weaving the framework's core on a spare thread, and reusing the parsed defaults in the probe, brought it to 0.90 s. The aim of
-0.5 s is not met. An uncompressed jar was three times the size and gained 12 ms before `main`. Two ways remain, and both were
-left because they could hang the application: weaving the JDK's classes in the background, where a thread that loads one would
-wait for a weaver that may need the same class; and running the probe beside the application's own start, where two threads
-would initialize Scala's mutually dependent objects at once.
+Weaving the framework's core on a spare thread, and reusing the parsed defaults in the probe, brought it to 0.90 s. An uncompressed
+jar was three times the size and gained 12 ms before `main`.
+
+Then we replaced Byte Buddy with ASM. A start had loaded 990 of Byte Buddy's classes, and ran them in the interpreter. Every hook only
+calls a static method, so one class of 370 lines writes what we used of its advice, stack map frames included. In runs that took turns,
+the agent added about 0.95 s with Byte Buddy and 0.53 s with ASM, and the jar is now 0.8 MB. Weaving ahead had nothing left to
+gain, and went. The price is bytecode of our own. `HookedMethodTest` has the JVM verify its awkward cases, and a class that cannot be woven is a gap.
+
+Most of what remains is the probe. The agent's process starts beside it, and had the rules before the probe ended. Running the probe beside the
+application's own start was left, because two threads would initialize Scala's mutually dependent objects at once, which can hang.

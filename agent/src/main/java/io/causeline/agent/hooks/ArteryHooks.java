@@ -10,16 +10,16 @@ import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Peer;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.StampEntry;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Recorder;
 import io.causeline.wire.Stamp;
 import java.nio.ByteBuffer;
 import java.util.List;
-import net.bytebuddy.asm.Advice.Argument;
-import net.bytebuddy.asm.Advice.OnMethodEnter;
-import net.bytebuddy.asm.Advice.OnMethodExit;
-import net.bytebuddy.asm.Advice.This;
 import org.jspecify.annotations.Nullable;
 
 /** Remoting. Envelopes are pooled, so each hook overwrites the stamp whether it has one or not. */
@@ -37,7 +37,7 @@ public final class ArteryHooks {
   /** The send happens here, even if the peer is quarantined and no envelope is ever made. */
   @Hook(in = ASSOCIATION, method = "send")
   public static final class RemoteSend extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static Frame enter(@Argument(0) Object message) {
       return Frame.sendAndRelay(message);
     }
@@ -45,7 +45,7 @@ public final class ArteryHooks {
 
   @Hook(in = OUTBOUND, method = "init")
   public static final class Outbound {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Parcel envelope) {
       envelope.causelineCarry(Stamp.NONE, 0, null);
       Frames.current().top().send(envelope.causelineMessage(), envelope);
@@ -57,7 +57,7 @@ public final class ArteryHooks {
   /** System messages are copied, to be sent again until they are acknowledged. */
   @Hook(in = OUTBOUND, method = "copy")
   public static final class OutboundCopy extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static Frame enter(@This Carrier original) {
       return Frame.relay(original);
     }
@@ -65,7 +65,7 @@ public final class ArteryHooks {
 
   @Hook(in = "remote.MessageSerializer$", method = "serializeForArtery")
   public static final class Encode {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@Argument(1) Object envelope, @Argument(3) FrameBuffer buffer) {
       Recorder recorder = Node.recorder();
       if (recorder.nodeId() != StampEntry.NO_NODE && envelope instanceof Carrier stamp) {
@@ -76,7 +76,7 @@ public final class ArteryHooks {
 
   @Hook(in = INBOUND, method = "init")
   public static final class Decode {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(
         @This Carrier envelope,
         @Argument(2) long peerUid,
@@ -94,7 +94,7 @@ public final class ArteryHooks {
 
   @Hook(in = "remote.artery.MessageDispatcher", method = "dispatch")
   public static final class Dispatch extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static Frame enter(@Argument(0) Parcel envelope) {
       if (envelope.causelineMessage() instanceof Carrier signal) {
         signal.causelineCarry(
@@ -108,7 +108,7 @@ public final class ArteryHooks {
 
   @Hook(in = ASSOCIATION, method = "completeHandshake")
   public static final class Handshake {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Holder association, @Argument(0) Object peer) {
       long uid = (Long) Reflect.call(peer, "uid");
       Peer.associated(
@@ -118,7 +118,7 @@ public final class ArteryHooks {
 
   @Hook(in = ASSOCIATION, method = "quarantine", arity = 3)
   public static final class Quarantine {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Object association, @Argument(1) Object uid) {
       // Artery ignores a request that comes before the handshake is complete.
       if (Reflect.orNull(uid) instanceof Long known
@@ -130,7 +130,7 @@ public final class ArteryHooks {
 
   @Hook(in = "cluster.ClusterRemoteWatcher", method = "memberRemoved")
   public static final class MemberRemoved {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(
         @This Object watcher, @Argument(0) Object member, @Argument(1) Object status) {
       // A node that shuts down announces the removal of every member, from its own view only.

@@ -2,13 +2,11 @@ package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.ScalaFunctions;
-import net.bytebuddy.asm.Advice.Argument;
-import net.bytebuddy.asm.Advice.AssignReturned.ToArguments;
-import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
-import net.bytebuddy.asm.Advice.OnMethodEnter;
-import net.bytebuddy.asm.Advice.OnMethodExit;
 import org.jspecify.annotations.Nullable;
 
 /** Each request begins a strand with no past, whichever connection it came by. */
@@ -20,14 +18,14 @@ public final class HttpHooks {
   /** Every way to serve a function comes here. */
   @Hook(in = "http.scaladsl.HttpExt", method = "bindAndHandleAsync")
   public static final class Serve {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(0))
+    @OnMethodEnter(replacesArgument = 0)
     public static Object enter(@Argument(0) Object handler) throws ReflectiveOperationException {
       return ScalaFunctions.advised(handler, Request.class);
     }
 
+    @Hook(in = "scala.Function1", method = "apply")
     public static final class Request extends Leaves {
-      @OnMethodEnter(inline = false, suppress = Throwable.class)
+      @OnMethodEnter
       public static Frame enter() {
         return Frame.beginRoot(THREAD);
       }
@@ -36,7 +34,7 @@ public final class HttpHooks {
 
   @Hook(in = "http.impl.engine.parsing.ParserOutput$RequestStart", method = Hook.CONSTRUCTOR)
   public static final class Parse {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit() {
       Frames.current().top().noteRequest();
     }
@@ -51,7 +49,7 @@ public final class HttpHooks {
       method = "$anonfun$createAsyncHandler$1",
       optional = true)
   public static final class Route extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static @Nullable Frame enter() {
       return Frames.current().top().takeUntouchedRequest() ? Frame.beginRoot(THREAD) : null;
     }

@@ -10,14 +10,14 @@ import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
 import io.causeline.recorder.BuiltIn;
 import java.util.Objects;
-import net.bytebuddy.asm.Advice.Argument;
-import net.bytebuddy.asm.Advice.OnMethodEnter;
-import net.bytebuddy.asm.Advice.OnMethodExit;
-import net.bytebuddy.asm.Advice.This;
 import org.jspecify.annotations.Nullable;
 
 /** Spawning, identity, failure and death. */
@@ -27,7 +27,7 @@ public final class LifecycleHooks {
   /** A top-level actor's cell is made later by its supervisor, so its spawn is noted here. */
   @Hook(in = "actor.RepointableActorRef", method = Hook.CONSTRUCTOR, probed = Probed.CLASSIC)
   public static final class SpawnLater {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Holder reference) {
       reference.causelineHold(new Cell(reference, Frames.current().top()));
     }
@@ -35,7 +35,7 @@ public final class LifecycleHooks {
 
   @Hook(in = "actor.ActorCell", method = Hook.CONSTRUCTOR, probed = Probed.CLASSIC)
   public static final class Spawn {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(
         @This Holder actorCell, @Argument(1) Object self, @Argument(4) Object parent) {
       Cell cell =
@@ -55,7 +55,7 @@ public final class LifecycleHooks {
 
   @Hook(in = "actor.ActorCell", method = "systemInvoke", probed = Probed.CLASSIC)
   public static final class Signal extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static Frame enter(@This Holder actorCell, @Argument(0) Object message) {
       Cell cell = (Cell) Objects.requireNonNull(actorCell.causelineHeld());
       return Arrivals.signal(actorCell, cell, message);
@@ -65,7 +65,7 @@ public final class LifecycleHooks {
   /** Runs first in every classic actor's constructor, before the actor can send. */
   @Hook(in = "actor.Actor", method = "$init$", probed = Probed.CLASSIC)
   public static final class ClassicActor {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@Argument(0) Object actor) {
       Frame frame = Frames.current().top();
       Cell cell = frame.cell();
@@ -80,7 +80,7 @@ public final class LifecycleHooks {
   public static final class TypedActor {
     static final String ADAPTER = "actor.typed.internal.adapter.ActorAdapter";
 
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@Argument(0) Object behavior) {
       Frame frame = Frames.current().top();
       Cell cell = frame.cell();
@@ -96,7 +96,7 @@ public final class LifecycleHooks {
       method = Hook.CONSTRUCTOR,
       probed = Probed.TYPED)
   public static final class BehaviorMade {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Object behavior) {
       Cell cell = Frames.current().top().cell();
       if (cell != null) {
@@ -113,7 +113,7 @@ public final class LifecycleHooks {
       },
       method = "apply")
   public static final class PersistentBehaviorStarted {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Object behavior) {
       BehaviorMade.exit(behavior);
     }
@@ -121,7 +121,7 @@ public final class LifecycleHooks {
 
   @Hook(in = "actor.dungeon.FaultHandling", method = "handleInvokeFailure", probed = Probed.CLASSIC)
   public static final class Failure {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@Argument(1) Throwable failure) {
       fail(failure);
     }
@@ -133,7 +133,7 @@ public final class LifecycleHooks {
       method = "isInstanceOfTheThrowableClass",
       probed = Probed.TYPED)
   public static final class SupervisedFailure {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@Argument(0) Throwable failure) {
       fail(failure);
     }
@@ -141,7 +141,7 @@ public final class LifecycleHooks {
 
   @Hook(in = "dispatch.sysmsg.Terminate", method = Hook.CONSTRUCTOR, probed = Probed.CLASSIC)
   public static final class StopRequest {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Carrier request) {
       Frame frame = Frames.current().top();
       frame.send(BuiltIn.SIGNAL, request);
@@ -161,7 +161,7 @@ public final class LifecycleHooks {
       method = Hook.CONSTRUCTOR,
       probed = Probed.CLASSIC)
   public static final class Supervision {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Carrier signal) {
       Frames.current().top().send(BuiltIn.SIGNAL, signal);
     }
@@ -169,7 +169,7 @@ public final class LifecycleHooks {
 
   @Hook(in = "dispatch.MessageDispatcher", method = "unregister", probed = Probed.CLASSIC)
   public static final class Death {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@Argument(0) Holder actorCell) {
       Deaths.die((Cell) Objects.requireNonNull(actorCell.causelineHeld()));
     }
@@ -180,7 +180,7 @@ public final class LifecycleHooks {
       method = Hook.CONSTRUCTOR,
       probed = Probed.CLASSIC)
   public static final class DeathNotice {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(
         @This Carrier notice,
         @Argument(0) Object dead,
@@ -196,7 +196,7 @@ public final class LifecycleHooks {
       method = "sendSystemMessage",
       probed = Probed.CLASSIC)
   public static final class DirectNotice extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static @Nullable Frame enter(@Argument(0) Object signal) {
       return signal instanceof Carrier notice ? Frame.relay(notice) : null;
     }
@@ -205,7 +205,7 @@ public final class LifecycleHooks {
   /** A shard may stop other entities while it delivers a message to one. */
   @Hook(in = "cluster.sharding.Shard", method = "passivate", arity = 2)
   public static final class Passivation extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static @Nullable Frame enter() {
       Object inHand = Frames.current().top().causelinePayload();
       boolean asked =
@@ -219,7 +219,7 @@ public final class LifecycleHooks {
   /** A shard runs the application's entity factory while it delivers the first message. */
   @Hook(in = "cluster.sharding.Shard", method = "getOrCreateEntity")
   public static final class EntityFactory extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static Frame enter() {
       return Frame.originateInActor();
     }

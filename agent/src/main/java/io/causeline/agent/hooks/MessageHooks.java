@@ -10,13 +10,13 @@ import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Messages;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
+import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
-import net.bytebuddy.asm.Advice.Argument;
-import net.bytebuddy.asm.Advice.OnMethodEnter;
-import net.bytebuddy.asm.Advice.OnMethodExit;
-import net.bytebuddy.asm.Advice.Return;
-import net.bytebuddy.asm.Advice.This;
 import org.jspecify.annotations.Nullable;
 
 /** Sends, receives, and the transport between them inside one JVM. */
@@ -35,7 +35,7 @@ public final class MessageHooks {
    */
   @Hook(in = "actor.ActorCell", method = "sendMessage", arity = 1, probed = Probed.CLASSIC)
   public static final class Send {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This ActorHolder target, @Argument(0) Parcel envelope) {
       if (!target.causelineQuiet()) {
         stamp(envelope);
@@ -45,7 +45,7 @@ public final class MessageHooks {
 
   @Hook(in = "actor.UnstartedCell", method = "sendMessage", arity = 1)
   public static final class SendEarly {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@Argument(0) Parcel envelope) {
       stamp(envelope);
     }
@@ -53,7 +53,7 @@ public final class MessageHooks {
 
   @Hook(in = "dispatch.Envelope", method = "copy", probed = Probed.CLASSIC)
   public static final class Copy {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Carrier original, @Return Carrier copy) {
       Stamps.copy(original, copy);
     }
@@ -61,7 +61,7 @@ public final class MessageHooks {
 
   @Hook(in = "actor.ActorCell", method = "invoke", probed = Probed.CLASSIC)
   public static final class Receive extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static @Nullable Frame enter(@This ActorHolder actorCell, @Argument(0) Parcel envelope) {
       return actorCell.causelineQuiet() ? null : Arrivals.receive(actorCell, envelope);
     }
@@ -77,7 +77,7 @@ public final class MessageHooks {
       method = {"handleMessage", "processMsg"},
       probed = Probed.TYPED)
   public static final class Deliver {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@Argument(0) @Nullable Object message) {
       Activation activation = Frames.current().top().activation();
       if (activation != null && message != null) {
@@ -89,7 +89,7 @@ public final class MessageHooks {
   /** A classic router makes a new envelope for each routee, on the sender's thread. */
   @Hook(in = "routing.RoutedActorCell", method = "sendMessage", arity = 1, probed = Probed.CLASSIC)
   public static final class Route extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static Frame enter(@Argument(0) Parcel envelope) {
       stamp(envelope);
       return Frame.relay(envelope);
@@ -98,7 +98,7 @@ public final class MessageHooks {
 
   @Hook(in = "pattern.PromiseActorRef", method = "$bang", probed = Probed.CLASSIC)
   public static final class Reply extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static @Nullable Frame enter(@Argument(0) @Nullable Object message) {
       return message == null ? null : Frame.reply(message);
     }
@@ -110,7 +110,7 @@ public final class MessageHooks {
       method = {"$bang", "tell"},
       probed = Probed.CLASSIC)
   public static final class Tell extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static @Nullable Frame enter(@Argument(0) @Nullable Object message) {
       return message == null
               || (!Frames.current().top().hasPast() && Messages.isSocketTraffic(message))
@@ -122,7 +122,7 @@ public final class MessageHooks {
   /** A publication is one send, however many subscribers it finds. */
   @Hook(in = "event.EventStream", method = "publish", arity = 1, probed = Probed.CLASSIC)
   public static final class Publish extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static @Nullable Frame enter(@Argument(0) @Nullable Object event) {
       return Tell.enter(event);
     }
@@ -140,7 +140,7 @@ public final class MessageHooks {
       method = {"enqueue", "enqueueFirst"},
       probed = Probed.CLASSIC)
   public static final class Overflow extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static Frame enter(@Argument(1) Carrier envelope) {
       return Frame.relay(envelope);
     }
@@ -151,7 +151,7 @@ public final class MessageHooks {
       method = "$bang",
       probed = Probed.CLASSIC)
   public static final class DeadLetter extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static @Nullable Frame enter(@Argument(0) @Nullable Object message) {
       return message == null ? null : DeadLetters.arrive(message);
     }
@@ -160,7 +160,7 @@ public final class MessageHooks {
   /** Shard regions, shards, singleton proxies and mediators hold messages back in these. */
   @Hook(in = "util.MessageBuffer$Node", method = Hook.CONSTRUCTOR, probed = Probed.CLASSIC)
   public static final class Buffer {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Parcel node) {
       Frame frame = Frames.current().top();
       // An application's own buffer is its state, and what it sends from there is a new send.
@@ -172,7 +172,7 @@ public final class MessageHooks {
 
   @Hook(in = "util.MessageBuffer$Node", method = "apply", probed = Probed.CLASSIC)
   public static final class Unbuffer extends Leaves {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static @Nullable Frame enter(@This Carrier node) {
       return node.causelinePayload() == null ? null : Frame.relay(node);
     }

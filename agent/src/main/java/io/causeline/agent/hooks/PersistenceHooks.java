@@ -5,11 +5,11 @@ import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Journals;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.BuiltIn;
-import net.bytebuddy.asm.Advice.OnMethodEnter;
-import net.bytebuddy.asm.Advice.OnMethodExit;
-import net.bytebuddy.asm.Advice.This;
 
 /**
  * Persistent actors: which commands are steps, and which of them a write's callback belongs to.
@@ -30,7 +30,7 @@ public final class PersistenceHooks {
 
   @Hook(in = "persistence.Eventsourced", method = "aroundPreStart")
   public static final class Recover {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Object actor) {
       Journals.recoverEvents(
           Reflect.call(actor, "context", "system"),
@@ -41,7 +41,7 @@ public final class PersistenceHooks {
 
   @Hook(in = EVENTS + "BehaviorSetup", method = Hook.CONSTRUCTOR)
   public static final class TypedRecover {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Object setUp) {
       Journals.recoverEvents(
           Reflect.call(setUp, "context", "system"),
@@ -52,7 +52,7 @@ public final class PersistenceHooks {
 
   @Hook(in = STATE + "BehaviorSetup", method = Hook.CONSTRUCTOR)
   public static final class RecoverState {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Object setUp) {
       Journals.recoverState(
           Reflect.call(setUp, "context", "system"),
@@ -64,7 +64,7 @@ public final class PersistenceHooks {
 
   @Hook(in = DELIVERY, method = Hook.CONSTRUCTOR)
   public static final class DeliverLater {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Carrier delivery) {
       Persist.exit(delivery);
     }
@@ -73,7 +73,7 @@ public final class PersistenceHooks {
   /** One timer repeats all of an actor's deliveries, whichever step asked for them. */
   @Hook(in = DELIVERY, method = "message")
   public static final class Redeliver {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Carrier delivery) {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
@@ -86,7 +86,7 @@ public final class PersistenceHooks {
       in = {CALLBACK, ASYNC_CALLBACK},
       method = Hook.CONSTRUCTOR)
   public static final class Persist {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Carrier callback) {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
@@ -100,7 +100,7 @@ public final class PersistenceHooks {
       in = {CALLBACK, ASYNC_CALLBACK},
       method = "handler")
   public static final class Persisted {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Carrier callback) {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
@@ -113,7 +113,7 @@ public final class PersistenceHooks {
       in = {WRITING_EVENTS, WRITING_STATE},
       method = Hook.CONSTRUCTOR)
   public static final class TypedPersist {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit() {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
@@ -127,7 +127,7 @@ public final class PersistenceHooks {
       in = {WRITING_EVENTS, WRITING_STATE, EVENTS + "Running$StoringSnapshot"},
       method = "onMessage")
   public static final class TypedPersisted {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter() {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
@@ -144,7 +144,7 @@ public final class PersistenceHooks {
       },
       method = Hook.CONSTRUCTOR)
   public static final class Command {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit() {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
@@ -157,7 +157,7 @@ public final class PersistenceHooks {
       in = {EVENTS + "BehaviorSetup", STATE + "BehaviorSetup"},
       method = "commandHandler")
   public static final class CommandHandled {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter() {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {

@@ -8,14 +8,14 @@ import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.Promises;
 import io.causeline.agent.trace.SetUp;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
+import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
-import net.bytebuddy.asm.Advice.Argument;
-import net.bytebuddy.asm.Advice.Enter;
-import net.bytebuddy.asm.Advice.FieldValue;
-import net.bytebuddy.asm.Advice.OnMethodEnter;
-import net.bytebuddy.asm.Advice.OnMethodExit;
-import net.bytebuddy.asm.Advice.This;
 import org.jspecify.annotations.Nullable;
 
 /** Scala's futures. Each callback is a {@code Transformation}, which is also the next future. */
@@ -27,7 +27,7 @@ public final class ScalaFutureHooks {
 
   @Hook(in = CALLBACK, method = Hook.CONSTRUCTOR, arity = 3, probed = Probed.CLASSIC)
   public static final class MakeCallback {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Callback callback, @Argument(1) @Nullable Object function) {
       if (function != null) {
         callback.causelineSetUp(SetUp.callback(function));
@@ -37,7 +37,7 @@ public final class ScalaFutureHooks {
 
   @Hook(in = PROMISE, method = "dispatchOrAddCallbacks", probed = Probed.CLASSIC)
   public static final class Wait {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Noted future, @Argument(1) Object callbacks) {
       if (callbacks instanceof Callback callback
           && callback.causelineSetUp() != null
@@ -49,7 +49,7 @@ public final class ScalaFutureHooks {
 
   @Hook(in = CALLBACK, method = "run", probed = Probed.CLASSIC)
   public static final class Run {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static @Nullable Frame enter(
         @This Callback callback,
         @FieldValue("_fun") @Nullable Object function,
@@ -66,7 +66,7 @@ public final class ScalaFutureHooks {
       return Continuation.begin(setUp, received, function, result);
     }
 
-    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    @OnMethodExit(onThrow = true)
     public static void exit(@Enter @Nullable Frame frame) {
       Continuation.end(frame);
     }
@@ -74,7 +74,7 @@ public final class ScalaFutureHooks {
 
   @Hook(in = PROMISE, method = "tryComplete0", probed = Probed.CLASSIC)
   public static final class Complete {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Noted promise, @Argument(1) Object result) {
       Promises.complete(promise, result);
     }
@@ -82,7 +82,7 @@ public final class ScalaFutureHooks {
 
   @Hook(in = PROMISE, method = "linkRootOf", probed = Probed.CLASSIC)
   public static final class Merge {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Noted returned, @Argument(0) Noted result) {
       Promises.merge(returned, result);
     }
@@ -91,12 +91,12 @@ public final class ScalaFutureHooks {
   /** The result follows both futures, though only the later one's callback completes it. */
   @Hook(in = PROMISE, method = "zipWith", optional = true)
   public static final class Zip {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Object left, @Argument(0) Object right) {
       Frames.current().top().zipping(new Object[] {left, right});
     }
 
-    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    @OnMethodExit(onThrow = true)
     public static void exit() {
       Frames.current().top().zipping(null);
     }
@@ -109,12 +109,12 @@ public final class ScalaFutureHooks {
       arity = 1,
       probed = Probed.CLASSIC)
   public static final class CompleteWith {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@Argument(0) Object other) {
       Frames.current().top().takeResultFrom(other);
     }
 
-    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    @OnMethodExit(onThrow = true)
     public static void exit() {
       Frames.current().top().takeResultFrom(null);
     }

@@ -3,18 +3,15 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.Stage;
 import io.causeline.agent.trace.StageCallback.Binary;
 import io.causeline.agent.trace.StageCallback.Unary;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.MethodName;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
+import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
-import net.bytebuddy.asm.Advice.Argument;
-import net.bytebuddy.asm.Advice.AssignReturned.ToArguments;
-import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
-import net.bytebuddy.asm.Advice.FieldValue;
-import net.bytebuddy.asm.Advice.OnMethodEnter;
-import net.bytebuddy.asm.Advice.OnMethodExit;
-import net.bytebuddy.asm.Advice.Origin;
-import net.bytebuddy.asm.Advice.Return;
-import net.bytebuddy.asm.Advice.This;
-import net.bytebuddy.implementation.bytecode.assign.Assigner.Typing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +35,9 @@ public final class StageHooks {
       },
       probed = Probed.CLASSIC)
   public static final class AfterOne extends Leads {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(value = 1, typing = Typing.DYNAMIC))
+    @OnMethodEnter(replacesArgument = 1)
     public static @Nullable Object enter(
-        @This(optional = true) @Nullable Object source, @Argument(1) @Nullable Object callback) {
+        @This @Nullable Object source, @Argument(1) @Nullable Object callback) {
       return callback == null ? null : new Unary(callback, source, true, false);
     }
   }
@@ -50,8 +46,7 @@ public final class StageHooks {
       in = FUTURE,
       method = {"uniComposeStage", "uniComposeExceptionallyStage"})
   public static final class Compose extends Leads {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(value = 1, typing = Typing.DYNAMIC))
+    @OnMethodEnter(replacesArgument = 1)
     public static @Nullable Object enter(
         @This Object source, @Argument(1) @Nullable Object callback) {
       return callback == null ? null : new Unary(callback, source, true, true);
@@ -62,8 +57,7 @@ public final class StageHooks {
       in = FUTURE,
       method = {"uniWhenCompleteStage", "uniHandleStage"})
   public static final class Handle extends Leads {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(value = 1, typing = Typing.DYNAMIC))
+    @OnMethodEnter(replacesArgument = 1)
     public static @Nullable Object enter(
         @This Object source, @Argument(1) @Nullable Object callback) {
       return callback == null ? null : new Binary(callback, source);
@@ -74,8 +68,7 @@ public final class StageHooks {
       in = FUTURE,
       method = {"biApplyStage", "biAcceptStage"})
   public static final class Combine extends Leads {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(value = 2, typing = Typing.DYNAMIC))
+    @OnMethodEnter(replacesArgument = 2)
     public static @Nullable Object enter(
         @This Object source,
         @Argument(1) @Nullable Object other,
@@ -90,10 +83,9 @@ public final class StageHooks {
       in = FUTURE,
       method = {"biRunStage", "orApplyStage", "orAcceptStage", "orRunStage"})
   public static final class AfterTwo extends Leads {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(value = 2, typing = Typing.DYNAMIC))
+    @OnMethodEnter(replacesArgument = 2)
     public static @Nullable Object enter(
-        @Origin("#m") String method,
+        @MethodName String method,
         @This Object source,
         @Argument(1) @Nullable Object other,
         @Argument(2) @Nullable Object callback) {
@@ -106,8 +98,7 @@ public final class StageHooks {
   /** Others may be waiting for this future already, so it is noted before the callback can run. */
   @Hook(in = FUTURE, method = "completeAsync", arity = 2)
   public static final class CompleteAsync {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(value = 0, typing = Typing.DYNAMIC))
+    @OnMethodEnter(replacesArgument = 0)
     public static @Nullable Object enter(
         @This Object future, @Argument(0) @Nullable Object callback) {
       if (callback == null) {
@@ -123,9 +114,9 @@ public final class StageHooks {
       in = FUTURE,
       method = {"allOf", "anyOf"})
   public static final class AfterMany {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(
-        @Origin("#m") String method, @Argument(0) Object[] sources, @Return Object dependent) {
+        @MethodName String method, @Argument(0) Object[] sources, @Return Object dependent) {
       new Stage(sources.clone(), method.equals("allOf")).leadToOld(dependent);
     }
   }
@@ -134,7 +125,7 @@ public final class StageHooks {
       in = {FUTURE, FUTURE + "$MinimalStage"},
       method = {"copy", "minimalCompletionStage", "toCompletableFuture"})
   public static final class Copied {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Object source, @Return Object copy) {
       if (copy != source) {
         new Stage(source, true).leadToOld(copy);
@@ -147,7 +138,7 @@ public final class StageHooks {
       method = {"complete", "completeExceptionally", "cancel"},
       probed = Probed.CLASSIC)
   public static final class CompleteStage {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(
         @This Object future,
         @FieldValue("result") @Nullable Object earlier,

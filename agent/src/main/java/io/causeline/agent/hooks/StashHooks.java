@@ -10,19 +10,17 @@ import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Slot;
 import io.causeline.agent.trace.Unstashing;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
+import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
+import io.causeline.agent.weave.Advice.Signature;
+import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
 import io.causeline.recorder.BuiltIn;
-import net.bytebuddy.asm.Advice.Argument;
-import net.bytebuddy.asm.Advice.AssignReturned.ToArguments;
-import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
-import net.bytebuddy.asm.Advice.Enter;
-import net.bytebuddy.asm.Advice.FieldValue;
-import net.bytebuddy.asm.Advice.OnMethodEnter;
-import net.bytebuddy.asm.Advice.OnMethodExit;
-import net.bytebuddy.asm.Advice.Origin;
-import net.bytebuddy.asm.Advice.Return;
-import net.bytebuddy.asm.Advice.This;
 import org.jspecify.annotations.Nullable;
 
 /** Stashes, and what becomes of the messages that leave them or find them full. */
@@ -34,7 +32,7 @@ public final class StashHooks {
   /** The same envelope comes back through the mailbox, so unstashing needs no hook. */
   @Hook(in = "actor.StashSupport", method = "stash", probed = Probed.CLASSIC)
   public static final class ClassicStash {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Object stash) {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
@@ -45,7 +43,7 @@ public final class StashHooks {
 
   @Hook(in = BUFFER, method = Hook.CONSTRUCTOR, probed = Probed.TYPED)
   public static final class StashMade {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit() {
       Cell cell = Frames.current().top().cell();
       if (cell != null) {
@@ -56,7 +54,7 @@ public final class StashHooks {
 
   @Hook(in = BUFFER + "$Node", method = Hook.CONSTRUCTOR, probed = Probed.TYPED)
   public static final class TypedStash {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Parcel node) {
       Frame frame = Frames.current().top();
       Activation activation = frame.activation();
@@ -71,7 +69,7 @@ public final class StashHooks {
   /** Typed actors handle what they unstash inside the handler that unstashes it. */
   @Hook(in = BUFFER, method = "dropHeadForUnstash", probed = Probed.TYPED)
   public static final class TypedUnstash {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@Return Parcel node) {
       Frames.current().top().resume(node);
     }
@@ -79,10 +77,9 @@ public final class StashHooks {
 
   @Hook(in = BUFFER, method = "unstash", arity = 3, probed = Probed.TYPED)
   public static final class Wrap {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(2))
+    @OnMethodEnter(replacesArgument = 2)
     public static @Nullable Object enter(
-        @This Object buffer, @Origin("#s") String signature, @Argument(2) @Nullable Object wrap)
+        @This Object buffer, @Signature String signature, @Argument(2) @Nullable Object wrap)
         throws ClassNotFoundException {
       return wrap == null ? null : Unstashing.watch(buffer, signature, wrap);
     }
@@ -91,7 +88,7 @@ public final class StashHooks {
   /** A supervisor or a persistent actor whose stash is full says so on the event stream only. */
   @Hook(in = "actor.Dropped", method = Hook.CONSTRUCTOR)
   public static final class Dropped {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@Argument(0) @Nullable Object message) {
       Activation activation = Frames.current().top().activation();
       if (activation != null && message != null) {
@@ -106,7 +103,7 @@ public final class StashHooks {
       method = {"unstash", "unstashAll"},
       probed = Probed.TYPED)
   public static final class BackFromUnstash {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static @Nullable Carrier enter(@FieldValue("_first") @Nullable Parcel first) {
       Activation activation = Frames.current().top().activation();
       // Persistence sends nothing afterwards, and may handle the command only once this returns.
@@ -121,7 +118,7 @@ public final class StashHooks {
       return mark;
     }
 
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@Enter @Nullable Carrier mark) {
       Activation activation = Frames.current().top().activation();
       if (activation != null && mark != null) {

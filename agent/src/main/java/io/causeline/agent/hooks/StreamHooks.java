@@ -4,15 +4,12 @@ import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.HandOvers;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
+import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
-import net.bytebuddy.asm.Advice.Argument;
-import net.bytebuddy.asm.Advice.AssignReturned.ToArguments;
-import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
-import net.bytebuddy.asm.Advice.AssignReturned.ToReturned;
-import net.bytebuddy.asm.Advice.OnMethodEnter;
-import net.bytebuddy.asm.Advice.OnMethodExit;
-import net.bytebuddy.asm.Advice.Return;
-import net.bytebuddy.asm.Advice.This;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +48,7 @@ public final class StreamHooks {
       method = "apply",
       first = "Try")
   public static final class LeaveResult {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Carrier result) {
       HandOvers.give(result);
     }
@@ -61,7 +58,7 @@ public final class StreamHooks {
       in = {RESULT, PARTITIONED_RESULT, CONCATENATED_RESULT},
       method = {"elem", "out", "next", "isClosed", "failure"})
   public static final class FindResult {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Carrier result) {
       HandOvers.take(result);
     }
@@ -71,7 +68,7 @@ public final class StreamHooks {
       in = {EARLY_EVENT, MERGED, MERGE_LEFT, QUEUE_END, BROADCAST_END, PARTITION_END},
       method = Hook.CONSTRUCTOR)
   public static final class MakeNote {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Carrier note) {
       HandOvers.give(note);
     }
@@ -91,7 +88,7 @@ public final class StreamHooks {
         "complete"
       })
   public static final class End {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Carrier shared) {
       HandOvers.give(shared);
     }
@@ -111,7 +108,7 @@ public final class StreamHooks {
       },
       method = {"e", "id", "result", "failure", "status", "createListener"})
   public static final class ReadNote {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Carrier note) {
       HandOvers.take(note);
     }
@@ -121,7 +118,7 @@ public final class StreamHooks {
       in = {PROCESSOR, PUBLISHER, OUTPUT},
       method = {"subscribe", "reportSubscribeFailure"})
   public static final class SubscribeLate {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Carrier shared) {
       HandOvers.take(shared);
     }
@@ -129,8 +126,7 @@ public final class StreamHooks {
 
   @Hook(in = BROADCAST, method = "publish")
   public static final class Broadcast {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(0))
+    @OnMethodEnter(replacesArgument = 0)
     public static @Nullable Object enter(@Argument(0) @Nullable Object element) {
       return HandOvers.wrap(element);
     }
@@ -138,8 +134,7 @@ public final class StreamHooks {
 
   @Hook(in = PARTITION, method = "offer")
   public static final class Partition {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(1))
+    @OnMethodEnter(replacesArgument = 1)
     public static @Nullable Object enter(@Argument(1) @Nullable Object element) {
       return HandOvers.wrap(element);
     }
@@ -148,8 +143,7 @@ public final class StreamHooks {
   /** A bounded mailbox uses this queue too. */
   @Hook(in = BOUNDED, method = "add")
   public static final class Offer {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(0))
+    @OnMethodEnter(replacesArgument = 0)
     public static @Nullable Object enter(
         @This Object queue, @Argument(0) @Nullable Object element) {
       boolean ofStream = Framework.nameOf(queue.getClass()).startsWith("stream.");
@@ -161,8 +155,7 @@ public final class StreamHooks {
       in = {PARTITION, BOUNDED},
       method = "poll")
   public static final class Poll {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
-    @ToReturned
+    @OnMethodExit(replacesResult = true)
     public static @Nullable Object exit(@Return @Nullable Object taken) {
       return HandOvers.unwrap(taken);
     }
@@ -171,8 +164,7 @@ public final class StreamHooks {
   /** The hub's end is the only thing in it that is not wrapped. */
   @Hook(in = BROADCAST, method = "poll")
   public static final class PollBroadcast {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
-    @ToReturned
+    @OnMethodExit(replacesResult = true)
     public static @Nullable Object exit(@This Carrier hub, @Return @Nullable Object taken) {
       Object element = HandOvers.unwrap(taken);
       if (taken != null && element == taken) {
@@ -185,7 +177,7 @@ public final class StreamHooks {
   /** A callback that happens to run on the stream's own thread sends it no message. */
   @Hook(in = "stream.impl.fusing.ActorGraphInterpreter", method = "enqueueToShortCircuit")
   public static final class ShortCircuit {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@Argument(0) Object event) {
       if (Frames.current().top().activation() == null && event instanceof Carrier input) {
         HandOvers.give(input);
@@ -195,7 +187,7 @@ public final class StreamHooks {
 
   @Hook(in = "stream.impl.fusing.GraphInterpreterShell$AsyncInput", method = "execute")
   public static final class TakeInput {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Carrier input) {
       HandOvers.take(input);
     }

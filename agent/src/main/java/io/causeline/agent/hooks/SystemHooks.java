@@ -6,17 +6,16 @@ import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Ticks;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
-import io.causeline.agent.weave.WeaveAhead;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
-import net.bytebuddy.asm.Advice.OnMethodEnter;
-import net.bytebuddy.asm.Advice.OnMethodExit;
-import net.bytebuddy.asm.Advice.This;
 
 /** An actor system's start: the checks that say whether this node can be recorded exactly. */
 public final class SystemHooks {
@@ -35,13 +34,13 @@ public final class SystemHooks {
   @Hook(in = "actor.ActorSystemImpl", method = Hook.CONSTRUCTOR)
   public static final class SystemMade {
     /** A JVM with no actor system, such as a tool that inherits the agent's flag, is no node. */
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter() {
       Node.recorder().connect();
       Ticks.start();
     }
 
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Object system) {
       Class<?> scheduler = Reflect.call(system, "scheduler").getClass();
       if (!Framework.isA(scheduler, TimerHooks.SCHEDULER)
@@ -62,7 +61,6 @@ public final class SystemHooks {
         } else {
           Node.blind(version + " is not a version that the agent knows");
         }
-        WeaveAhead.end();
       }
       if (!ProbeRunner.isProbing()
           && FIRST.getAndSet(false)

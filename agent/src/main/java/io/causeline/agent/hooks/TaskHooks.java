@@ -3,18 +3,16 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Tasks;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
+import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
+import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
 import java.util.concurrent.CountedCompleter;
-import net.bytebuddy.asm.Advice.Argument;
-import net.bytebuddy.asm.Advice.AssignReturned.ToArguments;
-import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
-import net.bytebuddy.asm.Advice.Enter;
-import net.bytebuddy.asm.Advice.FieldValue;
-import net.bytebuddy.asm.Advice.OnMethodEnter;
-import net.bytebuddy.asm.Advice.OnMethodExit;
-import net.bytebuddy.asm.Advice.Return;
-import net.bytebuddy.asm.Advice.This;
 import org.jspecify.annotations.Nullable;
 
 /** Tasks on their way through the JDK's executors and the framework's dispatchers. */
@@ -27,8 +25,7 @@ public final class TaskHooks {
 
   @Hook(in = "dispatch.MessageDispatcher", method = "unbatchedExecute")
   public static final class Dispatch {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(0))
+    @OnMethodEnter(replacesArgument = 0)
     public static @Nullable Runnable enter(@Argument(0) @Nullable Runnable task) {
       return task == null ? null : Tasks.wrap(task);
     }
@@ -36,8 +33,7 @@ public final class TaskHooks {
 
   @Hook(in = "java.util.concurrent.ThreadPerTaskExecutor", method = "newThread")
   public static final class NewThread {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(0))
+    @OnMethodEnter(replacesArgument = 0)
     public static Runnable enter(@Argument(0) Runnable task) {
       return Tasks.wrap(task);
     }
@@ -45,7 +41,7 @@ public final class TaskHooks {
 
   @Hook(in = POOL, method = "execute")
   public static final class Execute {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Object pool, @Argument(0) @Nullable Object task) {
       if (task != null) {
         Tasks.give(pool, task);
@@ -55,7 +51,7 @@ public final class TaskHooks {
 
   @Hook(in = "java.util.concurrent.ScheduledThreadPoolExecutor", method = "delayedExecute")
   public static final class Schedule {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Object pool, @Argument(0) Object task) {
       Tasks.give(pool, task);
     }
@@ -63,7 +59,7 @@ public final class TaskHooks {
 
   @Hook(in = POOL, method = "reject")
   public static final class Reject {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Object pool, @Argument(0) Object task) {
       if (Frames.current().top().hasPast()) {
         Tasks.takeBack(pool, task, true);
@@ -73,7 +69,7 @@ public final class TaskHooks {
 
   @Hook(in = POOL, method = "remove")
   public static final class Remove {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(
         @This Object pool, @Argument(0) @Nullable Object task, @Return boolean removed) {
       if (removed && task != null) {
@@ -84,7 +80,7 @@ public final class TaskHooks {
 
   @Hook(in = POOL + "$Worker", method = "run")
   public static final class FirstTask {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(
         @FieldValue("this$0") Object pool, @FieldValue("firstTask") @Nullable Object task) {
       if (task != null) {
@@ -96,12 +92,12 @@ public final class TaskHooks {
   /** A worker asks for its next task when the last has ended. */
   @Hook(in = POOL, method = "getTask")
   public static final class NextTask {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter() {
       Tasks.endPooled();
     }
 
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Object pool, @Return @Nullable Object task) {
       if (task != null) {
         Tasks.beginPooled(pool, task);
@@ -113,7 +109,7 @@ public final class TaskHooks {
       in = "java.util.concurrent.FutureTask",
       method = {"set", "setException"})
   public static final class SetResult {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Object task, @Argument(0) @Nullable Object result) {
       Tasks.complete(task, result);
     }
@@ -121,7 +117,7 @@ public final class TaskHooks {
 
   @Hook(in = FORKED, method = "fork")
   public static final class Fork {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Object task) {
       Tasks.fork(task);
     }
@@ -132,7 +128,7 @@ public final class TaskHooks {
       method = {"externalSubmit", "scheduleDelayedTask"},
       arity = 1)
   public static final class Submit {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@Argument(0) @Nullable Object task) {
       if (task != null) {
         Tasks.fork(task);
@@ -143,7 +139,7 @@ public final class TaskHooks {
   /** From JDK 19, most ways to submit a task end here instead. */
   @Hook(in = FORK_POOL, method = "poolSubmit", arity = 2, optional = true)
   public static final class PoolSubmit {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@Argument(1) @Nullable Object task) {
       Submit.enter(task);
     }
@@ -151,12 +147,12 @@ public final class TaskHooks {
 
   @Hook(in = FORKED, method = "doExec", probed = Probed.CLASSIC)
   public static final class RunForked {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static @Nullable Frame enter(@This Object task) {
       return Tasks.beginForked(task);
     }
 
-    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    @OnMethodExit(onThrow = true)
     public static void exit(@Enter @Nullable Frame frame) {
       Tasks.endForked(frame);
     }
@@ -166,7 +162,7 @@ public final class TaskHooks {
       in = FORKED,
       method = {"setDone", "trySetThrown"})
   public static final class FinishForked {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Object task) {
       Tasks.complete(task, null);
     }
@@ -177,7 +173,7 @@ public final class TaskHooks {
       in = "java.util.concurrent.CountedCompleter",
       method = {"tryComplete", "propagateCompletion", "firstComplete"})
   public static final class FinishPart {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@This Object part) {
       if (Frames.current().top().hasPast()) {
         Tasks.complete(((CountedCompleter<?>) part).getRoot(), null);

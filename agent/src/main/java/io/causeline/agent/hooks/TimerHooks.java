@@ -4,15 +4,13 @@ import io.causeline.agent.trace.Activation;
 import io.causeline.agent.trace.Firing;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
-import net.bytebuddy.asm.Advice.Argument;
-import net.bytebuddy.asm.Advice.AssignReturned.ToArguments;
-import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
-import net.bytebuddy.asm.Advice.Enter;
-import net.bytebuddy.asm.Advice.OnMethodEnter;
-import net.bytebuddy.asm.Advice.OnMethodExit;
-import net.bytebuddy.asm.Advice.Return;
 import org.jspecify.annotations.Nullable;
 
 /** The scheduler, and the actors' timers on top of it. */
@@ -32,8 +30,7 @@ public final class TimerHooks {
       runnableAt = 1,
       probed = Probed.CLASSIC)
   public static final class Once {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(1))
+    @OnMethodEnter(replacesArgument = 1)
     public static Runnable enter(@Argument(1) Runnable task) {
       return Firing.wrap(task);
     }
@@ -47,14 +44,13 @@ public final class TimerHooks {
       runnableAt = 2,
       probed = Probed.CLASSIC)
   public static final class Repeatedly {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
-    @ToArguments(@ToArgument(value = 2, index = 0))
+    @OnMethodEnter(replacesArgument = 2)
     public static Object[] enter(@Argument(2) Runnable task) {
       // The scheduler's own timer for each round is not the application's.
       return new Object[] {Firing.wrap(task), Frame.originate()};
     }
 
-    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    @OnMethodExit(onThrow = true)
     public static void exit(@Enter Object @Nullable [] entered) {
       if (entered != null) {
         Frame.leave((Frame) entered[1]);
@@ -68,12 +64,12 @@ public final class TimerHooks {
       method = "startTimer",
       probed = Probed.CLASSIC)
   public static final class Start {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter(@Argument(1) Object message) {
       Frames.current().top().startingTimer(message);
     }
 
-    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    @OnMethodExit(onThrow = true)
     public static void exit() {
       Frames.current().top().startingTimer(null);
     }
@@ -84,7 +80,7 @@ public final class TimerHooks {
       method = "interceptTimerMsg",
       probed = Probed.CLASSIC)
   public static final class LookUp {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@Return @Nullable Object message) {
       Activation activation = Frames.current().top().activation();
       if (activation != null && message != null) {
@@ -99,7 +95,7 @@ public final class TimerHooks {
       method = "checkReceiveTimeout",
       probed = Probed.CLASSIC)
   public static final class ReceiveTimeout {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static void enter() {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {

@@ -2,6 +2,15 @@ package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Messages;
 import io.causeline.agent.trace.Waits;
+import io.causeline.agent.weave.Advice.AllArguments;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
+import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
+import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
 import java.util.Arrays;
@@ -13,15 +22,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
-import net.bytebuddy.asm.Advice.AllArguments;
-import net.bytebuddy.asm.Advice.Argument;
-import net.bytebuddy.asm.Advice.Enter;
-import net.bytebuddy.asm.Advice.FieldValue;
-import net.bytebuddy.asm.Advice.OnMethodEnter;
-import net.bytebuddy.asm.Advice.OnMethodExit;
-import net.bytebuddy.asm.Advice.Return;
-import net.bytebuddy.asm.Advice.This;
-import net.bytebuddy.asm.Advice.Thrown;
 import org.jspecify.annotations.Nullable;
 
 /** Who makes each future, and who reads its result without a callback. */
@@ -40,7 +40,7 @@ public final class WaitHooks {
       arity = 0,
       probed = Probed.CLASSIC)
   public static final class MakeFuture {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Object future) {
       Waits.made(future);
     }
@@ -48,7 +48,7 @@ public final class WaitHooks {
 
   @Hook(in = TASK, method = Hook.CONSTRUCTOR)
   public static final class MakeTask {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Object task) {
       Waits.made(task);
     }
@@ -56,7 +56,7 @@ public final class WaitHooks {
 
   @Hook(in = PROMISE, method = "value")
   public static final class Value {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@This Object future, @Return Object option) {
       if (Messages.isSome(option)) {
         Waits.read(future);
@@ -68,7 +68,7 @@ public final class WaitHooks {
       in = PROMISE,
       method = {"result", "ready"})
   public static final class Await {
-    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    @OnMethodExit(onThrow = true)
     public static void exit(@This AtomicReference<?> future, @Thrown @Nullable Throwable thrown) {
       Object state = future.get();
       if (thrown == null || (state != null && Messages.isFailure(state))) {
@@ -80,7 +80,7 @@ public final class WaitHooks {
   /** It returns at once if the future is complete, without asking the future to wait. */
   @Hook(in = "scala.concurrent.Await$", method = "ready")
   public static final class AwaitReady {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@Argument(0) Object future) {
       Waits.read(future);
     }
@@ -90,7 +90,7 @@ public final class WaitHooks {
       in = {STAGE, TASK},
       method = {"get", "join", "resultNow", "exceptionNow"})
   public static final class Get {
-    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    @OnMethodExit(onThrow = true)
     public static void exit(@This Object future, @Thrown @Nullable Throwable thrown) {
       if (thrown == null
           || thrown instanceof ExecutionException
@@ -103,12 +103,12 @@ public final class WaitHooks {
 
   @Hook(in = STAGE, method = "getNow")
   public static final class GetNow {
-    @OnMethodEnter(inline = false, suppress = Throwable.class)
+    @OnMethodEnter
     public static boolean enter(@FieldValue("result") @Nullable Object result) {
       return result != null;
     }
 
-    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    @OnMethodExit(onThrow = true)
     public static void exit(
         @This Object future,
         @Enter boolean wasDone,
@@ -136,7 +136,7 @@ public final class WaitHooks {
         "exceptionNow"
       })
   public static final class JoinForked {
-    @OnMethodExit(inline = false, suppress = Throwable.class, onThrowable = Throwable.class)
+    @OnMethodExit(onThrow = true)
     public static void exit(@This Future<?> task, @Thrown @Nullable Throwable thrown) {
       if (task.isDone() && !(thrown instanceof TimeoutException)) {
         Waits.read(task);
@@ -149,7 +149,7 @@ public final class WaitHooks {
       in = {"java.util.concurrent.AbstractExecutorService", "java.util.concurrent.ForkJoinPool"},
       method = {"invokeAll", "invokeAllUninterruptibly"})
   public static final class InvokeAll {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@Return List<?> futures) {
       futures.forEach(Waits::read);
     }
@@ -157,7 +157,7 @@ public final class WaitHooks {
 
   @Hook(in = FORKED, method = "invokeAll")
   public static final class InvokeAllForked {
-    @OnMethodExit(inline = false, suppress = Throwable.class)
+    @OnMethodExit
     public static void exit(@AllArguments Object[] tasks) {
       List<?> all = Arrays.asList(tasks[0] instanceof Object[] several ? several : tasks);
       (tasks[0] instanceof Collection<?> given ? given : all).forEach(Waits::read);

@@ -1,40 +1,59 @@
 package io.causeline.agent.weave;
 
-import java.lang.reflect.Modifier;
-import net.bytebuddy.ByteBuddy;
-import net.bytebuddy.ClassFileVersion;
-import net.bytebuddy.dynamic.loading.ClassLoadingStrategy;
-import net.bytebuddy.implementation.MethodCall;
-import net.bytebuddy.matcher.ElementMatchers;
+import static org.objectweb.asm.commons.InstructionAdapter.OBJECT_TYPE;
+
+import java.util.List;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 
 /** Wraps the application's Scala functions, whose interface the agent's class loader cannot see. */
-public final class ScalaFunctions {
+public final class ScalaFunctions extends ClassLoader {
+  private static final Type FUNCTION = Type.getObjectType("scala/Function1");
+  private static final String WRAPPER = "io/causeline/wrapped/Function";
   private static final String FIELD = "inner";
 
-  private ScalaFunctions() {}
+  private ScalaFunctions(ClassLoader scalas) {
+    super(scalas);
+  }
 
   /**
-   * The same function with advice around it. A {@link java.lang.reflect.Proxy} would change the
-   * checked exceptions that Scala throws freely.
+   * The same function with a hook on its {@code apply}. A {@link java.lang.reflect.Proxy} would
+   * change the checked exceptions that Scala throws freely.
    */
-  public static Object advised(Object function, Class<?> advice)
-      throws ReflectiveOperationException {
+  public static Object advised(Object function, Class<?> hook) throws ReflectiveOperationException {
     ClassLoader loader = function.getClass().getClassLoader();
-    Class<?> type = Class.forName("scala.Function1", false, loader);
+    Class<?> type = Class.forName(FUNCTION.getClassName(), false, loader);
+    byte[] woven = new ClassWeaver(plainWrapper(), null, List.of(new Site(0, hook))).weave();
     Class<?> wrapper =
-        new ByteBuddy(ClassFileVersion.JAVA_V17)
-            .subclass(type)
-            .name("io.causeline.wrapped." + advice.getSimpleName())
-            .defineField(FIELD, type, Modifier.PUBLIC)
-            .method(ElementMatchers.named("apply"))
-            .intercept(
-                Site.adviceOf(advice)
-                    .wrap(MethodCall.invokeSelf().onField(FIELD).withAllArguments()))
-            .make()
-            .load(type.getClassLoader(), ClassLoadingStrategy.Default.WRAPPER)
-            .getLoaded();
+        new ScalaFunctions(type.getClassLoader()).defineClass(null, woven, 0, woven.length);
     Object wrapped = wrapper.getConstructor().newInstance();
     wrapper.getField(FIELD).set(wrapped, function);
     return wrapped;
+  }
+
+  private static byte[] plainWrapper() {
+    String object = OBJECT_TYPE.getInternalName();
+    ClassWriter type = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+    String[] interfaces = {FUNCTION.getInternalName()};
+    type.visit(Opcodes.V17, Opcodes.ACC_PUBLIC, WRAPPER, null, object, interfaces);
+    type.visitField(Opcodes.ACC_PUBLIC, FIELD, FUNCTION.getDescriptor(), null, null);
+
+    Bytecode code =
+        new Bytecode(type.visitMethod(Opcodes.ACC_PUBLIC, Hook.CONSTRUCTOR, "()V", null, null));
+    code.load(0, OBJECT_TYPE);
+    code.invokespecial(object, Hook.CONSTRUCTOR, "()V", false);
+    code.areturn(Type.VOID_TYPE);
+    code.visitMaxs(0, 0);
+
+    String apply = Type.getMethodDescriptor(OBJECT_TYPE, OBJECT_TYPE);
+    code = new Bytecode(type.visitMethod(Opcodes.ACC_PUBLIC, "apply", apply, null, null));
+    code.load(0, OBJECT_TYPE);
+    code.getfield(WRAPPER, FIELD, FUNCTION.getDescriptor());
+    code.load(1, OBJECT_TYPE);
+    code.invokeinterface(FUNCTION.getInternalName(), "apply", apply);
+    code.areturn(OBJECT_TYPE);
+    code.visitMaxs(0, 0);
+    return type.toByteArray();
   }
 }

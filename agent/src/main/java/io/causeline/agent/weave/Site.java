@@ -1,42 +1,28 @@
 package io.causeline.agent.weave;
 
-import io.causeline.agent.trace.Node;
-import java.lang.annotation.Retention;
-import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Annotation;
+import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Objects;
-import net.bytebuddy.asm.Advice;
-import net.bytebuddy.description.method.MethodDescription;
-import net.bytebuddy.description.type.TypeDescription;
-import net.bytebuddy.description.type.TypeList;
-import net.bytebuddy.dynamic.ClassFileLocator;
-import net.bytebuddy.implementation.bytecode.assign.Assigner;
-import net.bytebuddy.implementation.bytecode.member.MethodInvocation;
-import net.bytebuddy.matcher.ElementMatcher;
-import net.bytebuddy.matcher.ElementMatchers;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 
 /** One hook: the methods that it matches, its advice, and whether it has been seen to fire. */
-public final class Site implements ElementMatcher<MethodDescription> {
-  private static final boolean[] FIRED = new boolean[128];
-
-  /** Every error in a hook, a linkage error included, ends here instead of in the application. */
-  private static final Advice.ExceptionHandler TO_LOSS =
-      new Advice.ExceptionHandler.Simple(
-          MethodInvocation.invoke(
-              TypeDescription.ForLoadedType.of(Node.class)
-                  .getDeclaredMethods()
-                  .filter(ElementMatchers.named("hookFailed"))
-                  .getOnly()));
+public final class Site {
+  private static final boolean[] FIRED = new boolean[256];
+  private static final int NO_CODE = Opcodes.ACC_BRIDGE | Opcodes.ACC_ABSTRACT | Opcodes.ACC_NATIVE;
 
   private final int number;
   private final Class<?> code;
   private final Hook hook;
+  private final List<String> methods;
 
   public Site(int number, Class<?> code) {
     this.number = Objects.checkIndex(number, FIRED.length);
     this.code = code;
-    this.hook = Objects.requireNonNull(code.getAnnotation(Hook.class));
+    hook = Objects.requireNonNull(code.getAnnotation(Hook.class));
+    methods = List.of(hook.method());
   }
 
   public Hook hook() {
@@ -51,58 +37,50 @@ public final class Site implements ElementMatcher<MethodDescription> {
     return FIRED[number];
   }
 
-  @Override
-  public boolean matches(@Nullable MethodDescription method) {
-    if (method == null || method.isBridge() || method.isAbstract()) {
-      return false;
-    }
-    String name = method.getInternalName();
+  boolean matches(int access, String name, String descriptor) {
     int prefix = name.lastIndexOf("$$");
-    if (!List.of(hook.method()).contains(prefix < 0 ? name : name.substring(prefix + 2))) {
+    if ((access & NO_CODE) != 0
+        || !methods.contains(prefix < 0 ? name : name.substring(prefix + 2))) {
       return false;
     }
-    TypeList parameters = method.getParameters().asTypeList().asErasures();
-    return (hook.arity() < 0 || parameters.size() == hook.arity())
-        && (hook.first().isEmpty() || parameters.get(0).getName().endsWith("." + hook.first()))
-        && (hook.runnableAt() < 0 || parameters.get(hook.runnableAt()).represents(Runnable.class));
+    Type[] parameters = Type.getArgumentTypes(descriptor);
+    return (hook.arity() < 0 || parameters.length == hook.arity())
+        && (hook.first().isEmpty() || parameters[0].getClassName().endsWith("." + hook.first()))
+        && (hook.runnableAt() < 0
+            || parameters[hook.runnableAt()].equals(Type.getType(Runnable.class)));
   }
 
-  Advice advice() {
-    return adviceOf(code);
+  @Nullable Method enter() {
+    return marked(Advice.OnMethodEnter.class);
   }
 
-  static Advice adviceOf(Class<?> code) {
-    Advice.WithCustomMapping mapping =
-        Advice.withCustomMapping().with(new Advice.AssignReturned.Factory());
-    ClassFileLocator unneeded = ClassFileLocator.NoOp.INSTANCE;
-    // Byte Buddy sees only declared methods, and a hook may inherit its exit.
-    Class<?> base = code.getSuperclass();
-    return (base == Object.class ? mapping.to(code, unneeded) : mapping.to(code, base, unneeded))
-        .withAssigner(
-            (source, target, typing) ->
-                Assigner.DEFAULT.assign(source, target, Assigner.Typing.DYNAMIC))
-        .withExceptionHandler(TO_LOSS);
+  @Nullable Method exit() {
+    return marked(Advice.OnMethodExit.class);
   }
 
-  /** Advice that notes, for the start-up probe, that the hooked method really runs. */
-  Advice witness() {
-    return Advice.withCustomMapping()
-        .bind(SiteNumber.class, number)
-        .to(Witness.class, ClassFileLocator.NoOp.INSTANCE);
-  }
-
-  @Retention(RetentionPolicy.RUNTIME)
-  @interface SiteNumber {}
-
-  /** See {@link #witness}. */
-  public static final class Witness {
-    private Witness() {}
-
-    @Advice.OnMethodEnter(inline = false)
-    public static void enter(@SiteNumber int number) {
-      if (!FIRED[number]) {
-        FIRED[number] = true;
+  private @Nullable Method marked(Class<? extends Annotation> mark) {
+    for (Class<?> type = code; type != Object.class; type = type.getSuperclass()) {
+      for (Method method : type.getDeclaredMethods()) {
+        if (method.isAnnotationPresent(mark)) {
+          return method;
+        }
       }
+    }
+    return null;
+  }
+
+  /** Adds the call that shows the start-up probe that the hooked method really runs. */
+  void noteFiring(Bytecode atEntry) {
+    if (hook.probed() != Hook.Probed.NO) {
+      atEntry.iconst(number);
+      atEntry.invokestatic(Type.getInternalName(Site.class), "fired", "(I)V", false);
+    }
+  }
+
+  /** Only woven code calls this. */
+  public static void fired(int number) {
+    if (!FIRED[number]) {
+      FIRED[number] = true;
     }
   }
 }

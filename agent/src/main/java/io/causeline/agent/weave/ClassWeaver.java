@@ -1,0 +1,95 @@
+package io.causeline.agent.weave;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.FieldVisitor;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.MethodNode;
+
+/** Gives one class its graft and its hooks. Its other methods are copied without being parsed. */
+final class ClassWeaver extends ClassVisitor {
+  /** The sites that matched no method, once the class is woven. */
+  final Set<Site> unmatched;
+
+  private final ClassReader reader;
+  private final @Nullable Graft graft;
+  private final List<Site> sites;
+  private final Map<String, Type> fields = new HashMap<>();
+
+  ClassWeaver(byte[] classFile, @Nullable Graft graft, List<Site> sites) {
+    super(Opcodes.ASM9);
+    reader = new ClassReader(classFile);
+    this.graft = graft;
+    this.sites = sites;
+    unmatched = new LinkedHashSet<>(sites);
+  }
+
+  byte[] weave() {
+    ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
+    cv = writer;
+    reader.accept(this, ClassReader.EXPAND_FRAMES);
+    return writer.toByteArray();
+  }
+
+  @Override
+  public void visit(
+      int version, int access, String name, String signature, String parent, String[] interfaces) {
+    Set<String> all = new LinkedHashSet<>(List.of(interfaces));
+    if (graft != null && graft.face != null) {
+      all.add(Type.getInternalName(graft.face));
+    }
+    super.visit(version, access, name, signature, parent, all.toArray(new String[0]));
+  }
+
+  @Override
+  public FieldVisitor visitField(
+      int access, String name, String descriptor, String signature, Object value) {
+    fields.put(name, Type.getType(descriptor));
+    return super.visitField(access, name, descriptor, signature, value);
+  }
+
+  @Override
+  public MethodVisitor visitMethod(
+      int access, String name, String descriptor, String signature, String[] exceptions) {
+    MethodVisitor written = super.visitMethod(access, name, descriptor, signature, exceptions);
+    MethodVisitor out = graft == null ? written : graft.rewrite(written);
+    List<Site> matching = new ArrayList<>();
+    for (Site site : sites) {
+      if (site.matches(access, name, descriptor)) {
+        // The first site is woven last, and so runs outermost.
+        matching.add(0, site);
+        unmatched.remove(site);
+      }
+    }
+    if (matching.isEmpty()) {
+      return out;
+    }
+    return new MethodNode(Opcodes.ASM9, access, name, descriptor, signature, exceptions) {
+      @Override
+      public void visitEnd() {
+        for (Site site : matching) {
+          HookedMethod.weave(reader.getClassName(), fields, this, site);
+        }
+        accept(out);
+      }
+    };
+  }
+
+  @Override
+  public void visitEnd() {
+    if (graft != null) {
+      graft.addTo(new Members(cv, reader.getClassName(), fields));
+    }
+    super.visitEnd();
+  }
+}

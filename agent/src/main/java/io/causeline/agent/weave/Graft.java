@@ -1,0 +1,137 @@
+package io.causeline.agent.weave;
+
+import io.causeline.agent.trace.ActorHolder;
+import io.causeline.agent.trace.Adapter;
+import io.causeline.agent.trace.Callback;
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.FrameBuffer;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Noted;
+import io.causeline.agent.trace.Outcomes;
+import io.causeline.agent.trace.Parcel;
+import io.causeline.agent.trace.SetUp;
+import io.causeline.agent.trace.StampedDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+
+/** The fields that the agent adds to the framework's classes. None is added to a user's message. */
+enum Graft {
+  PARCEL(
+      Parcel.class,
+      "dispatch.Envelope",
+      "util.MessageBuffer$Node",
+      "actor.typed.internal.StashBufferImpl$Node"),
+  REUSED_PARCEL(
+      Parcel.class,
+      "remote.artery.ReusableOutboundEnvelope",
+      "remote.artery.ReusableInboundEnvelope"),
+  CARRIER(
+      Carrier.class,
+      "dispatch.sysmsg.DeathWatchNotification",
+      "dispatch.sysmsg.Terminate",
+      "dispatch.sysmsg.Failed",
+      "dispatch.sysmsg.Recreate",
+      "dispatch.sysmsg.Resume",
+      "persistence.AtLeastOnceDelivery$Internal$Delivery",
+      "persistence.Eventsourced$AsyncHandlerInvocation",
+      "persistence.Eventsourced$StashingHandlerInvocation",
+      "stream.stage.ConcurrentAsyncCallbackState$Event",
+      "stream.scaladsl.MergeHub$Element",
+      "stream.scaladsl.MergeHub$Deregister",
+      "stream.impl.BoundedSourceQueueStage$Done",
+      "stream.scaladsl.BroadcastHub$Closed",
+      "stream.scaladsl.PartitionHub$Internal$Closed",
+      "stream.impl.fusing.SubSource",
+      "stream.impl.fusing.SubSink",
+      "stream.TerminationSignal",
+      "stream.impl.VirtualProcessor",
+      "stream.impl.ActorPublisher",
+      "stream.impl.fusing.ActorGraphInterpreter$OutputBoundaryPublisher",
+      "stream.scaladsl.BroadcastHub$BroadcastSinkLogic",
+      "stream.impl.fusing.MapAsync$Holder",
+      "stream.impl.fusing.GraphInterpreterShell$AsyncInput",
+      "stream.MapAsyncPartitioned$Holder",
+      "stream.impl.fusing.FlattenConcat$InflightPendingFutureSource"),
+  FRAME_BUFFER(FrameBuffer.class, "remote.artery.EnvelopeBuffer"),
+  ACTOR(ActorHolder.class, "actor.ActorCell"),
+  HOLDER(
+      Holder.class,
+      "java.util.concurrent.ForkJoinWorkerThread",
+      "actor.RepointableActorRef",
+      "remote.artery.Association"),
+  CALLBACK(Callback.class, "scala.concurrent.impl.Promise$Transformation"),
+  OUTCOME(
+      Noted.class,
+      "scala.concurrent.impl.Promise$DefaultPromise",
+      "java.util.concurrent.ForkJoinTask",
+      "java.util.concurrent.FutureTask",
+      "java.util.concurrent.CompletableFuture"),
+  STAMPED_DEQUE(
+      null,
+      "stream.impl.io.InputStreamSinkStage",
+      "testkit.TestKitBase",
+      "actor.testkit.typed.internal.TestProbeImpl"),
+  ADAPTER(
+      Adapter.class,
+      "java.util.concurrent.ForkJoinTask$RunnableExecuteAction",
+      "java.util.concurrent.ForkJoinTask$AdaptedRunnableAction");
+
+  /** The interface through which hooks reach what is added. */
+  final @Nullable Class<?> face;
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of makes it.
+  final List<String> classes;
+
+  Graft(@Nullable Class<?> face, String... classes) {
+    this.face = face;
+    this.classes = List.of(classes);
+  }
+
+  void addTo(Members type) {
+    switch (this) {
+      case CARRIER -> carrier(type);
+      case PARCEL, REUSED_PARCEL -> {
+        carrier(type);
+        type.getter("causelineMessage", this == PARCEL ? "message" : "_message", Object.class);
+      }
+      case HOLDER -> holder(type);
+      case ACTOR -> {
+        holder(type);
+        type.variable("causelineQuiet", boolean.class);
+      }
+      case CALLBACK -> {
+        type.variable("causelineSetUp", SetUp.class);
+        type.variable("causelineSource", Noted.class);
+      }
+      case OUTCOME -> {
+        type.property("causelineMaker", long.class);
+        type.setter("causelineMadeBy", "causelineMaker");
+        type.property(Outcomes.FIELD, Object.class, Opcodes.ACC_PUBLIC | Opcodes.ACC_VOLATILE);
+        type.outcomeAccess("causelineSwap", "compareAndSet", Type.BOOLEAN_TYPE, 2);
+        type.outcomeAccess("causelineNote", "setRelease", Type.VOID_TYPE, 1);
+      }
+      case ADAPTER -> type.getter("causelineAdapted", "runnable", Object.class);
+      case FRAME_BUFFER, STAMPED_DEQUE -> {}
+    }
+  }
+
+  /** Returns what each of the class's methods must pass through on its way out. */
+  MethodVisitor rewrite(MethodVisitor out) {
+    return this == STAMPED_DEQUE ? new Substitute(out, StampedDeque.class) : out;
+  }
+
+  private static void carrier(Members type) {
+    type.property("causelineRecord", long.class);
+    type.property("causelineTick", long.class);
+    type.property("causelinePayload", Object.class);
+    type.setter("causelineCarry", "causelineRecord", "causelineTick", "causelinePayload");
+  }
+
+  private static void holder(Members type) {
+    type.property("causelineHeld", Object.class);
+    type.setter("causelineHold", "causelineHeld");
+  }
+}
