@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 
 /** Frames to and from one monitor, over a socket that never blocks. */
@@ -52,6 +53,11 @@ final class Connection implements AutoCloseable {
       throw e;
     }
     incoming = ByteBuffer.allocate(tls == null ? 1 << 10 : 2 * tls.plainBytesMax());
+  }
+
+  void send(Frame.Batch batch, @Nullable Deflater deflater) {
+    outgoing.addLast(
+        ByteBuffer.wrap(deflater == null ? Frames.encode(batch) : Frames.encode(batch, deflater)));
   }
 
   void send(Frame frame) {

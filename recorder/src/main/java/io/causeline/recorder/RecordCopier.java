@@ -23,7 +23,7 @@ final class RecordCopier {
   /** A thread may still record under an assignment after this many later ones. */
   private static final int ASSIGNMENTS_KEPT = 4;
 
-  private static final int ACTORS_MAX = 1 << 11;
+  private static final int ACTORS_MAX = 1 << 13;
 
   /** The readings of one assignment. */
   private static final class Readings {
@@ -72,7 +72,7 @@ final class RecordCopier {
     this.writer = writer;
     this.losses = losses;
     this.clock = clock;
-    actors = new KnownActor[Math.max(64, Math.min(ACTORS_MAX, ringRecords / 8))];
+    actors = new KnownActor[Math.max(64, Math.min(ACTORS_MAX, ringRecords / 16))];
   }
 
   /** Prepares for the records of an assignment, whose values this key hashes. */

@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public final class Sender implements AutoCloseable {
   private static final int LOOK_UPS_MAX = 4096;
 
   private final Selector selector;
+  private final @Nullable Deflater deflater;
   private final ThreadPoolExecutor lookUps;
   private final List<LiveNode> nodes = new CopyOnWriteArrayList<>();
   private final Map<Path, CredentialsFolder> credentialsByFolder = new HashMap<>();
@@ -51,7 +53,8 @@ public final class Sender implements AutoCloseable {
     }
   }
 
-  private Sender() throws IOException {
+  private Sender(@Nullable Deflater deflater) throws IOException {
+    this.deflater = deflater;
     selector = Selector.open();
     lookUps =
         new ThreadPoolExecutor(
@@ -66,7 +69,14 @@ public final class Sender implements AutoCloseable {
   }
 
   public static Sender start() throws IOException {
-    Sender sender = new Sender();
+    return start(null);
+  }
+
+  /**
+   * Deflating pays for real actors, whose names every batch repeats. Simulated ones have numbers.
+   */
+  static Sender start(@Nullable Deflater deflater) throws IOException {
+    Sender sender = new Sender(deflater);
     daemon(sender::run, "causeline-sender").start();
     return sender;
   }
@@ -87,7 +97,7 @@ public final class Sender implements AutoCloseable {
    */
   LiveNode attach(
       RecorderConfig config, Segment segment, Assignment.Follower application, long wantedSince) {
-    Dialer dialer = new Dialer(selector, lookUps, credentials(config.credentials()));
+    Dialer dialer = new Dialer(selector, lookUps, credentials(config.credentials()), deflater);
     LiveNode node = new LiveNode(config, segment, application, wantedSince, dialer, courtesy);
     nodes.add(node);
     selector.wakeup();

@@ -12,6 +12,7 @@ import java.security.Security;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.concurrent.locks.LockSupport;
+import java.util.zip.Deflater;
 
 /**
  * The process that encodes and ships one application's records, so that neither that work nor its
@@ -101,7 +102,7 @@ public final class Shipper {
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
     Segment segment = SegmentFile.open(file, setup.ringRecords());
-    Sender sender = Sender.start();
+    Sender sender = Sender.start(new Deflater(Deflater.BEST_SPEED));
     LiveNode node = sender.attach(setup.config(), segment, new OverOutput(), setup.wantedSince());
     new Thread(() -> closeAfterApplication(sender, file), "causeline-input").start();
     SegmentFile.removeAbandoned(file);

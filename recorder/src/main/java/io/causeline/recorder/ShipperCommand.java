@@ -24,6 +24,14 @@ final class ShipperCommand {
           // The optimizing compiler would take one of the application's cores for long spells.
           "-XX:TieredStopAtLevel=1",
           "-XX:CICompilerCount=1",
+          // Most of the code runs ten times a second, and would stay interpreted for a long time.
+          "-XX:Tier3InvocationThreshold=20",
+          "-XX:Tier3MinInvocationThreshold=10",
+          "-XX:Tier3CompileThreshold=200",
+          "-XX:Tier3BackEdgeThreshold=5000",
+          // Without that compiler AES has no help from the processor, and costs far more than
+          // ChaCha.
+          "-Djdk.tls.client.cipherSuites=TLS_CHACHA20_POLY1305_SHA256,TLS_AES_128_GCM_SHA256,TLS_AES_256_GCM_SHA384",
           "-XX:-UsePerfData",
           "-XX:+ExitOnOutOfMemoryError");
 
@@ -50,6 +58,7 @@ final class ShipperCommand {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(OPTIONS);
+    command.addAll(List.of(System.getProperty("causeline.shipper", "-Dnone").split("[ ,]")));
     // The spool of a killed neighbour may be larger than this node's own.
     command.add("-XX:MaxDirectMemorySize=" + (3L * config.spoolBytes() + (256 << 20)));
     for (String property : NETWORK_PROPERTIES) {

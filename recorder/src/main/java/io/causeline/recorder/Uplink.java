@@ -216,7 +216,7 @@ final class Uplink {
     cursor = Math.max(cursor, spool.oldest());
     // A few at a time, so that a long resend does not keep the sender from the rings.
     for (int left = 16; to.flush() && hasBacklog() && left > 0; left--) {
-      to.send(new Frame.Batch(spool.get(cursor++)));
+      to.send(new Frame.Batch(spool.get(cursor++)), dialer.deflater());
     }
     Frame.Goodbye goodbye = source.goodbye();
     if (goodbye != null && cursor == spool.next() && (acked >= goodbye.lastBatch() || isEmpty())) {

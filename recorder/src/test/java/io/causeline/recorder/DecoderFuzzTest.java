@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.zip.Deflater;
 import org.junit.jupiter.api.Test;
 
 /** Damaged input is either read or refused by name. Any other exception fails these tests. */
@@ -59,6 +60,28 @@ class DecoderFuzzTest {
     for (Frame frame : FRAMES) {
       assertThat(readFrame(Frames.encode(frame))).usingRecursiveComparison().isEqualTo(frame);
     }
+  }
+
+  @Test
+  void aDeflatedBatchComesBackWholeAndOneThatWouldBeHugeIsRefused() throws IOException {
+    Deflater deflater = new Deflater();
+    byte[] random = new byte[5_000];
+    new Random(1).nextBytes(random);
+    for (byte[] batch : List.of(new byte[32 << 10], new byte[40_000], random)) {
+      byte[] frame = Frames.encode(new Frame.Batch(batch), deflater);
+      assertThat(frame.length < batch.length).isEqualTo(batch.length == 32 << 10);
+      assertThat(((Frame.Batch) readFrame(frame)).bytes()).isEqualTo(batch);
+    }
+
+    byte[] body = new byte[10_000];
+    deflater.reset();
+    deflater.setInput(new byte[1 << 20]);
+    deflater.finish();
+    int length = deflater.deflate(body);
+    byte[] huge = Arrays.copyOf(body, length);
+    assertThatExceptionOfType(ProtocolException.class)
+        .isThrownBy(() -> Frames.decode(11, huge))
+        .withMessageContaining("too large");
   }
 
   @Test

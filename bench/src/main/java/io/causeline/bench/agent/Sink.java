@@ -17,6 +17,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLServerSocket;
 
 /**
  * Stands where the monitors would. An agent does the same work for it as for them, and it counts
@@ -57,6 +59,12 @@ public final class Sink implements AutoCloseable {
 
   public Sink(ServerSocket server) throws IOException, RuleException {
     this.server = server;
+    if (server instanceof SSLServerSocket secure) {
+      // Like the monitors' BoringSSL, it lets the agent choose the cipher.
+      SSLParameters parameters = secure.getSSLParameters();
+      parameters.setUseCipherSuitesOrder(false);
+      secure.setSSLParameters(parameters);
+    }
     plan = new Frame.Plan(RuleCompiler.compile("bench", RULES).capturePlan(1).encode(), false, 0);
     inBackground(
         () -> {
@@ -92,7 +100,6 @@ public final class Sink implements AutoCloseable {
       send(socket, new Frame.Welcome(1, node, now(), wanted, List.of(address())));
       send(socket, plan);
       for (Frame frame = next(in); !(frame instanceof Frame.Goodbye); frame = next(in)) {
-        bytes.addAndGet(Frames.encode(frame).length);
         if (frame instanceof Frame.Ping ping) {
           send(socket, new Frame.Pong(ping.nonce(), now(), 0));
         } else if (frame instanceof Frame.Batch batch) {
@@ -110,7 +117,9 @@ public final class Sink implements AutoCloseable {
     while (stalled && !server.isClosed()) {
       LockSupport.parkNanos(100_000_000);
     }
-    return Frames.read(in);
+    int length = Frames.checkLength(in.readInt());
+    bytes.addAndGet(Frames.LENGTH_BYTES + length);
+    return Frames.decode(in.readNBytes(length));
   }
 
   private static void send(Socket socket, Frame frame) throws IOException {

@@ -11,7 +11,11 @@ import java.io.UncheckedIOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.zip.DataFormatException;
+import java.util.zip.Deflater;
+import java.util.zip.Inflater;
 
 /**
  * Encodes {@link Frame}s: a big-endian length of four bytes, then a body of that length, which is a
@@ -34,6 +38,12 @@ public final class Frames {
   private static final int PONG = 8;
   private static final int GOODBYE = 9;
   private static final int RESEND = 10;
+  private static final int DEFLATED_BATCH = 11;
+
+  /** A larger batch comes from a burst, when both ends are shorter of time than of bandwidth. */
+  private static final int DEFLATED_BYTES_MAX = 32 << 10;
+
+  private static final int DEFLATED_BYTES_MIN = 1 << 10;
 
   private Frames() {}
 
@@ -48,6 +58,25 @@ public final class Frames {
       throw new UncheckedIOException(e);
     }
     return ByteBuffer.wrap(bytes.toByteArray()).putInt(0, bytes.size() - LENGTH_BYTES).array();
+  }
+
+  /** Returns the whole frame of a batch, deflated if that pays. It is decoded like any batch. */
+  public static byte[] encode(Frame.Batch batch, Deflater deflater) {
+    byte[] bytes = batch.bytes();
+    if (bytes.length < DEFLATED_BYTES_MIN || bytes.length > DEFLATED_BYTES_MAX) {
+      return encode(batch);
+    }
+    int start = LENGTH_BYTES + 1;
+    byte[] frame = new byte[bytes.length];
+    deflater.reset();
+    deflater.setInput(bytes);
+    deflater.finish();
+    int end = start + deflater.deflate(frame, start, frame.length - start);
+    if (!deflater.finished()) {
+      return encode(batch);
+    }
+    ByteBuffer.wrap(frame).putInt(end - LENGTH_BYTES).put((byte) DEFLATED_BATCH);
+    return Arrays.copyOf(frame, end);
   }
 
   /** Reads one frame, blocking until it is complete. */
@@ -152,6 +181,7 @@ public final class Frames {
     int type = in.readUnsignedByte();
     return switch (type) {
       case BATCH -> new Frame.Batch(rest(in));
+      case DEFLATED_BATCH -> new Frame.Batch(inflate(rest(in)));
       case ACK -> new Frame.Ack(in.readLong());
       case RESEND -> new Frame.Resend(in.readLong());
       case PING -> new Frame.Ping(in.readLong());
@@ -176,6 +206,23 @@ public final class Frames {
     byte[] bytes = new byte[in.available()];
     in.readFully(bytes);
     return bytes;
+  }
+
+  private static byte[] inflate(byte[] deflated) throws ProtocolException {
+    Inflater inflater = new Inflater();
+    try {
+      inflater.setInput(deflated);
+      byte[] batch = new byte[DEFLATED_BYTES_MAX + 1];
+      int length = inflater.inflate(batch);
+      if (!inflater.finished() || inflater.getRemaining() > 0) {
+        throw new ProtocolException("a deflated batch is cut short or too large");
+      }
+      return Arrays.copyOf(batch, length);
+    } catch (DataFormatException e) {
+      throw new ProtocolException("a deflated batch is malformed: " + e.getMessage());
+    } finally {
+      inflater.end();
+    }
   }
 
   private static Frame.Hello readHello(DataInputStream in) throws IOException {
