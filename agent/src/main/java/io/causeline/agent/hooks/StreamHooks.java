@@ -1,6 +1,7 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.HandOvers;
@@ -179,7 +180,8 @@ public final class StreamHooks {
   public static final class ShortCircuit {
     @OnMethodEnter
     public static void enter(@Argument(0) Object event) {
-      if (Frames.current().top().activation() == null && event instanceof Carrier input) {
+      Frame frame = Frames.current().top();
+      if (frame.hasPast() && frame.activation() == null && event instanceof Carrier input) {
         HandOvers.give(input);
       }
     }

@@ -24,20 +24,18 @@ public final class HandOvers {
     }
   }
 
-  /** Stamps something that another thread will take up. Only the first to give it counts. */
+  /** Stamps something that another thread will take up. Only the first with a past counts. */
   public static void give(Carrier thing) {
-    if (Stamps.isBlank(thing)) {
-      Frames.current().top().handOver(thing);
+    Frame frame = Frames.current().top();
+    if (frame.hasPast() && Stamps.isBlank(thing)) {
+      frame.handOver(thing);
       VarHandle.releaseFence();
     }
   }
 
   /** Puts the running code after whoever gave this, if anybody has. */
   public static void take(Carrier thing) {
-    VarHandle.acquireFence();
-    if (thing.causelinePayload() != null) {
-      take(thing, false);
-    }
+    take(thing, false);
   }
 
   /** The element with its stamp. Null is left for the queue to refuse. */
@@ -60,6 +58,13 @@ public final class HandOvers {
 
   /** A message that was relayed to a probe is received here, with or without a past. */
   static void take(Carrier thing, boolean causes) {
+    VarHandle.acquireFence();
+    if (thing.causelinePayload() != null) {
+      takeGiven(thing, causes);
+    }
+  }
+
+  private static void takeGiven(Carrier thing, boolean causes) {
     Frame frame = Frames.current().top();
     Object message = causes ? Objects.requireNonNull(thing.causelinePayload()) : BuiltIn.ELEMENT;
     long record = thing.causelineRecord();
