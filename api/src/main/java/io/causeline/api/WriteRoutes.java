@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
+import io.causeline.ledger.Retention;
 import io.causeline.report.Json;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -33,6 +34,7 @@ final class WriteRoutes {
   void addTo(RoutesConfig routes) {
     post(routes, "rules", Requests.ApplyRules.class, this::applyRules);
     post(routes, "rules/clear", Requests.Nothing.class, unused -> clearRules());
+    post(routes, "retention", Retention.class, ledger::retain);
     post(routes, "switches", Requests.SetSwitch.class, this::setSwitch);
     post(routes, "nodes/gone", Requests.Named.class, node -> backend.nodeGone(node.name()));
     post(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.causeline.ledger.Retention;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.Search;
 import io.causeline.report.Findings;
@@ -87,6 +88,15 @@ class ApiTest {
     client.search(new Search(null, null, "Dock/a&b=c +é%20#", null, null, null), 9, found::add);
 
     assertThat(found).extracting(Report::id).containsExactly(Samples.id(2000));
+  }
+
+  @Test
+  void setsAndShowsTheRetention() {
+    Retention kept = new Retention(0, 1L << 40, 0, 86_400);
+    client.retain(kept);
+    assertThat(client.stored().retention()).isEqualTo(kept);
+    assertThatThrownBy(() -> client.retain(new Retention(-1, 0, 0, 0)))
+        .hasMessageContaining("from one hour");
   }
 
   @Test

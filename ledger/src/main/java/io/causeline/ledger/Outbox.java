@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
   static final int BATCH_BYTES = 1 << 20;
   static final int COMMAND_BYTES_MAX = 3 << 20;
-  static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(90);
+  static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(165);
   private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RESEND_NANOS_MAX = TimeUnit.SECONDS.toNanos(8);
 
@@ -33,35 +32,36 @@ final class Outbox {
   interface Courier {
     @Nullable Voter leader();
 
-    CompletableFuture<?> send(Voter leader, byte[] batch, boolean urgent);
+    CompletableFuture<?> send(Voter leader, byte[] batch, Urgency urgency);
   }
 
-  private record Write(byte[] json, boolean urgent, CompletableFuture<Long> result) {}
+  private record Write(byte[] json, Urgency urgency, CompletableFuture<Long> result) {}
 
-  private final long session = ThreadLocalRandom.current().nextLong();
+  final long session = ThreadLocalRandom.current().nextLong();
   private final Courier courier;
-  private final Executor afterHold;
+  private final Timers timers;
   private final Queue<Write> queued = new ArrayDeque<>();
   private final List<Write> out = new ArrayList<>();
   private long number;
   private @Nullable Voter sentTo;
   private long sentAtNanos;
   private long resendNanos;
-  private boolean sentUrgently;
+  private Urgency sentWith = Urgency.ROUTINE;
   private boolean full;
-  private boolean holding;
+  private long heldUntilNanos = System.nanoTime();
+  private boolean waitingForHold;
   private CompletableFuture<?> delivery = CompletableFuture.completedFuture(null);
   private volatile long outSinceNanos;
 
-  Outbox(Courier courier, Executor thread) {
+  Outbox(Courier courier, Timers timers) {
     this.courier = courier;
-    afterHold = CompletableFuture.delayedExecutor(HOLD_NANOS, TimeUnit.NANOSECONDS, thread);
+    this.timers = timers;
   }
 
   /** A write whose result is completed by someone else before it is sent is dropped. */
-  void add(byte[] command, boolean urgent, CompletableFuture<Long> result) {
-    queued.add(new Write(command, urgent, result));
-    if (out.isEmpty() || urgent) {
+  void add(byte[] command, Urgency urgency, CompletableFuture<Long> result) {
+    queued.add(new Write(command, urgency, result));
+    if (out.isEmpty() || urgency.compareTo(sentWith) > 0) {
       pump();
     }
   }
@@ -72,12 +72,13 @@ final class Outbox {
   }
 
   void onApplied(Map<Long, Receipt> sessions) {
-    if (!holding) {
-      holding = true;
-      afterHold.execute(this::endHold);
+    if (holdLeftNanos() <= 0) {
+      heldUntilNanos = System.nanoTime() + HOLD_NANOS;
     }
     Receipt receipt = sessions.get(session);
     if (out.isEmpty() || receipt == null || receipt.number() != number) {
+      // The entry may be a new leader's first.
+      pump();
       return;
     }
     List<Write> done = List.copyOf(out);
@@ -102,16 +103,22 @@ final class Outbox {
       queued.removeIf(write -> write.result().isDone());
       return;
     }
-    if (out.isEmpty() && (!holding || full || hasUrgent(queued))) {
-      fill();
+    if (out.isEmpty() && !queued.isEmpty()) {
+      if (holdLeftNanos() <= 0 || full || urgencyOf(queued) == Urgency.NOW) {
+        fill();
+      } else if (!waitingForHold) {
+        waitingForHold = true;
+        timers.after(holdLeftNanos(), this::endHold);
+      }
     }
-    // A batch that holds up a read is sent again, to be logged at once.
-    boolean urgent = full || hasUrgent(queued) || hasUrgent(out);
+    // A batch that holds up a more urgent write is sent again, to be logged sooner.
+    Urgency urgency = full ? Urgency.NOW : urgencyOf(queued).or(urgencyOf(out));
     boolean due =
         !leader.equals(sentTo)
-            || (urgent && !sentUrgently)
+            || urgency.compareTo(sentWith) > 0
             || delivery.isCompletedExceptionally()
-            || System.nanoTime() - sentAtNanos > resendNanos;
+            || System.nanoTime() - sentAtNanos
+                > resendNanos + (sentWith == Urgency.ROUTINE ? Leadership.ROUTINE_NANOS : 0);
     if (due && !out.isEmpty()) {
       byte[] batch = Entries.batch(session, number, out.stream().map(Write::json).toList());
       // A leader that took the batch is most likely slow, and each copy makes it slower.
@@ -119,9 +126,14 @@ final class Outbox {
       resendNanos = taken ? Math.min(2 * resendNanos, RESEND_NANOS_MAX) : RESEND_NANOS;
       sentTo = leader;
       sentAtNanos = System.nanoTime();
-      sentUrgently = urgent;
-      delivery = courier.send(leader, batch, urgent);
+      sentWith = urgency;
+      delivery = courier.send(leader, batch, urgency);
     }
+  }
+
+  /** Whether a batch that failed to reach the leader needs {@link #pump} to be called again. */
+  boolean isRetrying() {
+    return !out.isEmpty() && delivery.isCompletedExceptionally();
   }
 
   /** How long the batch that is out has gone unanswered. For any thread. */
@@ -135,13 +147,21 @@ final class Outbox {
     queued.forEach(write -> write.result().completeExceptionally(cause));
   }
 
+  private long holdLeftNanos() {
+    return heldUntilNanos - System.nanoTime();
+  }
+
   private void endHold() {
-    holding = false;
+    waitingForHold = false;
     pump();
   }
 
-  private static boolean hasUrgent(Collection<Write> writes) {
-    return writes.stream().anyMatch(Write::urgent);
+  private static Urgency urgencyOf(Collection<Write> writes) {
+    Urgency most = Urgency.ROUTINE;
+    for (Write write : writes) {
+      most = most.or(write.urgency());
+    }
+    return most;
   }
 
   private void fill() {
