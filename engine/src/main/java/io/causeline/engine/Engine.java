@@ -84,7 +84,7 @@ public final class Engine {
     final String name;
     SliceOwner slices = new SliceOwner(config, this, this);
     KeyOwner keys = new KeyOwner(config, this);
-    boolean sent;
+    boolean hasMail;
 
     Monitor(int number) {
       this.number = number;
@@ -94,14 +94,18 @@ public final class Engine {
     @Override
     public void toSliceOwner(String monitor, byte[] message) {
       int to = Integer.parseInt(monitor);
-      sent = true;
-      network.carry(number, to, () -> monitors.get(to).slices.receive(name, message));
+      network.carry(
+          number,
+          to,
+          () -> {
+            monitors.get(to).slices.receive(name, message);
+            monitors.get(to).hasMail = true;
+          });
     }
 
     @Override
     public void toKeyOwner(String monitor, byte[] message) {
       int to = Integer.parseInt(monitor);
-      sent = true;
       network.carry(number, to, () -> monitors.get(to).keys.receive(name, message));
     }
 
@@ -194,20 +198,25 @@ public final class Engine {
   /** Lets the monitors work until none has anything to do, and returns what they have found. */
   public Findings advance() {
     Merged merged = new Merged();
-    for (boolean busy = true; busy; ) {
+    Situation situation = situation();
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      if (!ownerOf(partition).keys.holds(partition)) {
+        ownerOf(partition).keys.adopt(partition, List.of(), situation);
+      }
+    }
+    for (boolean first = true, busy = true; busy; first = false) {
       busy = false;
       for (Monitor monitor : monitors) {
-        monitor.sent = false;
-        Situation situation = situation();
-        for (int partition = monitor.number;
-            partition < Keys.PARTITIONS;
-            partition += monitors.size()) {
-          if (!monitor.keys.holds(partition)) {
-            monitor.keys.adopt(partition, List.of(), situation);
-          }
+        if (first || monitor.keys.hasWork()) {
+          merged.add(monitor.keys.tick(situation));
+          busy = true;
         }
-        merged.add(monitor.keys.tick(situation));
-        busy |= monitor.slices.tick(situation()) || monitor.keys.hasWork() || monitor.sent;
+      }
+      for (Monitor monitor : monitors) {
+        for (boolean due = first || monitor.hasMail; due; busy = true) {
+          monitor.hasMail = false;
+          due = monitor.slices.tick(situation);
+        }
       }
     }
     long needed = monitors.stream().mapToLong(monitor -> monitor.keys.needsFrom()).min().orElse(0);

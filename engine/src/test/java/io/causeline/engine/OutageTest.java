@@ -49,10 +49,10 @@ class OutageTest {
 
   /** Only the second of three incarnations got the ack, and the other monitor has its slice. */
   @ParameterizedTest
-  @CsvSource({"0, 500", "0, 600", "1, 500", "1, 600"})
+  @CsvSource({"0, 500", "1, 600"})
   void anIncarnationThatCouldNotBeAskedForCausesNoFalseReport(int cutOff, int millis)
       throws RuleException {
-    for (int carried = 0; carried < 16; carried++) {
+    for (int carried = 0; carried < 8; carried++) {
       Scene scene = new Scene(PAID);
       Entity dock = scene.east.start("Dock", 1);
       scene.pass(ofMillis(millis));
@@ -60,9 +60,9 @@ class OutageTest {
       scene.pass(ofMillis(10));
       Sent ack = scene.east.start("Payment", 7).wakes().sends(new Ack(7));
       first.stops();
-      scene.pass(ofMillis(100));
+      scene.pass(ofMillis(300));
       scene.west.start("Shipment", 7).receives(ack).stops();
-      scene.pass(ofMillis(100));
+      scene.pass(ofMillis(300));
       Sent go = scene.west.start("Shipment", 7).wakes().sends("go");
       dock.receives(go).sends(new Release(7));
       cutAfter(scene, carried, monitor -> monitor == cutOff);

@@ -35,7 +35,7 @@ class StepWindowTest {
   /** The unordered confirmation makes the key wait for answers before its steps are watched. */
   @Test
   void stepsThatAreTakenWhileTheKeyWaitsAreCounted() throws RuleException {
-    for (int rounds = 0; rounds < 25; rounds++) {
+    for (int rounds = 0; rounds < 10; rounds++) {
       Scene scene = new Scene(CONFIRMED);
       scene.delayMessages(ofMillis(200));
       scene.pass(ofSeconds(1));

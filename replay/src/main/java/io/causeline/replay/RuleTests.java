@@ -57,13 +57,11 @@ public final class RuleTests {
     RuleSet rules = allRules.without(unnamed);
 
     List<Report> reports = new ArrayList<>();
+    var config = new EngineConfig(SLICE_BYTES);
+    // A wait is taken in one step, so the slices that follow its first would be linked for nothing.
+    config.slicesAhead = 1;
     LoneEngine engine =
-        new LoneEngine(
-            rules,
-            List.of(TracePlayer.NODE_NAME),
-            START_MICROS,
-            new EngineConfig(SLICE_BYTES),
-            reports::add);
+        new LoneEngine(rules, List.of(TracePlayer.NODE_NAME), START_MICROS, config, reports::add);
     ScriptedRun run =
         new ScriptedRun(rules.capturePlan(LoneEngine.PLAN_VERSION), 1, START_MICROS, engine);
     new TracePlayer(file, run).play(test.statement());

@@ -62,6 +62,9 @@ public final class Output {
 
   /** Removes and returns the counts that were made up to a time. */
   public NavigableMap<Long, long[]> takeCounts(long through) {
+    if (counts.isEmpty()) {
+      return new TreeMap<>();
+    }
     NavigableMap<Long, long[]> taken = new TreeMap<>(counts.headMap(through, true));
     counts.headMap(through, true).clear();
     currentFrontier = 0;

@@ -274,7 +274,9 @@ public final class KeyOwner {
           tally.add(next.outline, slot -> counts(slot, next));
         }
       }
-      jobs.add(new Job(partition.pass, next));
+      if (next != null || !partition.pass.answered.isEmpty()) {
+        jobs.add(new Job(partition.pass, next));
+      }
       Pass late = partition.latePass;
       if (late != null) {
         // It gets only the turns in which the present has nothing to take.
@@ -284,11 +286,13 @@ public final class KeyOwner {
           again.noted = true;
           gaps.addLate(again.outline);
         }
-        jobs.add(new Job(late, again));
+        if (again != null || !late.answered.isEmpty()) {
+          jobs.add(new Job(late, again));
+        }
       }
     }
-    jobs.removeIf(job -> job.delivery == null && job.pass.answered.isEmpty());
-    hasWork = jobs.stream().anyMatch(job -> job.delivery != null);
+    // A key that stops waiting may let its pass take a slice that has already come.
+    hasWork = !jobs.isEmpty();
     return jobs;
   }
 
@@ -319,6 +323,7 @@ public final class KeyOwner {
     Team.Task task =
         (thread, item) -> {
           Job job = jobs.get(item);
+          job.pass.hasNews = true;
           job.pass.resume(workers[thread]);
           if (job.delivery != null) {
             job.pass.take(job.delivery, workers[thread]);
@@ -346,6 +351,10 @@ public final class KeyOwner {
     OpenSince openSince = OpenSince.UNKNOWN;
     for (Partition partition : all) {
       partition.coverEndedRules(plan.edition(), situation.openSince(), gaps);
+      if (partition.copy == null && !partition.pass.hasNews) {
+        continue;
+      }
+      partition.pass.hasNews = false;
       collect(partition, partition.pass, situation, reports, cleared);
       long through = partition.pass.vouchesThrough();
       Partition.Copy copy = partition.copy;

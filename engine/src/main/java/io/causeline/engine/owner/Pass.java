@@ -52,6 +52,9 @@ final class Pass {
   long nextSlice;
   Moment moment;
 
+  /** Whether it has done anything since its findings were last collected. */
+  boolean hasNews = true;
+
   /** Names its last checkpoint, so that the next can say which it follows. */
   long savedMark;
 
@@ -116,8 +119,9 @@ final class Pass {
 
   boolean canTake() {
     // A key that waits must not miss the time in which its old events keep their excerpts.
-    return waiting.size() < WAITING_MAX
-        && moment.frontier() - judgedThrough() < config.searchMicros / 6;
+    return waiting.isEmpty()
+        || (waiting.size() < WAITING_MAX
+            && moment.frontier() - judgedThrough() < config.searchMicros / 6);
   }
 
   boolean isClosed() {
@@ -143,6 +147,7 @@ final class Pass {
     long from = Slices.firstMicro(nextSlice);
     scope.coverage.skip(from, Slices.firstMicro(slice) - 1);
     scope.output.unjudged.add(new Unjudged(from, Slices.firstMicro(slice) - 1, List.of(), reason));
+    hasNews = true;
     skipReason = reason;
     nextSlice = slice;
   }

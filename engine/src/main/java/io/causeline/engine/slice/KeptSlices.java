@@ -22,6 +22,7 @@ final class KeptSlices {
 
   private static final long CELLS_MICROS = Timing.PROMISE;
   private static final long TIDY_EVERY_MICROS = Slices.MICROS;
+  private static final long FEW_BYTES = 1 << 16;
   private static final int SPARE_RECORDS_MAX = 2;
 
   private final NavigableMap<Long, KeptSlice> slices = new TreeMap<>();
@@ -57,7 +58,9 @@ final class KeptSlices {
   }
 
   void tidy(long now) {
-    if (now - tidiedAt < TIDY_EVERY_MICROS && decodedSinceTidied < config.sliceBytes / 8) {
+    // Tidying looks at every slice, which an idle monitor need not do often.
+    long every = decodedSinceTidied < FEW_BYTES ? DECODED_MICROS : TIDY_EVERY_MICROS;
+    if (now - tidiedAt < every && decodedSinceTidied < config.sliceBytes / 8) {
       return;
     }
     tidiedAt = now;

@@ -1,0 +1,59 @@
+package io.causeline.engine.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.wire.Slices;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A monitor skips only when it is late and will not catch up. */
+class LatenessTest {
+  private static final long START = 1_000_000_000;
+  private static final long TURN = 100_000;
+
+  private final Lateness lateness = new Lateness();
+  private long present = START;
+  private long frontier = START;
+
+  /**
+   * Checks at some share of the run's pace for a minute. Returns the lag at its first skip, or 0.
+   */
+  private long lagAtSkip(double pace) {
+    for (int turn = 0; turn < 600; turn++) {
+      present += TURN;
+      frontier = Math.min(present, frontier + (long) (pace * TURN));
+      long slice = lateness.review(present, frontier, frontier);
+      if (slice != 0) {
+        assertThat(Slices.firstMicro(slice)).isBetween(present - 2 * Timing.RETRY, present);
+        return present - frontier;
+      }
+    }
+    return 0;
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5, 0.8})
+  void oneThatFallsBehindSkipsBeforeThePromiseIsBroken(double pace) {
+    assertThat(lagAtSkip(1)).isZero();
+    assertThat(lagAtSkip(pace)).isBetween(Timing.OVERLOADED, Timing.OVERDUE);
+  }
+
+  @Test
+  void oneThatIsSteadilyALittleLateDoesNotSkip() {
+    frontier -= Timing.NODE_SILENT;
+
+    assertThat(lagAtSkip(1)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, false", "1.1, true"})
+  void afterAnOutageItSkipsOnlyIfItGainsTooSlowly(double pace, boolean skips) {
+    assertThat(lagAtSkip(1)).isZero();
+    present += 3 * Timing.PROMISE;
+
+    assertThat(lagAtSkip(pace) != 0).isEqualTo(skips);
+  }
+}

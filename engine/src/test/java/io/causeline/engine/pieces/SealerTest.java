@@ -1,0 +1,188 @@
+package io.causeline.engine.pieces;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.host.Owners;
+import io.causeline.engine.host.RuleEdition;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.report.NodeState;
+import io.causeline.report.NodeState.Status;
+import io.causeline.report.OpenSince;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.BatchWriter;
+import io.causeline.wire.Slices;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** A slice is sealed once each node's records for it are here, or are given up as a hole. */
+class SealerTest implements PieceSource {
+  private static final long SLICE = 100;
+  private static final long START = Slices.firstMicro(SLICE);
+  private static final long END = Slices.lastMicro(SLICE);
+
+  private final PieceIndex index = new PieceIndex();
+  private final BatchWriter east = started(1);
+  private final BatchWriter west = started(2);
+  private NodeState westState = new NodeState(2, "west", 0, Status.LIVE, 0);
+  private boolean othersHaveAnswered = true;
+
+  private record Held(BatchHeader header, byte[] bytes) implements Piece {}
+
+  @Override
+  public PieceIndex index() {
+    return index;
+  }
+
+  @Override
+  public boolean fetchMissing(long slice, List<NodeState> missing) {
+    return othersHaveAnswered;
+  }
+
+  @Override
+  public long retentionMicros() {
+    return Long.MAX_VALUE;
+  }
+
+  private BatchWriter started(int node) {
+    BatchWriter writer = new BatchWriter(node);
+    arrives(writer, START - 2);
+    arrives(writer, START - 1);
+    return writer;
+  }
+
+  private void arrives(BatchWriter node, long watermark) {
+    byte[] batch = node.finish(watermark, 0, 1, false);
+    index.add(new Held(BatchHeader.read(batch), batch));
+  }
+
+  private static void isLost(BatchWriter node, long watermark) {
+    node.finish(watermark, 0, 1, false);
+  }
+
+  private void westIs(Status status, long since) {
+    westState = new NodeState(2, "west", 0, status, since);
+  }
+
+  private @Nullable Sealed sealAt(long now) {
+    List<NodeState> roster = List.of(new NodeState(1, "east", 0, Status.LIVE, 0), westState);
+    Owners nobody =
+        new Owners() {
+          @Override
+          public String ofSlice(long slice) {
+            return "";
+          }
+
+          @Override
+          public String ofPartition(int partition) {
+            return "";
+          }
+
+          @Override
+          public boolean isLive(String monitor) {
+            return true;
+          }
+        };
+    var situation =
+        new Situation(
+            now,
+            now,
+            roster,
+            RuleEdition.NONE,
+            List.of(),
+            OpenSince.UNKNOWN,
+            Map.of(),
+            Set.of(),
+            nobody);
+    return new Sealer(this).seal(SLICE, situation);
+  }
+
+  private Sealed sealedAt(long now) {
+    return Objects.requireNonNull(sealAt(now), "the slice still waits");
+  }
+
+  private void assertWestLacks(long from, long to, long now) {
+    Sealed sealed = sealedAt(now);
+    assertThat(sealed.extent().whole()).isFalse();
+    assertThat(sealed.holes())
+        .singleElement()
+        .extracting(Remark::node, Remark::from, Remark::to)
+        .containsExactly(2, from, to);
+  }
+
+  @Test
+  void itWaitsForTheRosterAndForEveryLiveNodesLastPiece() {
+    arrives(east, END);
+    arrives(west, START + 10);
+    assertThat(sealAt(END + Timing.PROMISE)).isNull();
+
+    arrives(west, END);
+    assertThat(sealAt(END - 1)).isNull();
+    assertThat(sealedAt(END).extent().whole()).isTrue();
+    assertThat(sealedAt(END).pieces()).hasSize(3);
+  }
+
+  @Test
+  void aPieceThatIsLostBetweenTwoOthersIsAHoleOnceTheNodeIsFarAhead() {
+    arrives(east, END);
+    arrives(west, START + 10);
+    isLost(west, START + 20);
+    arrives(west, END);
+    arrives(west, END + Timing.AGENT_RESENDS - 1);
+    assertThat(sealAt(END + Timing.PROMISE)).isNull();
+
+    arrives(west, END + Timing.AGENT_RESENDS);
+    othersHaveAnswered = false;
+    assertThat(sealAt(END + Timing.PROMISE)).isNull();
+
+    othersHaveAnswered = true;
+    assertWestLacks(START + 11, END, END + Timing.PROMISE);
+  }
+
+  @Test
+  void aLostFirstPieceIsAHoleThoughTheLastIsHere() {
+    arrives(east, END);
+    isLost(west, START + 10);
+    arrives(west, END + Timing.AGENT_RESENDS);
+
+    assertWestLacks(START, END, END + Timing.PROMISE);
+  }
+
+  @Test
+  void aNodeThatWasAlreadySilentIsNotWaitedFor() {
+    arrives(east, END);
+    westIs(Status.SILENT, START - 1);
+
+    assertWestLacks(START, END, END);
+  }
+
+  @Test
+  void theHoleOfANodeThatIsGoneEndsWithIt() {
+    arrives(east, END);
+    westIs(Status.GONE, START + 500);
+    assertThat(sealAt(END)).isNull();
+    assertWestLacks(START, START + 500, END + Timing.RETRY);
+
+    westIs(Status.GONE, START - Slices.MICROS);
+    assertThat(sealedAt(END).holes()).isEmpty();
+  }
+
+  @Test
+  void slicesThatEveryNodeHasVouchedForAreSealedTogether() {
+    BatchWriter one = new BatchWriter(1);
+    BatchWriter other = new BatchWriter(2);
+    for (BatchWriter node : List.of(one, other)) {
+      arrives(node, START - 2);
+    }
+    arrives(one, Slices.lastMicro(SLICE + 50));
+    arrives(other, Slices.lastMicro(SLICE + 30));
+
+    assertThat(sealedAt(Slices.lastMicro(SLICE + 60)).extent().lastSlice()).isEqualTo(SLICE + 30);
+    assertThat(sealedAt(Slices.lastMicro(SLICE + 20)).extent().lastSlice()).isEqualTo(SLICE + 20);
+  }
+}

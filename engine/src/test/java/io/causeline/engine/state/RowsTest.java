@@ -1,0 +1,118 @@
+package io.causeline.engine.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.LongBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rows are held against a plain map. */
+class RowsTest {
+  private final Row row = new Row();
+  private final Map<Long, long[]> expected = new HashMap<>();
+  private final Random random = new Random(1);
+
+  private boolean store(Rows rows, long key, int length, long dueAt) {
+    long[] words = random.longs(length).toArray();
+    rows.load(key, row);
+    row.words = Arrays.copyOf(words, length + 256);
+    row.length = length;
+    boolean stored = rows.store(row, true, dueAt);
+    if (stored && length > 0) {
+      expected.put(key, words);
+    } else {
+      expected.remove(key);
+    }
+    return stored;
+  }
+
+  private void changeAtRandom(Rows rows) {
+    for (int change = 0; change < 300; change++) {
+      store(rows, random.nextInt(200), Math.max(0, random.nextInt(160) - 40), Rows.NEVER);
+    }
+  }
+
+  private void assertHoldsWhatWasStored(Rows rows) {
+    assertThat(LongStream.of(rows.keys()).boxed())
+        .containsExactlyInAnyOrderElementsOf(expected.keySet());
+    expected.forEach(
+        (key, words) -> {
+          rows.load(key, row);
+          assertThat(Arrays.copyOf(row.words, row.length)).isEqualTo(words);
+        });
+  }
+
+  @Test
+  void aWholeCheckpointAndItsChangesRestoreEveryRow() {
+    Rows rows = new Rows(new Arena(LongBuffer::allocate));
+    Rows restored = new Rows(new Arena(LongBuffer::allocate));
+    for (int checkpoint = 0; checkpoint < 20; checkpoint++) {
+      changeAtRandom(rows);
+      // A copy for late checking must take no change away from the next checkpoint.
+      rows.write(new ByteWriter(), true, false, row);
+      ByteWriter out = new ByteWriter();
+      rows.write(out, checkpoint == 0, true, row);
+
+      assertThat(restored.read(new ByteReader(out.toArray()), row, unchanged -> {})).isTrue();
+      assertHoldsWhatWasStored(restored);
+    }
+  }
+
+  @Test
+  void aRowWithNoRoomIsDroppedWholeAndCompactingKeepsTheRest() {
+    AtomicLong used = new AtomicLong();
+    Rows rows =
+        new Rows(
+            new Arena(longs -> used.addAndGet(longs) > 5_000 ? null : LongBuffer.allocate(longs)));
+    for (int round = 0; round < 20; round++) {
+      changeAtRandom(rows);
+      rows.compact(row);
+      assertHoldsWhatWasStored(rows);
+    }
+    LongStream.range(200, 1_000).forEach(key -> store(rows, key, 1, Rows.NEVER));
+    List.copyOf(expected.keySet()).forEach(key -> store(rows, key, 0, Rows.NEVER));
+    assertThat(store(rows, 1, 500, Rows.NEVER)).isFalse();
+
+    rows.compact(row);
+
+    assertThat(store(rows, 1, 500, Rows.NEVER)).isTrue();
+  }
+
+  @ParameterizedTest(name = "from slice {0}")
+  @ValueSource(longs = {1, (1L << 31) - 100, (1L << 34) - 100})
+  void noTimerGoesOffLate(long first) {
+    Rows rows = new Rows(new Arena(LongBuffer::allocate));
+    rows.moveTo(first);
+    Set<Long> woken = new HashSet<>();
+    for (long key = 1; key <= 300; key++) {
+      store(rows, key, 1, Slices.firstMicro(first + 1_000));
+      store(rows, key, 20, Slices.firstMicro(first + key));
+    }
+    for (long ahead = 1; ahead <= 300; ahead++) {
+      rows.moveTo(first + ahead);
+      for (LongArrayList due = rows.pollDue(); due != null; due = rows.pollDue()) {
+        for (long key : due.longStream().filter(rows::isDue).toArray()) {
+          // A timer that is far off may go off early, and is then set again.
+          store(rows, key, 20, key > ahead ? Slices.firstMicro(first + key) : Rows.NEVER);
+          woken.add(key > ahead ? 0 : key);
+        }
+      }
+      // The lowest bits of one slice stand for no timer, so its keys wake in the next.
+      assertThat(woken).contains((int) (first + ahead) == 0 ? ahead - 1 : ahead);
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package io.causeline.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Spools and monitors' disks hold batches across a restart, so their bytes are fixed. */
+class BatchTest {
+  private static final String FORMAT_2 =
+      "0201a08d0607010102be9a0c9f8d0628fa01030100f0930980e209000466756c6ce1d49a0c000116"
+          + "04446f636b0104446f636b06612e446f636b010300010d03442d31010105ac020400021401020101"
+          + "1c0752656c65617365010752656c656173650108736869706d656e74039c9301";
+  private static final Role DOCK =
+      new Role("Dock", List.of("Dock"), "a.Dock", Role.Nature.ENTITY, 3);
+  private static final Shape RELEASE =
+      new Shape("Release", List.of("Release"), List.of("shipment"), 3);
+  private static final Notice LOSS = new Notice.Loss(150_000, 160_000, Notice.Scope.STEPS, "full");
+
+  private final BatchWriter writer = new BatchWriter(7);
+  private final Actor dock = new Actor();
+
+  private byte[] secondBatch() {
+    long start = writer.begin(RecordKind.START, 50_000, dock, DOCK, "D-1", 0, false, Stamp.NONE);
+    writer.cause(Stamp.NONE, 0).message(null);
+    writer.finish(99_999, 0, 3, false);
+    long step = writer.begin(RecordKind.STEP, 100_010, dock, DOCK, "D-1", 1, false, start);
+    writer.cause(Stamp.record(2, 300), 4).message(null);
+    writer.begin(RecordKind.SEND, 100_020, dock, DOCK, "D-1", 1, false, step);
+    writer.cause(step, Stamp.OWN).message(RELEASE).value(4711);
+    writer.notice(LOSS);
+    return writer.finish(199_999, 250, 3, false);
+  }
+
+  @Test
+  void aBatchIsWrittenAsItAlwaysWas() {
+    assertThat(HexFormat.of().formatHex(secondBatch())).isEqualTo(FORMAT_2);
+  }
+
+  @Test
+  void aBatchIsReadWithoutTheOneBefore() {
+    byte[] batch = HexFormat.of().parseHex(FORMAT_2);
+    BatchReader reader = new BatchReader();
+
+    assertThat(reader.open(batch))
+        .isEqualTo(
+            new BatchHeader(
+                7,
+                1,
+                true,
+                false,
+                false,
+                1,
+                2,
+                100_000,
+                199_999,
+                50_000,
+                100_020,
+                250,
+                3,
+                List.of(LOSS)));
+    assertThat(reader.next()).isTrue();
+    assertThat(reader.role()).isEqualTo(DOCK);
+    assertThat(Values.read(new ByteReader(batch).reset(batch, reader.idOffset()))).isEqualTo("D-1");
+    assertThat(List.of(reader.clock(), reader.previous(), reader.cause(), reader.step(0)))
+        .containsExactly(100_010L, Stamp.record(7, 0), Stamp.record(2, 300), 1L);
+    assertThat(reader.next()).isTrue();
+    assertThat(reader.shape()).isEqualTo(RELEASE);
+    assertThat(Values.read(new ByteReader(batch).reset(batch, reader.valuesOffset())))
+        .isEqualTo(4711L);
+    assertThat(reader.next()).isFalse();
+  }
+
+  @Test
+  void aHeaderSaysWhichSlicesItVouchesFor() {
+    BatchHeader first = BatchHeader.read(writer.finish(549_999, 0, 1, false));
+    BatchHeader rest = BatchHeader.read(writer.finish(599_999, 0, 1, false));
+    BatchHeader quiet = BatchHeader.read(writer.finish(950_000, 0, 1, false));
+    BatchHeader last = BatchHeader.read(writer.finish(960_000, 0, 1, true));
+
+    assertThat(List.of(first, rest, quiet, last))
+        .map(
+            header ->
+                List.of(header.firstSliceCovered(), header.slice(), header.lastSliceCovered()))
+        .containsExactly(
+            List.of(0L, 5L, 4L),
+            List.of(5L, 5L, 5L),
+            List.of(6L, 6L, 8L),
+            List.of(9L, 9L, Long.MAX_VALUE));
+    assertThat(List.of(first, rest, quiet, last))
+        .map(BatchHeader::opensSlice)
+        .containsExactly(true, false, true, true);
+    assertThat(List.of(first, rest, quiet, last))
+        .map(BatchHeader::spansSlices)
+        .containsExactly(true, false, true, true);
+  }
+
+  @Test
+  void aLargerClockErrorChangesNothingElse() {
+    byte[] batch = secondBatch();
+
+    assertThat(FinishedBatch.withClockError(batch, 1)).isEqualTo(batch);
+    assertThat(BatchHeader.read(FinishedBatch.withClockError(batch, 1 << 20)))
+        .isEqualTo(BatchHeader.read(batch).withClockError(1 << 20));
+  }
+
+  @Test
+  void anotherFormatIsRefusedByItsNumber() {
+    byte[] batch = secondBatch();
+    batch[0] = 1;
+
+    assertThatThrownBy(() -> BatchHeader.read(batch)).hasMessage("batch format 1 is not 2");
+  }
+
+  @Test
+  void aDamagedHeaderIsRefusedOrElseInRange() {
+    byte[] batch = secondBatch();
+    Random random = new Random(1);
+    int accepted = 0;
+    for (int attempt = 0; attempt < 50_000; attempt++) {
+      byte[] damaged =
+          Arrays.copyOf(batch, attempt % 8 == 0 ? random.nextInt(batch.length) + 1 : batch.length);
+      int at = random.nextInt(Math.min(40, damaged.length));
+      // Runs of high bytes make the longest numbers.
+      Arrays.fill(
+          damaged,
+          at,
+          Math.min(damaged.length, at + 1 + random.nextInt(10)),
+          (byte) random.nextInt(256));
+      try {
+        BatchHeader header = BatchHeader.read(damaged);
+        assertThat(header.node()).isBetween(1, Stamp.NODE_MAX);
+        assertThat(header.records()).isBetween(0, damaged.length);
+        assertThat(
+                LongStream.of(
+                        header.number(),
+                        header.firstSeq(),
+                        header.slice(),
+                        header.watermark() + 1,
+                        header.latest(),
+                        header.latestEarlier(),
+                        header.clockErrorMicros())
+                    .min()
+                    .orElseThrow())
+            .isNotNegative();
+        accepted++;
+      } catch (WireException refused) {
+        assertThat(refused.getMessage()).isNotBlank();
+      }
+    }
+
+    assertThat(accepted).isBetween(1, 49_000);
+  }
+}
