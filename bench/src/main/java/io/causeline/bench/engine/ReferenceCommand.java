@@ -48,6 +48,9 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Option(names = "--seconds", description = "Simulated seconds.")
   int seconds = 100;
 
+  @Option(names = "--until", description = "Play only up to this second.")
+  int until = Integer.MAX_VALUE;
+
   @Option(names = "--seed", description = "The workload's seed.")
   long seed = 1;
 
@@ -111,6 +114,9 @@ public final class ReferenceCommand implements Callable<Integer> {
         if (elapsed % (SECONDS_PER_LINE * 1_000_000L) == 0) {
           line.print("second " + elapsed / 1_000_000);
           line = new Meter(engine);
+        }
+        if (elapsed >= until * 1_000_000L) {
+          break;
         }
       }
       round.add(batch);

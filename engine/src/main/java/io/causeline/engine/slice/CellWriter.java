@@ -22,6 +22,8 @@ final class CellWriter {
   /** An event with no parent among so many causes goes without one. */
   private static final int CAUSES_WALKED = 32;
 
+  private static final int CAUSES_WARMED = 8;
+
   /** A window's steps are sought among this many of the actor's records. */
   private static final int RECORDS_WALKED_BACK = 256;
 
@@ -35,6 +37,11 @@ final class CellWriter {
 
   /** By position, good only for a marked record: one more than that of its first receive, or 0. */
   private int[] firstReceives = new int[0];
+
+  private final int[] warmed = new int[64];
+
+  /** It keeps the compiler from dropping the reads that warm the cache. */
+  long warmth;
 
   private int senderCount;
   private long parent;
@@ -61,7 +68,32 @@ final class CellWriter {
   void addEvents(Records records, Plan plan, IntArrayList receives) {
     findFirstReceives(records, receives);
     for (int event = 0; event < events.size(); event++) {
+      if (event % warmed.length == 0) {
+        warm(records, event, Math.min(events.size(), event + warmed.length));
+      }
       add(records, plan, event);
+    }
+  }
+
+  /** Reads what some events will need, a hop at a time, so that their cache misses overlap. */
+  private void warm(Records records, int from, int to) {
+    int walking = to - from;
+    events.positions.getElements(from, warmed, 0, walking);
+    for (int at = 0; at < walking; at++) {
+      warmth += records.warm(warmed[at]) + firstReceives[warmed[at]];
+    }
+    for (int hop = 0; hop < CAUSES_WARMED && walking > 0; hop++) {
+      int next = 0;
+      for (int at = 0; at < walking; at++) {
+        long cause = records.cause(warmed[at]);
+        warmed[next] = Stamp.isRecord(cause) ? records.table.position(cause) : PieceTable.ELSEWHERE;
+        next += warmed[next] == PieceTable.ELSEWHERE ? 0 : 1;
+      }
+      walking = 0;
+      for (int at = 0; at < next; at++) {
+        warmed[walking] = warmed[at];
+        walking += records.mark(warmed[at]) == 0 ? 1 : 0;
+      }
     }
   }
 
@@ -175,7 +207,7 @@ final class CellWriter {
       }
       RecordType type = records.type(at);
       flags &= type.hidesCauses() ? ~Cell.SHARES_PARENTS_CAUSES : -1L;
-      if (records.isEvent(at) && events.find(at, key) >= 0) {
+      if (events.seemsOfKey(records, at, key)) {
         parent = cause;
         boolean caused =
             (received || type.causesWhatFollows()) && (flags & Cell.SHARES_PARENTS_CAUSES) != 0;

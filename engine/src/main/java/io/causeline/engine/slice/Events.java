@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The records of a slice that fit a pattern. A record is one event for each key that it has. */
 final class Events {
+  private static final int SEVERAL_KEYS = 1;
+  private static final int MARK_MASK = (1 << 11) - 1;
+
   private final ByteReader in = new ByteReader(new byte[0]);
   private final Set<Route> matched = Collections.newSetFromMap(new IdentityHashMap<>());
   private final LongArrayList keysOfRoutes = new LongArrayList();
@@ -27,7 +30,7 @@ final class Events {
   private @Nullable Object[] values = new Object[8];
   private @Nullable Object[] bindings = new Object[8];
 
-  /** By position, good only where the record is marked as an event: the first of its events. */
+  /** By position, good only where the record has several keys: the first of its events. */
   private int[] firstAt = new int[0];
 
   /** By type, which of its first 64 routes have matched in this slice. */
@@ -54,16 +57,27 @@ final class Events {
     return positions.size();
   }
 
-  /** The event that a marked record is under a key, or -1. */
-  int find(int position, long key) {
+  /**
+   * Whether a record is an event of a key. It spares a cache miss by saying yes for one other key
+   * in 2,000, which costs that key's event its witness and nothing more.
+   */
+  boolean seemsOfKey(Records records, int position, long key) {
+    int mark = records.mark(position);
+    if (mark != SEVERAL_KEYS) {
+      return mark == markOf(key);
+    }
     for (int event = firstAt[position];
         event < size() && positions.getInt(event) == position;
         event++) {
       if (keys.getLong(event) == key) {
-        return event;
+        return true;
       }
     }
-    return -1;
+    return false;
+  }
+
+  private static int markOf(long key) {
+    return Math.max(SEVERAL_KEYS + 1, (int) (key >>> 20) & MARK_MASK);
   }
 
   void match(Records records, int position, RecordType type, Route[] routes, Remarks remarks) {
@@ -100,8 +114,12 @@ final class Events {
       }
     }
     if (!keysOfRoutes.isEmpty()) {
-      records.markEvent(position);
+      int first = size();
       file(position);
+      if (size() > first + 1) {
+        firstAt[position] = first;
+      }
+      records.mark(position, size() > first + 1 ? SEVERAL_KEYS : markOf(keys.getLong(first)));
     }
   }
 
@@ -145,7 +163,6 @@ final class Events {
   }
 
   private void file(int position) {
-    firstAt[position] = size();
     long[] routeKeys = keysOfRoutes.elements();
     long[] routeUses = usesOfRoutes.elements();
     for (int first = 0; first < keysOfRoutes.size(); first++) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * 0  clock (52 bits) | cause's index (12)      0 where a piece could not be read
  * 1  cause
  * 2  previous
- * 3  type (20) | actor's number (28) | kind (4) | on a strand | is an event
+ * 3  type (20) | actor's number (28) | kind (4) | on a strand | event's mark (11)
  * </pre>
  */
 final class Records {
@@ -30,7 +30,7 @@ final class Records {
   private static final int ACTOR_MASK = (1 << 28) - 1;
   private static final int KIND_SHIFT = 48;
   private static final long ON_STRAND = 1L << 52;
-  private static final long IS_EVENT = 1L << 53;
+  private static final int MARK_SHIFT = 53;
   private static final int OFFSET_BITS = 23;
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
   private static final RecordKind[] KINDS = RecordKind.values();
@@ -118,8 +118,9 @@ final class Records {
     nexts[position - first] = next - position;
   }
 
-  void markEvent(int position) {
-    words[(position - first) * WORDS + 3] |= IS_EVENT;
+  /** {@link Events} gives the mark its meaning. It is 0 until this is called. */
+  void mark(int position, int mark) {
+    words[(position - first) * WORDS + 3] |= (long) mark << MARK_SHIFT;
   }
 
   private long word(int position, int word) {
@@ -164,8 +165,8 @@ final class Records {
     return (word(position, 3) & ON_STRAND) != 0;
   }
 
-  boolean isEvent(int position) {
-    return (word(position, 3) & IS_EVENT) != 0;
+  int mark(int position) {
+    return (int) (word(position, 3) >>> MARK_SHIFT);
   }
 
   /** An actor has a number in each piece that it has records in. */
@@ -187,6 +188,13 @@ final class Records {
 
   long id(int position) {
     return table.id(piece(position), position);
+  }
+
+  /** Brings a record's actor and values into the cache, and returns a number of no meaning. */
+  long warm(int position) {
+    byte[] batch = bytesOf(position);
+    int offset = (int) stepsAndOffsets[position - first] & OFFSET_MASK;
+    return batch[Math.min(offset, batch.length - 1)];
   }
 
   ByteReader seekActorId(int position, ByteReader in) {
