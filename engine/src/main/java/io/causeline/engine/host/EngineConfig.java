@@ -28,6 +28,9 @@ public final class EngineConfig {
   /** How many tasks each half of the engine may give {@link #executor} at once. */
   public int threads = 1;
 
+  /** A slice with fewer records takes less time to link than to hand to another thread. */
+  public int recordsWorthAThread = 2_000;
+
   /** It must start a task at once, however many are running. */
   public Executor executor = Runnable::run;
 

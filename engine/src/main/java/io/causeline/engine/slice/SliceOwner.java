@@ -271,8 +271,7 @@ public final class SliceOwner {
           }
           wake.run();
         };
-    // A slice with few records takes less time to link than to hand to another thread.
-    Executor executor = slice.table.size() < 2_000 ? Runnable::run : config.executor;
+    Executor executor = slice.table.size() < config.recordsWorthAThread ? Runnable::run : config.executor;
     executor.execute(task);
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.monitor.sim;
 
+import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
 import io.causeline.wire.Slices;
@@ -72,7 +73,7 @@ final class Faults {
 
   /** Makes judging too slow on every monitor, and returns the share of slices that it can take. */
   double burst(long lasting) {
-    long cost = dice.between(2 * Slices.MICROS, 5 * Slices.MICROS);
+    long cost = dice.between(125 * MILLI, 325 * MILLI);
     tell("judging a slice takes " + cost + " µs", lasting);
     world.monitors.forEach(it -> it.microsPerSlice = cost);
     timeline.after(lasting, () -> world.monitors.forEach(SimMonitor::recoverSpeed));
@@ -83,7 +84,8 @@ final class Faults {
   void backlog(long lasting) {
     long cost = MONITORS * dice.between(7_000, 9_500);
     tell("two nodes are cut off, and every message takes " + cost + " µs for good", lasting);
-    world.monitors.forEach(it -> it.microsPerMessage = cost);
+    long perSlice = cost * Workload.MESSAGES_PER_SECOND * Slices.MICROS / SECOND;
+    world.monitors.forEach(it -> it.microsPerLink = perSlice);
     for (SimAgent node : world.agents.subList(0, 2)) {
       node.cutOff = true;
       timeline.after(lasting, () -> node.cutOff = false);

@@ -34,11 +34,17 @@ final class SimMonitor {
   SimDisk disk = new SimDisk();
   @Nullable Jvm process;
 
-  /** How long linking takes for one message. */
+  /** How long linking takes for one message, in which no question is answered. */
   long microsPerMessage;
+
+  /** How long linking a slice takes, first or again, on a thread of its own. */
+  long microsPerLink;
 
   /** How long judging takes for one slice. */
   long microsPerSlice;
+
+  /** How many slices it has judged while that took time. */
+  long slicesJudgedSlowly;
 
   /** Its disk is so full that it has left the ledger. */
   boolean cannotVote;
@@ -96,6 +102,7 @@ final class SimMonitor {
     final SimLedger.Replica ledger = world.ledger.replica(SimMonitor.this, this::run);
     final Stages stages;
     private boolean paused;
+    private long linkingMicros;
 
     Jvm() {
       Peers peers = new Peers(name, world.names(), this::monotonic);
@@ -165,6 +172,8 @@ final class SimMonitor {
     public EngineConfig engineConfig(boolean forKeys) {
       var config = new EngineConfig(64 << 20);
       config.skipsWhenLate = true;
+      config.recordsWorthAThread = 0;
+      config.executor = this::link;
       config.searchMicros = Workload.SEARCH_MICROS;
       config.stateMemory = longs -> outOfRoom ? null : LongBuffer.allocate(longs);
       return config;
@@ -172,12 +181,21 @@ final class SimMonitor {
 
     @Override
     public long linkingMicros() {
-      return 0;
+      return linkingMicros;
     }
 
     @Override
     public Map<String, Long> figures() {
       return Map.of();
+    }
+
+    private void link(Runnable task) {
+      if (microsPerLink == 0) {
+        task.run();
+      } else {
+        linkingMicros += microsPerLink;
+        timeline.after(microsPerLink, () -> run(task));
+      }
     }
 
     private void exchange() {
@@ -262,6 +280,7 @@ final class SimMonitor {
         long before = work.getAsLong();
         long next = begunAt + turn.getAsLong();
         long done = Math.max(0, Math.min(workPerTurnMax, work.getAsLong() - before));
+        slicesJudgedSlowly += workPerTurnMax == 1 && microsPerSlice > 0 ? done : 0;
         toil(done * price.getAsLong(), next);
       }
 

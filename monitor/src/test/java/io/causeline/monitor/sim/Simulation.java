@@ -180,11 +180,15 @@ final class Simulation {
 
   private void burst() {
     long start = timeline.now();
+    world.monitors.forEach(it -> it.slicesJudgedSlowly = 0);
     double capacity = faults.burst(BURST);
     pass(BURST);
     assertThat(1 - world.oracle.uncheckedShare(start + PROMISE, timeline.now() - PROMISE))
         .as("checked share in the burst, of a capacity of %.2f", capacity)
         .isGreaterThan(0.15);
+    assertThat(world.monitors.stream().mapToLong(it -> it.slicesJudgedSlowly).average().orElse(0))
+        .as("slices judged in the burst")
+        .isGreaterThan(0.8 * capacity * BURST / Slices.MICROS);
   }
 
   private void checkSettled(long mendedAt) {

@@ -49,6 +49,9 @@ final class Workload {
   /** Short, so that runs outlast it. */
   static final long SEARCH_MICROS = 18 * SECOND;
 
+  /** Six for each shipment, of which one is booked about every 63 ms. */
+  static final long MESSAGES_PER_SECOND = 95;
+
   static final List<String> RULE_NAMES = List.of("paid", "confirmed", "kept");
 
   record Book(long id) {}
