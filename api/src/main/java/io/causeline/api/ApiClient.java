@@ -1,6 +1,7 @@
 package io.causeline.api;
 
 import io.causeline.ledger.Archive;
+import io.causeline.ledger.Retention;
 import io.causeline.ledger.Search;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
@@ -178,6 +179,15 @@ public final class ApiClient {
       page.changes().forEach(consumer);
       position = page.next();
     }
+  }
+
+  public Stored stored() {
+    return read("/api/v1/retention", Stored.class);
+  }
+
+  /** Sets every limit. What is past one is deleted for good. */
+  public void retain(Retention retention) {
+    write("/api/v1/retention", retention);
   }
 
   public RuleFile rules() {

@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import static io.causeline.engine.Freight.CONFIRMED;
 import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.shipments;
 import static java.time.Duration.ofMinutes;
@@ -11,6 +12,7 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -129,7 +131,42 @@ class LossTest {
 
     assertThat(shipments(returning.reports())).containsExactly(7L);
     assertThat(returning.counts("paid").triggers()).isEqualTo(1);
-    assertThat(returning.isUnderGap("paid", 7, released)).isTrue();
+    assertThat(returning.isUnderGap(returning.west, "paid", 7, released)).isTrue();
     assertThat(returning.gaps()).allMatch(gap -> gap.reason().equals("west fell silent"));
+  }
+
+  @Test
+  void aMatchThatLateCheckingCannotReadAgainIsNotLostSilently() throws RuleException {
+    Scene late = new Scene(CONFIRMED.replace("5 steps or 1h", "5m"));
+    late.pass(ofSeconds(1));
+    late.west.fallsSilent();
+    late.pass(ofSeconds(2));
+    late.east.start("Dock", 1).wakes().sends(new Release(7));
+    Instant released = late.now();
+    late.pass(ofSeconds(20));
+    late.engine.losePieces(Times.micros(released));
+    late.west.becomes(Status.LIVE);
+    late.pass(ofMinutes(6));
+
+    assertThat(late.isUnderGap("confirmed", 7, released)).isTrue();
+  }
+
+  /**
+   * The second release makes the key ask about the first ack in the turn that tells of the loss.
+   */
+  @Test
+  void anOpenMatchIsFlaggedThoughItsKeyWaitsWhenALossIsFound() throws RuleException {
+    Scene both =
+        new Scene(PAID + CONFIRMED.replace("must be", "must not be").replace("5 steps or ", ""));
+    Entity gate = both.east.start("Dock", 1);
+    gate.wakes().sends(new Release(7));
+    Instant released = both.now();
+    both.pass(ofSeconds(20));
+    both.east.start("Payment", 7).wakes().sends(new Ack(7));
+    gate.wakes().sends(new Release(7));
+    both.west.statesClockError(ofSeconds(1));
+    both.pass(ofSeconds(8));
+
+    assertThat(both.isUnderGap("confirmed", 7, released)).isTrue();
   }
 }

@@ -9,13 +9,19 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class OutboxTest implements Outbox.Courier {
   private final BlockingQueue<Runnable> timers = new LinkedBlockingQueue<>();
-  private final Outbox outbox = new Outbox(this, timers::add);
+  private final Outbox outbox =
+      new Outbox(
+          this,
+          (nanos, task) ->
+              CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, timers::add)
+                  .execute(task));
   private final List<Integer> batchSizes = new ArrayList<>();
 
   @Test
@@ -58,12 +64,15 @@ class OutboxTest implements Outbox.Courier {
   }
 
   @Override
-  public CompletableFuture<?> send(Voter leader, byte[] batch, boolean urgent) {
+  public CompletableFuture<?> send(Voter leader, byte[] batch, Urgency urgency) {
     batchSizes.add(Codec.read(batch, Command.Batch.class).commands().size());
     return new CompletableFuture<>();
   }
 
   private void add(boolean urgent) {
-    outbox.add(Codec.write(new Command.Barrier()), urgent, new CompletableFuture<>());
+    outbox.add(
+        Codec.write(new Command.Barrier()),
+        urgent ? Urgency.NOW : Urgency.SOON,
+        new CompletableFuture<>());
   }
 }

@@ -51,7 +51,7 @@ public final class GapBook {
   /** Takes an outline that a partition has taken. Taking one twice does no harm. */
   public void add(Outline outline) {
     long end = Slices.lastMicro(outline.extent().lastSlice());
-    progress.clocks.add(end, outline.clockError());
+    progress.clocks.add(Math.max(end, outline.extent().latest()), outline.clockError());
     for (Remark remark : outline.remarks()) {
       nodeGaps.add(remark);
       Slot slot = remark.kind() == Remark.Kind.UNREADABLE_KEY ? plan.named(remark.subject()) : null;
@@ -60,6 +60,18 @@ public final class GapBook {
       }
     }
     progress.reach(end);
+  }
+
+  /** A late pass takes the first one's place, so what only it could not read needs a gap too. */
+  public void addLate(Outline outline) {
+    if (!outline.extent().whole()) {
+      outline.remarks().stream()
+          .filter(
+              remark ->
+                  remark.kind() == Remark.Kind.MISSING_PIECES
+                      || remark.kind() == Remark.Kind.LOST_EVENTS)
+          .forEach(nodeGaps::add);
+    }
   }
 
   private void addUnreadableTriggers(Check check, Remark remark) {

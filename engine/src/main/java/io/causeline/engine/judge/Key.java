@@ -20,6 +20,7 @@ import io.causeline.engine.state.Rows;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Definitions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -35,6 +36,9 @@ final class Key {
 
   /** Whether answers that the witnesses give are noted too, since those may soon be dropped. */
   boolean notesEverything;
+
+  /** The addresses of the actors that this visit has begun to watch. */
+  final LongArrayList watched = new LongArrayList();
 
   private final RecordTypes types;
   private final Definitions<RecordType> typeReader;
@@ -84,6 +88,7 @@ final class Key {
     moment = at;
     graph = fetched;
     notesEverything = false;
+    watched.clear();
     visit++;
     row.parse();
   }

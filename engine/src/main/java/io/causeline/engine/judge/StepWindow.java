@@ -137,6 +137,7 @@ final class StepWindow {
   /** Asks to be woken by the actor's next step. It must be called before each count. */
   void watch(Trial trial) {
     key.scope.watches.add(trial.address(), row.key);
+    key.watched.add(trial.address());
   }
 
   private @Nullable Doubt uncountable(Trial trial, long from, long to) {
@@ -155,7 +156,10 @@ final class StepWindow {
   /** A step would have woken a trigger that watches, so there was none while its key slept. */
   private long firstUncounted(Trial trial, Count count) {
     long quietThrough = row.useIs(trial.use, Use.WATCHING) ? key.moment.previousFrontier() : 0;
-    return Math.max(count.through, quietThrough) + 1;
+    // A step that was lost woke nothing.
+    boolean quiet =
+        quietThrough > count.through && uncountable(trial, count.through + 1, quietThrough) == null;
+    return (quiet ? quietThrough : count.through) + 1;
   }
 
   Count noted(Trial trial) {

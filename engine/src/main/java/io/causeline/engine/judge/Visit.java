@@ -15,6 +15,7 @@ import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
 import io.causeline.rules.Clause;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +111,11 @@ public final class Visit {
         oldest[slot.check.index] = Math.min(oldest[slot.check.index], row.clock(row.cellOf(use)));
       }
     }
+  }
+
+  /** The addresses of the actors that the last visit began to watch. */
+  public LongList watched() {
+    return key.watched;
   }
 
   /** Makes a loss of each event of a row that could not be stored. */

@@ -52,6 +52,9 @@ final class Pass {
   long nextSlice;
   Moment moment;
 
+  /** Names its last checkpoint, so that the next can say which it follows. */
+  long savedMark;
+
   /** Keys that hold it back to before this time get no more answers. */
   long answersOverdueBefore;
 
@@ -97,16 +100,16 @@ final class Pass {
 
   /** Every violation that was settled by this time has been said, or is under a gap. */
   long vouchesThrough() {
-    long through = Math.min(judgedThrough(), sweepOwedFrom - 1);
-    return Math.max(
-        0, through - Timing.STEPS_COUNTED_AFTER - scope.coverage.clocks.skewSince(through));
+    long through = judgedThrough();
+    // A trigger waits out the worst error in all the time that it looks back over.
+    return Math.max(0, through - Timing.STEPS_COUNTED_AFTER - scope.coverage.clocks.skewSince(0));
   }
 
-  /** Every key has been judged through this time. */
+  /** Every key has been judged, and held against the losses, through this time. */
   long judgedThrough() {
-    long through = moment.frontier();
+    long through = Math.min(moment.frontier(), sweepOwedFrom - 1);
     for (Waiting key : waiting.values()) {
-      through = Math.min(through, key.moment.previousFrontier());
+      through = Math.min(through, Math.min(key.moment.previousFrontier(), key.unsweptFrom - 1));
     }
     return through;
   }
@@ -156,14 +159,20 @@ final class Pass {
     for (Waiting key : ready) {
       key.graph.answered(key.allAnswered);
       rows.load(key.key, worker.visit.row);
-      if (worker.visit.run(scope, key.moment, key.reasons, key.graph) != null) {
+      boolean waits = worker.visit.run(scope, key.moment, key.reasons, key.graph) != null;
+      boolean hasMovedOn = key.moment.lastSlice() != moment.lastSlice();
+      // An actor that is watched only now may have stepped in the slices that were taken meanwhile.
+      if (key.watched.addAll(worker.visit.watched()) && hasMovedOn) {
+        key.laterReasons |= Visit.STEPS;
+      }
+      if (waits) {
         store(worker.visit, Rows.NEVER);
         asking.add(key);
         continue;
       }
       store(worker.visit, worker.visit.due);
       waiting.remove(key.key);
-      if (key.moment.lastSlice() != moment.lastSlice()) {
+      if (hasMovedOn || key.laterReasons != 0) {
         rows.load(key.key, worker.visit.row);
         judge(
             worker,
@@ -174,6 +183,10 @@ final class Pass {
                 moment.horizon(),
                 moment.agedThrough()),
             key.laterReasons);
+        Waiting again = waiting.get(key.key);
+        if (again != null && (key.laterReasons & Visit.LOSSES) != 0) {
+          again.unsweptFrom = key.unsweptFrom;
+        }
       }
     }
   }
@@ -217,7 +230,9 @@ final class Pass {
   private void noteLosses(Outline outline) {
     Coverage coverage = scope.coverage;
     long start = Slices.firstMicro(outline.extent().slice());
-    coverage.clocks.add(Slices.lastMicro(outline.extent().lastSlice()), outline.clockError());
+    coverage.clocks.add(
+        Math.max(Slices.lastMicro(outline.extent().lastSlice()), outline.extent().latest()),
+        outline.clockError());
     // A piece that was not read may have held records that are later than its slice.
     long latestEarlier = outline.extent().latestEarlier();
     if (latestEarlier >= start && (hadHole || skipReason != null || anyIsBack(outline, start))) {
@@ -300,6 +315,7 @@ final class Pass {
         && (frontier >= sweptAt + SWEEP_EVERY
             || sweepOwedFrom < frontier - SWEEP_EVERY
             || rows.size() < FEW_KEYS)) {
+      long from = sweepOwedFrom;
       // News of a loss can come before the frontier is there.
       sweepOwedFrom = scope.coverage.latestLossStart() > frontier ? frontier + 1 : Long.MAX_VALUE;
       sweptAt = frontier;
@@ -311,6 +327,7 @@ final class Pass {
           Visit.LOSSES | sweepReasons,
           false);
       sweepReasons = 0;
+      waiting.values().forEach(key -> key.unsweptFrom = Math.min(key.unsweptFrom, from));
     }
   }
 
@@ -339,6 +356,7 @@ final class Pass {
     Graph asked = visit.run(scope, at, reasons, null);
     if (asked != null) {
       Waiting key = new Waiting(this, visit.row.key, at, reasons, asked);
+      key.watched.addAll(visit.watched());
       waiting.put(key.key, key);
       asking.add(key);
     }
@@ -382,7 +400,7 @@ final class Pass {
   /** What a pass needs, beside its rows, to go on as this one would. */
   void writePosition(ByteWriter out) {
     out.varint(nextSlice)
-        .varint(judgedThrough())
+        .varint(Math.max(0, judgedThrough()))
         .int8(hadHole || skipReason != null || !silent.isEmpty() ? 1 : 0);
   }
 

@@ -43,10 +43,9 @@ final class Passes {
             slice,
             Slices.firstMicro(slice) - 1);
     if (!seesAll) {
+      // Nodes that ended long ago have left the roster.
       pass.forget(
-          roster.firstJoin(),
-          Slices.firstMicro(slice) - 1,
-          "no monitor had kept these keys' earlier events");
+          0, Slices.firstMicro(slice) - 1, "no monitor had kept these keys' earlier events");
       pass.restorePosition(true);
     }
     return pass;

@@ -2,6 +2,8 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 
 /** A key whose judging waits for answers. Its moment stays as it was, so its questions do too. */
 final class Waiting {
@@ -13,6 +15,12 @@ final class Waiting {
 
   /** The reasons for visits that have come up meanwhile. */
   int laterReasons;
+
+  /** The addresses of the actors whose steps will be among those reasons. */
+  final LongSet watched = new LongOpenHashSet(0);
+
+  /** The start of the earliest loss that it has yet to be held against. */
+  long unsweptFrom = Long.MAX_VALUE;
 
   /** How many parts of its questions have no answer yet. */
   int unanswered;
