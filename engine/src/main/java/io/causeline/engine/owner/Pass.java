@@ -72,6 +72,13 @@ final class Pass {
   private long sweepOwedFrom = Long.MAX_VALUE;
 
   private int sweepReasons;
+
+  /**
+   * Slices from before a restore may hold steps up to this time, and which actors took them is
+   * unknown.
+   */
+  private long unknownStepsUntil;
+
   private long sweptAt;
   private boolean hadHole;
 
@@ -281,6 +288,13 @@ final class Pass {
 
   private LongLinkedOpenHashSet wake(Delivery delivery) {
     LongLinkedOpenHashSet woken = new LongLinkedOpenHashSet(0);
+    unknownStepsUntil =
+        unknownStepsUntil == Long.MAX_VALUE
+            ? delivery.outline.extent().latestEarlier()
+            : unknownStepsUntil;
+    if (unknownStepsUntil > moment.previousFrontier()) {
+      scope.watches.wakeAll(woken);
+    }
     if (delivery.outline.stepped().length > 0) {
       withLaterSteps.add(delivery);
     }
@@ -406,6 +420,7 @@ final class Pass {
 
   void restorePosition(boolean afterHole) {
     hadHole = afterHole;
+    unknownStepsUntil = Long.MAX_VALUE;
     oweSweep(Visit.STEPS | Visit.LOSSES);
   }
 }

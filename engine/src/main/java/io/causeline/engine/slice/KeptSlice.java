@@ -21,6 +21,7 @@ final class KeptSlice {
 
   /** A piece that a question has found to be gone from this monitor. Another may have it. */
   @Nullable Piece lostPiece;
+
   boolean beingLinked;
   boolean counted;
 

@@ -30,4 +30,9 @@ public final class Watches {
       }
     }
   }
+
+  public void wakeAll(LongCollection woken) {
+    keysByPrint.values().forEach(woken::addAll);
+    keysByPrint.clear();
+  }
 }
