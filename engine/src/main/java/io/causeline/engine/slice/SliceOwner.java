@@ -271,7 +271,8 @@ public final class SliceOwner {
           }
           wake.run();
         };
-    Executor executor = slice.table.size() < config.recordsWorthAThread ? Runnable::run : config.executor;
+    Executor executor =
+        slice.table.size() < config.recordsWorthAThread ? Runnable::run : config.executor;
     executor.execute(task);
   }
 

@@ -60,7 +60,12 @@ public final class Silence {
   }
 
   private void judge(
-      NodeState node, NodeMarks.Mark mark, boolean mayBlame, boolean afterOutage, long checked, long now) {
+      NodeState node,
+      NodeMarks.Mark mark,
+      boolean mayBlame,
+      boolean afterOutage,
+      long checked,
+      long now) {
     long heard = Math.max(mark.watermark(), node.joinedAt());
     Advance advance = advances.get(node.id());
     if (advance == null || advance.watermark() != heard) {

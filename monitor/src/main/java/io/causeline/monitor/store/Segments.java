@@ -1,6 +1,5 @@
 package io.causeline.monitor.store;
 
-import java.util.Iterator;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
