@@ -90,7 +90,7 @@ class PieceStoreTest {
     disk.setFull(true);
     PieceStore store = fill(open(disk, SMALL), 100, 0);
 
-    assertThat(store.index().of(0)).isEmpty();
+    assertThat(store.index().of(1)).isEmpty();
     assertThat(read(store, 99)).isEqualTo(batches.get(99));
   }
 
@@ -129,8 +129,11 @@ class PieceStoreTest {
     return store.add(BatchHeader.read(batches.get(number)), batches.get(number));
   }
 
-  private static byte @Nullable [] read(PieceStore store, long slice) {
-    List<Piece> pieces = store.index().of(slice);
-    return pieces.isEmpty() ? null : pieces.get(0).bytes();
+  private byte @Nullable [] read(PieceStore store, int number) {
+    return store.index().of(BatchHeader.read(batches.get(number)).slice()).stream()
+        .filter(piece -> piece.header().number() == number)
+        .findAny()
+        .map(Piece::bytes)
+        .orElse(null);
   }
 }
