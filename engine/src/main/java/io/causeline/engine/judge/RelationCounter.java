@@ -182,7 +182,10 @@ final class RelationCounter {
       answer = answer.and(inOrder(stepWindow.admits(trial, use)));
     }
     if (answer != Answer.NO && check.unless != null) {
-      answer = answer.and(uninterrupted(trial, check.unless, cell, bindings));
+      Answer alone = uninterrupted(trial, check.unless, cell, bindings);
+      // The interruption may depend on a value of the event that could not be read.
+      boolean unread = alone == Answer.NO && check.needsValues && row.useIs(use, Use.UNSURE);
+      answer = answer.and(unread ? unsure(Answer.UNKNOWN, Doubt.UNREADABLE) : alone);
     }
     return answer;
   }

@@ -42,14 +42,10 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
   }
 
   static Case of(long seed) {
-    return of(seed, Twist.drawOfApplication(seed));
-  }
 
-  /** The seed's faults, on an application with these twists. */
-  static Case of(long seed, Set<Twist> ofApplication) {
     var dice = new Dice(seed, "case");
     Set<Twist> twists = Twist.drawOfFaults(seed, dice);
-    twists.addAll(ofApplication);
+    twists.addAll(Twist.drawOfApplication(seed));
     // A slow run goes on well after its silent node has come back.
     int slowest = twists.contains(Twist.SILENT_NODE) ? 100_000 : 1_000;
     long tickMicros = dice.pick(1_000, slowest, 10_000, 40_000);

@@ -1,6 +1,7 @@
 package io.causeline.conformance;
 
 import io.causeline.engine.Engine;
+import io.causeline.engine.host.Timing;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
@@ -9,6 +10,7 @@ import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.verifier.Sighting;
 import io.causeline.wire.Keys;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -65,6 +67,27 @@ final class Ledger {
         .forEach((p, time) -> checkedThrough[p] = Math.max(checkedThrough[p], time));
     findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
     openSince = openSince.mergedWith(findings.openSince());
+  }
+
+  /**
+   * Stands for the leader's gap when checking is overdue. It excuses lateness, but never a miss.
+   */
+  void flagIfOverdue(Set<String> rules, long now) {
+    long dueAt = Math.max(allCheckedThrough(), Agents.JOINED_AT) + Timing.OVERDUE;
+    if (now > dueAt) {
+      var gap =
+          new Gap(
+              "overdue",
+              List.copyOf(rules),
+              Instant.EPOCH,
+              Times.instant(now),
+              "overdue",
+              null,
+              null,
+              null,
+              List.of());
+      sightings.add(Sighting.of(dueAt, gap));
+    }
   }
 
   void store(Gap gap, long now) {

@@ -16,6 +16,7 @@ import io.causeline.wire.BatchHeader;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,10 @@ final class Monitors {
 
   /** Longer than the time for which a report grows. The longest window is added to it. */
   private static final long RUN_OUT_MICROS = 20_000_000;
+
+  /** With these, waits can add up until only the leader keeps the promise of ten seconds. */
+  private static final Set<Twist> MAY_RUN_LATE =
+      Set.of(Twist.SLOW_NETWORK, Twist.LOST_MESSAGES, Twist.LOST_BATCHES);
 
   final Ledger ledger = new Ledger();
 
@@ -188,6 +193,9 @@ final class Monitors {
       stalledUntil = Long.MAX_VALUE;
     } else if (now >= stalledFrom && stalledUntil != Long.MAX_VALUE) {
       return;
+    }
+    if (!Collections.disjoint(twists, MAY_RUN_LATE)) {
+      ledger.flagIfOverdue(installedAt.keySet(), now);
     }
     Findings findings = engine.advance();
     if (crashes.stores(now)) {

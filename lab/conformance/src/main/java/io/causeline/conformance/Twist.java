@@ -117,7 +117,7 @@ enum Twist {
     if (extras.percent(12)) {
       twists.add(FROZEN_NODES);
     }
-    // By remainder, so that the rare seeds from before these twists keep their meaning.
+
     if (seed % 9 == 5) {
       twists.add(REMOVED_NODE);
     }
