@@ -72,9 +72,14 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, RuleException {
     RuleSet rules = RuleCompiler.compile("reference.rules", RuleFile.REFERENCE.text());
-    Path file = tapes.resolve("%s-%d-%d-%d-%d.tape".formatted(awkward ? "awkward" : "reference", rate, nodes, seconds, seed));
+    Path file =
+        tapes.resolve(
+            "%s-%d-%d-%d-%d.tape"
+                .formatted(awkward ? "awkward" : "reference", rate, nodes, seconds, seed));
     if (!Files.exists(file)) {
-      Load load = new Load(rate, seconds, Load.REFERENCE_BUG_RATE, List.of(), Load.Burst.NONE).with(new Hardships(awkward, 0));
+      Load load =
+          new Load(rate, seconds, Load.REFERENCE_BUG_RATE, List.of(), Load.Burst.NONE)
+              .with(new Hardships(awkward, 0));
       Tape.record(file, seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), seconds);
     }
     var config = new EngineConfig(SLICE_BYTES);
@@ -131,7 +136,9 @@ public final class ReferenceCommand implements Callable<Integer> {
         incompleteChains += report.complete() ? 0 : 1;
       }
     }
-    findings.gaps().stream().limit(Math.max(0, GAPS_SHOWN - gaps)).forEach(gap -> System.out.println(gap.withSuspects(List.of())));
+    findings.gaps().stream()
+        .limit(Math.max(0, GAPS_SHOWN - gaps))
+        .forEach(gap -> System.out.println(gap.withSuspects(List.of())));
     gaps += findings.gaps().size();
     findings.counts().values().forEach(more -> counts = counts.plus(more));
   }
@@ -162,7 +169,11 @@ public final class ReferenceCommand implements Callable<Integer> {
     void print(String stretch) {
       long messages = engine.messages() - messagesBefore;
       System.out.printf(
-          "%s: thread_ns=%d process_ns=%d state_mb=%d%n", stretch, (Rig.threadNanos() - threadBefore) / messages, (Rig.processNanos() - processBefore) / messages, engine.stateBytes() >> 20);
+          "%s: thread_ns=%d process_ns=%d state_mb=%d%n",
+          stretch,
+          (Rig.threadNanos() - threadBefore) / messages,
+          (Rig.processNanos() - processBefore) / messages,
+          engine.stateBytes() >> 20);
     }
   }
 }

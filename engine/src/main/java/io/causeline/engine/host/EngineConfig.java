@@ -20,6 +20,9 @@ public final class EngineConfig {
   /** How many slices a key owner asks for ahead of the one that it needs. */
   public int slicesAhead = 20;
 
+  /** With fewer witnesses that lie in earlier slices, the keys' own questions cost less. */
+  public int witnessesWorthAsking = 32;
+
   /** False where time is simulated, since its leaps would read as overload. */
   public boolean skipsWhenLate;
 

@@ -98,7 +98,10 @@ final class Orders {
 
   /** The usual reason for a question is that the later event's causes leave its slice. */
   private boolean causesReach(int a, int b) {
-    if (!row.is(a, Cell.HAS_FIRST_RECEIVE) && row.clock(b) - row.clock(a) > Timing.RETRY) {
+    boolean received =
+        row.is(a, Cell.HAS_FIRST_RECEIVE)
+            && row.words[a + Cell.firstReceiveAt(row.words[a])] != Stamp.NONE;
+    if (!received && row.clock(b) - row.clock(a) > Timing.RETRY) {
       return false;
     }
     long id = key.record(b);

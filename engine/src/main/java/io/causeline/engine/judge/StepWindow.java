@@ -63,8 +63,10 @@ final class StepWindow {
     }
     long lastOlderStep = row.id(cell) - Use.recordsBack(row.use(use));
     if (clock - Use.microsBack(row.use(use)) < trial.clock - trial.skew
-        || (lastOlderStep <= trial.record
-            && Stamp.node(row.id(cell)) == Stamp.node(trial.record))) {
+        || (lastOlderStep <= trial.record && Stamp.node(row.id(cell)) == Stamp.node(trial.record))
+        || (!row.is(cell, Cell.ON_STRAND)
+            && !key.notesEverything
+            && key.graph().allUpToAreBefore(lastOlderStep, trial.clock - trial.skew))) {
       return Answer.YES;
     }
     long code =

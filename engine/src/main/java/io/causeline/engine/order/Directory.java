@@ -120,6 +120,14 @@ public final class Directory {
     return entry == null ? 0 : entry.latest;
   }
 
+  /** A clock that neither a record nor any earlier one of its node is later than. */
+  long latestUpTo(long record) {
+    Entry entry = entries.get(sliceOf(record));
+    return entry == null
+        ? latestOfUnknown(record)
+        : entry.whole ? Math.max(entry.latest, entry.latestEarlier) : Long.MAX_VALUE;
+  }
+
   /** A clock that a record which is in no known slice cannot be later than. */
   long latestOfUnknown(long record) {
     LongArrayList runs = runsByNode.get(Stamp.node(record));

@@ -225,6 +225,11 @@ final class Pass {
 
     LongLinkedOpenHashSet woken = wake(delivery);
     ByteReader in = delivery.cellsOf(scope.partition);
+    int receiveWords = worker.read(in);
+    for (int at = 0; at < receiveWords; at += 4) {
+      long[] words = worker.words;
+      rows.setFirstReceive(words[at], words[at + 1], words[at + 2], words[at + 3]);
+    }
     worker.group(in, delivery.legend());
     addNews(worker, woken);
     int edgeWords = worker.read(in);

@@ -14,14 +14,20 @@ public final class Messages {
     WITHDRAWAL,
     /** To either owner: a {@link Question}. */
     QUESTION,
+    /** From one slice's owner to another, alone: a slice, and the witnesses that may lie in it. */
+    WITNESSES_WANTED,
+    /** The reply to that, alone. */
+    WITNESSES,
     /** To a key's owner: a {@link Reply}. */
     REPLY,
     /** To a key's owner: an {@link Extent}. */
     EXTENT,
     /**
      * To a key's owner, alone in its message: a purpose, an {@link Outline}, a {@link Legend} as a
-     * blob, the partitions as bits, and for each a blob. That has two counted arrays of words: each
-     * key with a {@link Cell}, and each start or stop of an entity as its actor, record and tick.
+     * blob, the partitions as bits, and for each a blob. That has three counted arrays of words:
+     * each first receive of an earlier slice's send, as its key, the send, its record and its
+     * actor; each key with a {@link Cell}, and each start or stop of an entity as its actor, record
+     * and tick.
      */
     CELLS
   }

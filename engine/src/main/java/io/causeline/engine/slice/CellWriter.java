@@ -1,7 +1,6 @@
 package io.causeline.engine.slice;
 
 import io.causeline.engine.plan.Plan;
-import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Messages;
@@ -9,19 +8,19 @@ import io.causeline.engine.protocol.Use;
 import io.causeline.rules.Clause;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.stream.Stream;
 
 /** Finds the witnesses of a slice's events, and writes their {@link Cell}s by partition. */
 final class CellWriter {
-  /** An event with no parent among so many causes goes without one. */
-  private static final int CAUSES_WALKED = 32;
-
   private static final int CAUSES_WARMED = 8;
 
   /** A window's steps are sought among this many of the actor's records. */
@@ -32,7 +31,7 @@ final class CellWriter {
   private final LongArrayList[] incarnations = new LongArrayList[Keys.PARTITIONS];
   private final ByteReader in = new ByteReader(new byte[0]);
   private final ByteWriter values = new ByteWriter();
-  private final long[] senders = new long[2 * Cell.SENDERS_MAX];
+  private final CauseWalk walk = new CauseWalk();
   private final Events events;
 
   /** By position, good only for a marked record: one more than that of its first receive, or 0. */
@@ -43,8 +42,8 @@ final class CellWriter {
   /** It keeps the compiler from dropping the reads that warm the cache. */
   long warmth;
 
-  private int senderCount;
-  private long parent;
+  OpenWitnesses open = new OpenWitnesses();
+  Long2LongMap keysOfUnreceived = new Long2LongOpenHashMap();
 
   CellWriter(Events events) {
     this.events = events;
@@ -53,6 +52,8 @@ final class CellWriter {
 
   void reset() {
     Arrays.fill(ends, 0);
+    open = new OpenWitnesses();
+    keysOfUnreceived = new Long2LongOpenHashMap(keysOfUnreceived.size());
     Stream.of(incarnations).forEach(LongArrayList::clear);
   }
 
@@ -118,9 +119,12 @@ final class CellWriter {
       firstReceives[events.positions.getInt(event)] = 0;
     }
     for (int at = receives.size() - 1; at >= 0; at--) {
-      int send = records.table.position(records.cause(receives.getInt(at)));
+      int receive = receives.getInt(at);
+      int send = records.table.position(records.cause(receive));
       if (send != PieceTable.ELSEWHERE) {
-        firstReceives[send] = receives.getInt(at) + 1;
+        firstReceives[send] = receive + 1;
+      } else if (records.table.isEarlier(records.cause(receive))) {
+        open.addReceive(records.cause(receive), records.id(receive), records.actor(receive));
       }
     }
   }
@@ -145,13 +149,24 @@ final class CellWriter {
         uses[use] = withStepsBack(records, position, slot.steps, uses[use]);
       }
     }
-    senderCount = 0;
-    parent = Stamp.NONE;
-    long flags = Cell.NEW | (records.onStrand(position) ? Cell.ON_STRAND : 0);
-    flags |=
-        needsOrder ? walkCauses(records, position, key, needsSenders ? Cell.SENDERS_MAX : 0) : 0;
+    int senderRoom = needsSenders ? Cell.SENDERS_MAX : 0;
+    if (needsOrder) {
+      walk.begin(records, position, key, senderRoom);
+    } else {
+      walk.reset(key, 0, 0);
+    }
+    int senderCount = walk.unfinished ? senderRoom : walk.senderCount;
     int receive = needsFirstReceive ? firstReceives[position] - 1 : -1;
-    flags |= receive >= 0 ? Cell.HAS_FIRST_RECEIVE : 0;
+    boolean awaitsReceive =
+        needsFirstReceive && receive < 0 && records.kind(position).event() == EventKind.SEND;
+    long flags =
+        Cell.NEW
+            | walk.flags
+            | (records.onStrand(position) ? Cell.ON_STRAND : 0)
+            | (receive >= 0 || awaitsReceive ? Cell.HAS_FIRST_RECEIVE : 0);
+    if (awaitsReceive) {
+      keysOfUnreceived.put(records.id(position), key);
+    }
     values.clear();
     if (needsValues) {
       records.copyValues(position, in, values);
@@ -172,59 +187,25 @@ final class CellWriter {
     out[at + Cell.ID] = records.id(position);
     out[at + Cell.CLOCK] = records.clock(position);
     out[at + Cell.ACTOR] = records.actor(position);
-    out[at + Cell.PARENT] = parent;
+    out[at + Cell.PARENT] = walk.parent;
+    if (walk.unfinished) {
+      open.addWalk(key, walk, senderCount - walk.senderCount, at);
+    }
     at += Cell.USES;
     for (int use = firstUse; use < endUse; use++) {
       out[at++] = uses[use];
     }
-    if (receive >= 0) {
-      out[at++] = records.id(receive);
-      out[at++] = records.actor(receive);
+    if ((flags & Cell.HAS_FIRST_RECEIVE) != 0) {
+      out[at++] = receive < 0 ? Stamp.NONE : records.id(receive);
+      out[at++] = receive < 0 ? 0 : records.actor(receive);
     }
-    for (int word = 0; word < 2 * senderCount; word++) {
-      out[at++] = senders[word];
+    for (int sender = 0; sender < senderCount; sender++) {
+      // A sender that is still to be found stands as the event's own actor, which proves nothing.
+      out[at++] = sender < walk.senderCount ? walk.senders[2 * sender] : Stamp.NONE;
+      out[at++] =
+          sender < walk.senderCount ? walk.senders[2 * sender + 1] : records.actor(position);
     }
     Cell.pack(values.int64(0).bytes(), out, at, valueWords);
-  }
-
-  /** Sets the parent and the senders, and returns the flags that say how they stand to it. */
-  private long walkCauses(Records records, int position, long key, int sendersMax) {
-    long flags = Cell.SHARES_PARENTS_CAUSES | Cell.LISTS_ALL_SENDERS;
-    int child = position;
-    for (int left = CAUSES_WALKED; left > 0 && Stamp.isRecord(records.cause(child)); left--) {
-      long cause = records.cause(child);
-      int at = records.table.position(cause);
-      RecordKind kind = records.kind(child);
-      if (kind == RecordKind.OVERRUN || (kind == RecordKind.WAIT && child != position)) {
-        flags &= ~Cell.SHARES_PARENTS_CAUSES;
-      }
-      boolean received = records.causeIndex(child) == 0;
-      if (at == PieceTable.ELSEWHERE || !records.has(at)) {
-        // It may be an event of this key in another slice. Only a receive is sure to be its effect.
-        parent = cause;
-        boolean caused = received && (flags & Cell.SHARES_PARENTS_CAUSES) != 0;
-        return flags | (caused ? Cell.CAUSED_BY_PARENT : 0);
-      }
-      RecordType type = records.type(at);
-      flags &= type.hidesCauses() ? ~Cell.SHARES_PARENTS_CAUSES : -1L;
-      if (events.seemsOfKey(records, at, key)) {
-        parent = cause;
-        boolean caused =
-            (received || type.causesWhatFollows()) && (flags & Cell.SHARES_PARENTS_CAUSES) != 0;
-        return flags | (caused ? Cell.CAUSED_BY_PARENT : 0);
-      }
-      if (records.actorNumber(at) != records.actorNumber(child)
-          || records.onStrand(at) != records.onStrand(child)) {
-        if (senderCount < sendersMax) {
-          senders[2 * senderCount] = records.onStrand(at) ? -cause : cause;
-          senders[2 * senderCount++ + 1] = records.actor(at);
-        } else {
-          flags &= ~Cell.LISTS_ALL_SENDERS;
-        }
-      }
-      child = at;
-    }
-    return 0;
   }
 
   private static long withStepsBack(Records records, int position, int steps, long use) {

@@ -30,9 +30,6 @@ final class Events {
   private @Nullable Object[] values = new Object[8];
   private @Nullable Object[] bindings = new Object[8];
 
-  /** By position, good only where the record has several keys: the first of its events. */
-  private int[] firstAt = new int[0];
-
   /** By type, which of its first 64 routes have matched in this slice. */
   private long[] matchedRoutes = new long[0];
 
@@ -43,8 +40,7 @@ final class Events {
   /** For each event, where its uses end. */
   final IntArrayList useEnds = new IntArrayList();
 
-  void reset(int records) {
-    firstAt = firstAt.length < records ? new int[records + records / 8] : firstAt;
+  void reset() {
     Arrays.fill(matchedRoutes, 0);
     matched.clear();
     positions.clear();
@@ -58,22 +54,12 @@ final class Events {
   }
 
   /**
-   * Whether a record is an event of a key. It spares a cache miss by saying yes for one other key
-   * in 2,000, which costs that key's event its witness and nothing more.
+   * Whether a record is an event of a key. It says yes for any record with several keys, and for
+   * one other key in 2,000. That costs an event its witness, and nothing more.
    */
-  boolean seemsOfKey(Records records, int position, long key) {
+  static boolean seemsOfKey(Records records, int position, long key) {
     int mark = records.mark(position);
-    if (mark != SEVERAL_KEYS) {
-      return mark == markOf(key);
-    }
-    for (int event = firstAt[position];
-        event < size() && positions.getInt(event) == position;
-        event++) {
-      if (keys.getLong(event) == key) {
-        return true;
-      }
-    }
-    return false;
+    return mark == SEVERAL_KEYS || mark == markOf(key);
   }
 
   private static int markOf(long key) {
@@ -116,9 +102,6 @@ final class Events {
     if (!keysOfRoutes.isEmpty()) {
       int first = size();
       file(position);
-      if (size() > first + 1) {
-        firstAt[position] = first;
-      }
       records.mark(position, size() > first + 1 ? SEVERAL_KEYS : markOf(keys.getLong(first)));
     }
   }

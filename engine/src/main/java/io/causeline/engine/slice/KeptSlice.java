@@ -7,6 +7,9 @@ import io.causeline.engine.protocol.Request;
 import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * stays in memory for as long as it is worth its room, and can be made again.
  */
 final class KeptSlice {
+  private static final long[] NONE = new long[0];
+
   final Sealed sealed;
   final PieceTable table;
   boolean whole;
@@ -41,6 +46,16 @@ final class KeptSlice {
   byte @Nullable [] outline;
   byte[][] cells = new byte[0][];
   long cellBytes;
+
+  /** Whether the cells are held back for the {@link WitnessExchange}. */
+  boolean awaitsWitnesses;
+
+  /** By partition, if the exchange has looked for any. */
+  LongArrayList[] lateReceives = new LongArrayList[0];
+
+  /** It is kept for as long as {@link #records} are. */
+  Long2LongMap keysOfUnreceived = Long2LongMaps.EMPTY_MAP;
+
   long linkedAt;
 
   KeptSlice(Sealed sealed) {
@@ -60,12 +75,14 @@ final class KeptSlice {
     outline = linked.outline();
     cells = linked.cells();
     cellBytes = linked.cellBytes();
+    keysOfUnreceived = linked.keysOfUnreceived();
     linkedAt = now;
   }
 
   void dropCells() {
     outline = null;
     cells = new byte[0][];
+    lateReceives = new LongArrayList[0];
     cellBytes = 0;
   }
 
@@ -78,14 +95,27 @@ final class KeptSlice {
         IntStream.range(0, cells.length)
             .filter(at -> (request.partitions() & 1L << at) != 0)
             .toArray();
-    ByteWriter out =
-        new ByteWriter(
-            outline.length + 16 + IntStream.of(wanted).map(at -> cells[at].length + 16).sum());
+    byte[][] receives = IntStream.of(wanted).mapToObj(this::lateReceivesOf).toArray(byte[][]::new);
+    int size = outline.length + 16;
+    for (int at = 0; at < wanted.length; at++) {
+      size += receives[at].length + cells[wanted[at]].length + 8;
+    }
+    ByteWriter out = new ByteWriter(size);
     Messages.begin(out, Messages.Part.CELLS).int8(request.purpose().ordinal());
     out.raw(outline, 0, outline.length).int64(request.partitions());
-    for (int partition : wanted) {
-      out.blob(cells[partition]);
+    for (int at = 0; at < wanted.length; at++) {
+      byte[] own = cells[wanted[at]];
+      out.varint((long) receives[at].length + own.length);
+      out.raw(receives[at], 0, receives[at].length).raw(own, 0, own.length);
     }
     return out.toArray();
+  }
+
+  private byte[] lateReceivesOf(int partition) {
+    long[] words = partition < lateReceives.length ? lateReceives[partition].toLongArray() : NONE;
+    return new ByteWriter(8 + Long.BYTES * words.length)
+        .varint(words.length)
+        .words(words, 0, words.length)
+        .toArray();
   }
 }

@@ -4,6 +4,7 @@ import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -74,6 +75,7 @@ final class KeptSlices {
       decodedRoom -= records == null ? 0 : records.heapBytes();
       if (records != null && (decodedRoom < 0 || now - slice.linkedAt > DECODED_MICROS)) {
         slice.records = null;
+        slice.keysOfUnreceived = Long2LongMaps.EMPTY_MAP;
         if (spare.size() < SPARE_RECORDS_MAX) {
           spare.push(records);
         }
@@ -89,7 +91,9 @@ final class KeptSlices {
       cellRoom -= slice.cellBytes;
       // Cells that were just made may not have been asked for by all their owners yet.
       long age = now - slice.linkedAt;
-      if (slice.outline != null && ((cellRoom < 0 && age > Timing.RETRY) || age > CELLS_MICROS)) {
+      if (slice.outline != null
+          && !slice.awaitsWitnesses
+          && ((cellRoom < 0 && age > Timing.RETRY) || age > CELLS_MICROS)) {
         slice.dropCells();
       }
       indexRoom -= slice.index == null ? 0 : slice.index.heapBytes();

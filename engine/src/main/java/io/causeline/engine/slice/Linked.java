@@ -3,6 +3,7 @@ package io.causeline.engine.slice;
 import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Outline;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.stream.Stream;
 
 /**
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
  *
  * @param outline an {@link Outline} and its {@link Legend}, as {@link Messages.Part#CELLS} has them
  * @param cells by partition
+ * @param keysOfUnreceived by record, the key of each send whose first receive is yet to be found
  * @param whole every piece was there, and could be read
  */
 record Linked(
@@ -17,6 +19,8 @@ record Linked(
     RecordIndex index,
     byte[] outline,
     byte[][] cells,
+    OpenWitnesses open,
+    Long2LongMap keysOfUnreceived,
     boolean whole,
     long messages) {
 

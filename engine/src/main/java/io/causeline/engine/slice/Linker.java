@@ -112,12 +112,20 @@ final class Linker {
         new RecordIndex(
             indexKeys.elements(), indexPositions.elements(), indexKeys.size(), table.size());
     byte[] outline = outline(sealed.extent(), whole, plan, source.retentionMicros());
-    return new Linked(records, index, outline, cells.finish(), whole, messages);
+    return new Linked(
+        records,
+        index,
+        outline,
+        cells.finish(),
+        cells.open,
+        cells.keysOfUnreceived,
+        whole,
+        messages);
   }
 
   private void begin(PieceTable table, Records records) {
     records.reset(table, 0, table.pieces.length);
-    events.reset(table.size());
+    events.reset();
     cells.reset();
     indexKeys.clear();
     indexPositions.clear();

@@ -56,6 +56,12 @@ final class PieceTable {
     return ELSEWHERE;
   }
 
+  /** Whether a record that is in none of the pieces may be in an earlier slice. */
+  boolean isEarlier(long id) {
+    int piece = byNode[slotOf(Stamp.node(id))] - 1;
+    return piece < 0 || id < firstIds[piece];
+  }
+
   long id(int piece, int position) {
     return firstIds[piece] + position - starts[piece];
   }

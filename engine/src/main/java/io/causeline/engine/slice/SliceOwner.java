@@ -60,6 +60,7 @@ public final class SliceOwner {
   private final Sealer sealer;
   private final KeptSlices kept;
   private final Answerer answerer;
+  private final WitnessExchange witnesses;
   private final Letters letters = new Letters();
   private final Queue<Letter> inbox = new ConcurrentLinkedQueue<>();
   private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
@@ -79,6 +80,7 @@ public final class SliceOwner {
     sealer = new Sealer(source);
     kept = new KeptSlices(types, config);
     answerer = new Answerer(types, kept);
+    witnesses = new WitnessExchange(kept, post, config);
   }
 
   /** Sets what is run, on any thread, when a slice has been linked and a turn is due. */
@@ -105,11 +107,12 @@ public final class SliceOwner {
     }
     long now = situation.now();
     for (Letter letter = inbox.poll(); letter != null; letter = inbox.poll()) {
-      read(letter, now);
+      read(letter, situation);
     }
     for (Finished done = finished.poll(); done != null; done = finished.poll()) {
-      finish(done, now);
+      finish(done, situation);
     }
+    witnesses.tick(now, this::willBeLinked);
     serve(situation, purpose -> purpose != Request.Purpose.LATE_CHECKING);
     questions.removeIf(asked -> answer(asked, situation) || now - asked.at > WANTED_MICROS);
     letters.send(post::toKeyOwner);
@@ -119,7 +122,15 @@ public final class SliceOwner {
     return !finished.isEmpty() || !inbox.isEmpty();
   }
 
-  private void read(Letter letter, long now) {
+  private boolean willBeLinked(long number) {
+    KeptSlice slice = kept.get(number);
+    return slice == null
+        ? requests.containsKey(number)
+        : slice.beingLinked || (slice.outline == null && requests.containsKey(number));
+  }
+
+  private void read(Letter letter, Situation situation) {
+    long now = situation.now();
     ByteReader in = new ByteReader(letter.message);
     while (in.remaining() > 0) {
       switch (Messages.next(in)) {
@@ -129,6 +140,8 @@ public final class SliceOwner {
           requests.headMap(in.varint()).values().forEach(askers -> askers.remove(asker));
         }
         case QUESTION -> questions.add(new Asked(letter.from, in.varint(), Question.read(in), now));
+        case WITNESSES_WANTED -> witnesses.asked(letter.from, in, now);
+        case WITNESSES -> witnesses.answered(in, situation);
         default -> throw new WireException("a slice's owner was sent what is for a key's owner");
       }
     }
@@ -166,6 +179,9 @@ public final class SliceOwner {
     if (request.purpose() == Request.Purpose.FINDING_RECORDS) {
       slice.sealed.extent().write(letters.begin(monitor, Messages.Part.EXTENT));
       return true;
+    }
+    if (slice.awaitsWitnesses) {
+      return false;
     }
     byte[] message = slice.cellsMessage(request);
     if (message == null) {
@@ -253,7 +269,7 @@ public final class SliceOwner {
   }
 
   private void link(KeptSlice slice, int threads, long now) {
-    if (slice.beingLinked || linking >= threads || now < slice.notBefore) {
+    if (slice.beingLinked || slice.awaitsWitnesses || linking >= threads || now < slice.notBefore) {
       return;
     }
     slice.beingLinked = true;
@@ -276,7 +292,8 @@ public final class SliceOwner {
     executor.execute(task);
   }
 
-  private void finish(Finished done, long now) {
+  private void finish(Finished done, Situation situation) {
+    long now = situation.now();
     if (done.failure != null) {
       throw new IllegalStateException(
           "linking slice " + done.slice.number() + " failed", done.failure);
@@ -293,6 +310,7 @@ public final class SliceOwner {
       return;
     }
     slice.take(done.linked, now);
+    witnesses.begin(slice, done.linked.open(), situation);
     kept.noteDecoded(done.linked.records().heapBytes());
     messages.addAndGet(slice.counted ? 0 : done.linked.messages());
     slice.counted = true;

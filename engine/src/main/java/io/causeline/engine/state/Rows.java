@@ -1,5 +1,6 @@
 package io.causeline.engine.state;
 
+import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -87,6 +88,24 @@ public final class Rows {
       }
     }
     warmth += sum;
+  }
+
+  /** Completes the cell of a send, if it is still here. A checkpoint can do without this. */
+  public void setFirstReceive(long key, long send, long receive, long actor) {
+    int block = blocks.get(key);
+    int end = block == Arena.NONE ? 0 : block + 1 + length(arena.get(block));
+    for (int at = block + 1; at < end; ) {
+      long head = arena.get(at);
+      if (Notes.isNote(head)) {
+        at += Notes.length(head);
+        continue;
+      }
+      if (arena.get(at + Cell.ID) == send && (head & Cell.HAS_FIRST_RECEIVE) != 0) {
+        arena.put(at + Cell.firstReceiveAt(head), receive);
+        arena.put(at + Cell.firstReceiveAt(head) + 1, actor);
+      }
+      at += Cell.length(head);
+    }
   }
 
   /** Copies a key's row out. It is empty if the key has none. */

@@ -96,6 +96,7 @@ final class Monitors {
   private EngineConfig config(long tickMicros) {
     var config = new EngineConfig(twists.contains(Twist.EXPIRED_IDS) ? 1 << 10 : 64 << 20);
     config.slicesAhead = 1 + dice.below(4);
+    config.witnessesWorthAsking = config.slicesAhead % 2 == 0 ? 1 : config.witnessesWorthAsking;
     // A flood of reports is overload, which only a twist may bring.
     config.chainEventsPerSecond = Integer.MAX_VALUE;
     if (twists.contains(Twist.SMALL_BUDGET)) {

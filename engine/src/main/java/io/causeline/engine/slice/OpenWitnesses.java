@@ -1,0 +1,177 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Messages;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The witnesses of one slice that depend on earlier slices: walks that left it, and receives whose
+ * sends it lacks. It writes the request to an earlier slice's owner, and takes in the reply.
+ */
+final class OpenWitnesses {
+  /** A walk's key, its parent, its flags with its room for senders, and its last actor. */
+  private static final int WALK_WORDS = 4;
+
+  private static final int ROOM_MASK = 3;
+  private static final long UNFINISHED = 4;
+
+  private final LongArrayList walks = new LongArrayList();
+
+  /** For each walk: its cell's partition, above the cell's place among that partition's words. */
+  private final LongArrayList places = new LongArrayList();
+
+  private final LongArrayList sends = new LongArrayList();
+
+  /** For each of those sends: the receive's record and actor. */
+  private final LongArrayList receives = new LongArrayList();
+
+  /** By partition: a key, its send, and the receive's record and actor, and so on. */
+  private final LongArrayList[] lateReceives = new LongArrayList[Keys.PARTITIONS];
+
+  OpenWitnesses() {
+    Arrays.setAll(lateReceives, unused -> new LongArrayList());
+  }
+
+  /** The cell must have {@code room} senders at its end that stand in for those still to come. */
+  void addWalk(long key, CauseWalk walk, int room, int cell) {
+    walks.add(key);
+    walks.add(walk.parent);
+    walks.add(walk.flags | room);
+    walks.add(walk.lastActor);
+    places.add((long) Keys.partition(key) << Integer.SIZE | cell);
+  }
+
+  void addReceive(long send, long receive, long actor) {
+    sends.add(send);
+    receives.add(receive);
+    receives.add(actor);
+  }
+
+  int size() {
+    return places.size() + sends.size();
+  }
+
+  /** Returns a code of the request. The reply depends on nothing else, and repeats the code. */
+  long writeRequest(ByteWriter out) {
+    long code = Keys.combine(codeOf(walks), codeOf(sends));
+    out.int64(code).varint(walks.size()).words(walks.elements(), 0, walks.size());
+    out.varint(sends.size()).words(sends.elements(), 0, sends.size());
+    return code;
+  }
+
+  private static long codeOf(LongArrayList words) {
+    long code = words.size();
+    for (int at = 0; at < words.size(); at++) {
+      code = Keys.combine(code, words.getLong(at));
+    }
+    return code;
+  }
+
+  /** What a later slice's owner has asked. */
+  record Asked(long code, long[] walks, long[] sends) {
+    static Asked read(ByteReader in) {
+      return new Asked(in.int64(), Messages.words(in), Messages.words(in));
+    }
+
+    /** Each list names its entries by their number in the request, from 1, and ends with 0. */
+    void reply(@Nullable Records records, Long2LongMap keysOfUnreceived, ByteWriter out) {
+      CauseWalk walk = new CauseWalk();
+      for (int at = 0; records != null && at + WALK_WORDS <= walks.length; at += WALK_WORDS) {
+        int position = records.table.position(walks[at + 1]);
+        if (position != PieceTable.ELSEWHERE && records.has(position)) {
+          int room = (int) Math.min(Cell.SENDERS_MAX, walks[at + 2] & ROOM_MASK);
+          walk.resume(records, position, walks[at], walks[at + 2], walks[at + 3], room);
+          out.varint(at / WALK_WORDS + 1).int64(walk.parent).int64(walk.lastActor);
+          out.int64(walk.flags | walk.senderCount | (walk.unfinished ? UNFINISHED : 0));
+          for (int word = 0; word < 2 * walk.senderCount; word++) {
+            out.int64(walk.senders[word]);
+          }
+        }
+      }
+      out.varint(0);
+      for (int at = 0; records != null && at < sends.length; at++) {
+        if (records.table.position(sends[at]) != PieceTable.ELSEWHERE) {
+          out.varint(at + 1).int64(keysOfUnreceived.get(sends[at]));
+        }
+      }
+      out.varint(0);
+    }
+  }
+
+  /** Writes what a reply has found into the cells, and returns how many entries it had. */
+  int takeReply(ByteReader in, byte[][] cells) {
+    int found = 0;
+    LongBuffer[] words = new LongBuffer[cells.length];
+    for (int number = in.count(); number > 0; number = in.count(), found++) {
+      long place = places.getLong(number - 1);
+      int partition = (int) (place >>> Integer.SIZE);
+      words[partition] = words[partition] == null ? wordsOf(cells[partition]) : words[partition];
+      takeWalk(in, (number - 1) * WALK_WORDS, words[partition], (int) place);
+    }
+    for (int number = in.count(); number > 0; number = in.count(), found++) {
+      long key = in.int64();
+      long send = sends.set(number - 1, Stamp.NONE);
+      if (key != 0) {
+        LongArrayList own = lateReceives[Keys.partition(key)];
+        own.add(key);
+        own.add(send);
+        own.addElements(own.size(), receives.elements(), 2 * (number - 1), 2);
+      }
+    }
+    keepUnfinished(walks, WALK_WORDS, 1, places, 1);
+    keepUnfinished(sends, 1, 0, receives, 2);
+    return found;
+  }
+
+  private void takeWalk(ByteReader in, int walk, LongBuffer words, int cell) {
+    long parent = in.int64();
+    walks.set(walk + 3, in.int64());
+    long state = in.int64();
+    int room = (int) walks.getLong(walk + 2) & ROOM_MASK;
+    int senders = (int) state & ROOM_MASK;
+    long head = words.get(cell);
+    words.put(cell, head & ~CauseWalk.FLAGS | state & CauseWalk.FLAGS);
+    words.put(cell + Cell.PARENT, parent);
+    for (int word = 0; word < 2 * senders; word++) {
+      words.put(cell + Cell.valuesAt(head) - 2 * room + word, in.int64());
+    }
+    walks.set(walk + 1, (state & UNFINISHED) == 0 ? Stamp.NONE : parent);
+    walks.set(walk + 2, state & CauseWalk.FLAGS | room - senders);
+  }
+
+  private static LongBuffer wordsOf(byte[] blob) {
+    ByteReader in = new ByteReader(blob);
+    int bytes = in.count() * Long.BYTES;
+    return ByteBuffer.wrap(blob, in.position(), bytes)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer();
+  }
+
+  /** Drops, from both lists, the entries whose record has been set to none. */
+  private static void keepUnfinished(
+      LongArrayList entries, int width, int recordAt, LongArrayList others, int otherWidth) {
+    int kept = 0;
+    for (int at = 0; at < entries.size() / width; at++) {
+      if (entries.getLong(at * width + recordAt) != Stamp.NONE) {
+        entries.getElements(at * width, entries.elements(), kept * width, width);
+        others.getElements(at * otherWidth, others.elements(), kept++ * otherWidth, otherWidth);
+      }
+    }
+    entries.size(kept * width);
+    others.size(kept * otherWidth);
+  }
+
+  LongArrayList[] lateReceives() {
+    return lateReceives;
+  }
+}

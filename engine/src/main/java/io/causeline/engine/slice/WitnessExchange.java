@@ -1,0 +1,126 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Post;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.protocol.Messages;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Keys;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/**
+ * Completes a slice's witnesses with the owners of the slices before it, in one message each.
+ * Without this, every order that crosses a slice's start costs a question, and slow hops make that
+ * most of them. Witnesses only save work, so whatever is not answered soon is left out.
+ */
+final class WitnessExchange {
+  private static final long WAIT_MICROS = Timing.RETRY / 2;
+  private static final int SLICES_BACK_MAX = 6;
+
+  /** A slice whose cells are held back. */
+  private static final class Held {
+    final KeptSlice slice;
+    final OpenWitnesses open;
+    final long since;
+    int slicesBack;
+    long code;
+
+    Held(KeptSlice slice, OpenWitnesses open, long since) {
+      this.slice = slice;
+      this.open = open;
+      this.since = since;
+    }
+  }
+
+  private record Pending(String by, long slice, OpenWitnesses.Asked asked, long at) {}
+
+  private final KeptSlices kept;
+  private final Post post;
+  private final int worthAsking;
+  private final List<Held> held = new ArrayList<>();
+  private final List<Pending> pending = new ArrayList<>();
+
+  WitnessExchange(KeptSlices kept, Post post, EngineConfig config) {
+    this.kept = kept;
+    this.post = post;
+    worthAsking = config.witnessesWorthAsking;
+  }
+
+  /** Holds back the cells of a slice that has just been linked, if enough of them would gain. */
+  void begin(KeptSlice slice, OpenWitnesses open, Situation situation) {
+    if (open.size() >= worthAsking) {
+      Held more = new Held(slice, open, situation.now());
+      slice.awaitsWitnesses = true;
+      held.add(more);
+      askNext(more, situation);
+    }
+  }
+
+  private void askNext(Held asking, Situation situation) {
+    long earlier = asking.slice.number() - ++asking.slicesBack;
+    ByteWriter out = new ByteWriter(64 + 4 * Long.BYTES * asking.open.size());
+    Messages.begin(out, Messages.Part.WITNESSES_WANTED).varint(earlier);
+    asking.code = Keys.combine(asking.open.writeRequest(out), earlier);
+    post.toSliceOwner(situation.owners().ofSlice(earlier), out.toArray());
+  }
+
+  void asked(String by, ByteReader in, long now) {
+    pending.add(new Pending(by, in.varint(), OpenWitnesses.Asked.read(in), now));
+  }
+
+  void answered(ByteReader in, Situation situation) {
+    long code = in.int64();
+    Held asking = held.stream().filter(each -> each.code == code).findAny().orElse(null);
+    if (asking == null) {
+      in.skip(in.remaining());
+      return;
+    }
+    int found = asking.open.takeReply(in, asking.slice.cells);
+    // Some causes are timers of long ago, and they alone are no reason to go on.
+    if (asking.open.size() >= worthAsking
+        && found >= Math.max(worthAsking, asking.open.size() / 8)
+        && asking.slicesBack < SLICES_BACK_MAX) {
+      askNext(asking, situation);
+    } else {
+      held.remove(asking);
+      release(asking);
+    }
+  }
+
+  /** {@code willBeLinked} says whether a slice is worth waiting for. None is linked for this. */
+  void tick(long now, LongPredicate willBeLinked) {
+    pending.removeIf(request -> now - request.at > WAIT_MICROS || answer(request, willBeLinked));
+    for (Iterator<Held> all = held.iterator(); all.hasNext(); ) {
+      Held each = all.next();
+      if (now - each.since > WAIT_MICROS) {
+        all.remove();
+        release(each);
+      }
+    }
+  }
+
+  private boolean answer(Pending request, LongPredicate willBeLinked) {
+    KeptSlice slice = kept.get(request.slice);
+    Records records = slice == null ? null : slice.records;
+    if (records == null && willBeLinked.test(request.slice)) {
+      return false;
+    }
+    ByteWriter out = Messages.begin(new ByteWriter(4096), Messages.Part.WITNESSES);
+    out.int64(Keys.combine(request.asked.code(), request.slice));
+    request.asked.reply(
+        records, slice == null ? Long2LongMaps.EMPTY_MAP : slice.keysOfUnreceived, out);
+    post.toSliceOwner(request.by, out.toArray());
+    return true;
+  }
+
+  private static void release(Held done) {
+    done.slice.lateReceives = done.open.lateReceives();
+    done.slice.awaitsWitnesses = false;
+  }
+}
