@@ -40,7 +40,7 @@ class ArchitectureTest {
     "protocol, plan",
     "pieces, host protocol",
     "slice, host plan protocol pieces",
-    "loss, plan protocol",
+    "loss, host plan protocol",
     "state, host plan protocol",
     "order, host plan protocol loss",
     "chain, plan protocol order",
