@@ -62,15 +62,21 @@ public final class GapBook {
     progress.reach(end);
   }
 
-  /** A late pass takes the first one's place, so what only it could not read needs a gap too. */
+  /**
+   * Takes an outline that a late pass has taken. That pass takes the first one's place, so what it
+   * cannot read needs a gap. So does a loss that reaches back from a slice that the first lacked.
+   */
   public void addLate(Outline outline) {
-    if (!outline.extent().whole()) {
-      outline.remarks().stream()
-          .filter(
-              remark ->
-                  remark.kind() == Remark.Kind.MISSING_PIECES
-                      || remark.kind() == Remark.Kind.LOST_EVENTS)
-          .forEach(nodeGaps::add);
+    boolean whole = outline.extent().whole();
+    for (Remark remark : outline.remarks()) {
+      boolean isLoss =
+          switch (remark.kind()) {
+            case MISSING_PIECES, LOST_EVENTS, UNMONITORED_PEER -> true;
+            default -> false;
+          };
+      if (isLoss && (!whole || remark.from() < Slices.firstMicro(outline.extent().slice()))) {
+        nodeGaps.add(remark);
+      }
     }
   }
 

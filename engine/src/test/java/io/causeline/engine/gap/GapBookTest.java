@@ -1,0 +1,46 @@
+package io.causeline.engine.gap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.RuleEdition;
+import io.causeline.engine.order.Roster;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.protocol.Extent;
+import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.report.Gap;
+import io.causeline.report.Times;
+import io.causeline.rules.Rule;
+import io.causeline.rules.RuleCompiler;
+import io.causeline.rules.RuleException;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class GapBookTest {
+  /** The slice itself is under the gap of its skip, but the time before it is not. */
+  @Test
+  void aLossThatReachesBackFromASliceWhichIsOnlyReadLateGetsItsGap() throws RuleException {
+    String text = "rule r { when any sends A must be caused by any sends B }";
+    Rule rule = RuleCompiler.compile("test.rules", text).rules().get(0);
+    Plan plan = new Plan();
+    plan.install(new RuleEdition(1, List.of(new InstalledRule(rule, 1, 1, 0)), List.of()));
+    GapBook book = new GapBook(plan, new Roster());
+    book.rulesChanged();
+    book.add(outline(200, List.of()));
+    Remark loss = Remark.of(Remark.Kind.LOST_EVENTS, 1, 2_000_000, 10_000_005, "it ran unheard");
+
+    book.addLate(outline(100, List.of(loss)));
+
+    assertThat(book.take(Set.of()))
+        .singleElement()
+        .extracting(Gap::from, Gap::to)
+        .containsExactly(Times.instant(loss.from()), Times.instant(loss.to()));
+  }
+
+  private static Outline outline(long slice, List<Remark> remarks) {
+    var extent = new Extent(slice, slice, true, 0, 0, new long[0]);
+    return new Outline(extent, 1, 0, Long.MAX_VALUE, remarks, new long[0]);
+  }
+}
