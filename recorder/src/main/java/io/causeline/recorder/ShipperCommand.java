@@ -58,7 +58,6 @@ final class ShipperCommand {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(OPTIONS);
-    command.addAll(List.of(System.getProperty("causeline.shipper", "-Dnone").split("[ ,]")));
     // The spool of a killed neighbour may be larger than this node's own.
     command.add("-XX:MaxDirectMemorySize=" + (3L * config.spoolBytes() + (256 << 20)));
     for (String property : NETWORK_PROPERTIES) {

@@ -87,11 +87,6 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
 
   private void run() {
     try {
-      if ("inside".equals(System.getProperty("causeline.sender"))) {
-        Segment segment = Segment.onHeap(config.ringRecords());
-        sendFromInside(config, segment, use(segment));
-        return;
-      }
       String failure = badOption == null ? keepShipping() : badOption;
       if (failure != null) {
         declareGap("its agent cannot record: " + failure);
@@ -205,13 +200,9 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     deleteFile();
     scribe.losses.fromNowOn(reason);
     follower.recordNothing();
-    sendFromInside(config.withSizes(segment.ringRecords, Spool.BYTES_MIN), segment, follower);
-  }
-
-  private void sendFromInside(RecorderConfig sized, Segment segment, Application follower)
-      throws IOException {
     try (Sender sender = Sender.start()) {
-      sender.attach(sized, segment, follower, wantedSince);
+      sender.attach(
+          config.withSizes(segment.ringRecords, Spool.BYTES_MIN), segment, follower, wantedSince);
       while (!isClosed()) {
         Application.await(closed, System.nanoTime() + PAUSE_MAX);
         Thread.interrupted();
