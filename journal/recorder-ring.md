@@ -30,5 +30,6 @@ The price is contention. In a loop that does nothing but record, one thread took
   version among its records, instead of the current one.
 - Fields are read before the claim, since a rule's `name()` method may take any time. Hashing happens on the sender.
 
-`recorder/stress/run` races threads on the ring under jcstress, in about seven minutes on two cores.
+`recorder/stress/run` races threads on the ring under jcstress, in about seven minutes on two cores. It fails if the clock is
+read before the claim, or the header written before the rest.
 [shipper-process.md](shipper-process.md) has its layout in shared memory, and `journal/agent-cost.md` has the attempts to make it faster.
