@@ -24,9 +24,9 @@ Each row has a test in `engine/src/test` that failed before its fix.
 
 ## Why the first tests passed
 
-Three of these tests passed on the faulty engine at first. A lost piece starts late checking, whose restore sweeps every
+Two of these tests passed on the faulty engine at first. A lost piece starts late checking, whose restore sweeps every
 key, and so hides any fault of a sleeping one. Those tests now use a declared loss, or a second loss after the copy. A
-fourth passed because the tests' `isUnderGap` ignored a gap's nodes, so one node's gap covered the other's triggers.
+third passed because the tests' `isUnderGap` ignored a gap's nodes, so one node's gap covered the other's triggers.
 
 ## Options that we did not take
 
