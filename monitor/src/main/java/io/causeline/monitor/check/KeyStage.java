@@ -102,7 +102,8 @@ public final class KeyStage {
     }
     long now = around.monotonic().getAsLong();
     outbox.send(now, idle);
-    stuck = outbox.isStuck(now);
+    // While the ledger is slow for all, moving partitions would only add to the work.
+    stuck = outbox.isStuck(now) && around.clock().now() - view.rosterTime() < Timing.RETRY;
     partitions.saveStored();
     return more ? 0 : situations.microsToNextTurn();
   }
