@@ -19,6 +19,8 @@ record MemoryPlan(long heapBytes, long machineBytes) {
   /** What a monitor holds whatever its load: Raft's buffers, frames in transit, and the rules. */
   private static final long FIXED_HEAP_BYTES = 96 << 20;
 
+  private static final long SMALL_HEAP_BYTES = 1 << 30;
+
   /** What a stored piece takes on the heap: its header, and its entries in two indexes. */
   private static final int PIECE_BYTES = 200;
 
@@ -34,9 +36,12 @@ record MemoryPlan(long heapBytes, long machineBytes) {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
   }
 
-  /** On the heap, for slices that are decoded or indexed. */
+  /**
+   * On the heap, for slices that are decoded or indexed. Under overload the engine takes up to as
+   * much again for linking, and for cells that wait, which a small heap must have room for.
+   */
   long sliceBytes() {
-    return ofFreeHeap(0.4);
+    return ofFreeHeap(heapBytes < SMALL_HEAP_BYTES ? 0.25 : 0.35);
   }
 
   /** On the heap, for each of the six queues between stages. Few are ever full at once. */

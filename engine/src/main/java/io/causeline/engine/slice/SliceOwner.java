@@ -40,6 +40,9 @@ public final class SliceOwner {
   /** An asker repeats what it still wants, so what is older than this has been given up. */
   private static final long WANTED_MICROS = 3 * Timing.RETRY;
 
+  /** Roughly what a record takes while it is linked: decoded, indexed, and as cells twice. */
+  private static final int LINKING_BYTES_PER_RECORD = 150;
+
   private record Letter(String from, byte[] message) {}
 
   private record Asker(String monitor, Request.Purpose purpose) {}
@@ -216,7 +219,11 @@ public final class SliceOwner {
     }
     Reply reply = new Reply();
     reply.partial = left > 0;
-    slices.forEach(slice -> answerer.answer(asked.question, slice, reply));
+    for (KeptSlice slice : slices) {
+      answerer.answer(asked.question, slice, reply);
+      // One turn's questions can decode more than the heap holds.
+      kept.tidy(situation.now());
+    }
     if (slices.removeIf(this::dropIfPieceIsLost)) {
       return false;
     }
@@ -270,6 +277,10 @@ public final class SliceOwner {
 
   private void link(KeptSlice slice, int threads, long now) {
     if (slice.beingLinked || slice.awaitsWitnesses || linking >= threads || now < slice.notBefore) {
+      return;
+    }
+    long bytes = (long) slice.table.size() * LINKING_BYTES_PER_RECORD;
+    if (linking > 0 && (linking + 1) * bytes > config.sliceBytes) {
       return;
     }
     slice.beingLinked = true;

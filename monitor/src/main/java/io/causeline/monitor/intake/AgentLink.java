@@ -4,7 +4,8 @@ import io.causeline.wire.protocol.Frame;
 
 /** One agent's connection. It never waits. */
 public interface AgentLink {
-  void send(Frame frame);
+  /** The frames share one write. */
+  void send(Frame... frames);
 
   /** Stops reading from the agent, or reads on. What has been read already still arrives. */
   void setPaused(boolean paused);

@@ -31,7 +31,11 @@ import org.jspecify.annotations.Nullable;
 /** Serves the agents that are connected to this monitor. One thread runs it. */
 public final class Intake implements FetchServer.Spools {
 
-  private static final long ACK_MICROS = 350_000;
+  private static final long ACK_MICROS = 300_000;
+
+  /** An acknowledgement waits this much longer for a pong, with which it shares a write. */
+  private static final long ACK_ALONE_MICROS = 150_000;
+
   private static final int NAME_LENGTH_MAX = 256;
 
   /** A watermark this far in the future would make the monitors vouch for time yet to come. */
@@ -88,8 +92,7 @@ public final class Intake implements FetchServer.Spools {
     if (frame instanceof Frame.Hello hello && session == null) {
       greet(link, hello);
     } else if (frame instanceof Frame.Ping ping && session != null) {
-      ClusterClock clock = around.clock();
-      link.send(new Frame.Pong(ping.nonce(), clock.now(), clock.error()));
+      answer(session, ping);
     } else if (frame instanceof Frame.Batch batch && session != null && session.node != 0) {
       take(session, batch.bytes());
     } else if (frame instanceof Frame.Goodbye goodbye && session != null && session.node != 0) {
@@ -316,16 +319,29 @@ public final class Intake implements FetchServer.Spools {
         .orElse(0);
   }
 
-  private void acknowledge(Session session) {
+  private void answer(Session session, Frame.Ping ping) {
+    Frame.Ack ack = session.node == 0 ? null : dueAck(session, 0);
+    ClusterClock clock = around.clock();
+    var pong = new Frame.Pong(ping.nonce(), clock.now(), clock.error());
+    session.link.send(ack == null ? new Frame[] {pong} : new Frame[] {pong, ack});
+  }
+
+  private Frame.@Nullable Ack dueAck(Session session, long delay) {
     NodeMarks.Mark mark = marks.of(session.node);
-    long stored = mark.nextBatch() - 1;
     long now = around.monotonic().getAsLong();
     // An agent that is exiting waits for its last acknowledgement. Others only need signs of life.
-    boolean due = now >= session.ackAt || mark.exited();
-    if (stored > session.acked && due) {
-      session.ackAt = now + ACK_MICROS;
-      session.acked = stored;
-      session.link.send(new Frame.Ack(stored));
+    if (mark.nextBatch() - 1 <= session.acked || (now - delay < session.ackAt && !mark.exited())) {
+      return null;
+    }
+    session.ackAt = now + ACK_MICROS;
+    session.acked = mark.nextBatch() - 1;
+    return new Frame.Ack(session.acked);
+  }
+
+  private void acknowledge(Session session) {
+    Frame.Ack ack = dueAck(session, ACK_ALONE_MICROS);
+    if (ack != null) {
+      session.link.send(ack);
     }
     if (session.goodbye != null && !relay.hasUnconfirmed(session.node, Long.MAX_VALUE)) {
       end(session, session.goodbye);

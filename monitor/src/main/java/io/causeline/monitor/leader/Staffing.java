@@ -27,12 +27,25 @@ public final class Staffing {
 
   private static final long REST_MICROS_MAX = 600_000_000;
 
+  private static final long LATE_MICROS = 2_000_000;
+
   /** A worker that is this busy is too slow, if the median worker is at most half as busy. */
   private static final int SATURATED_PERCENT = 90;
 
   private final Map<String, Long> fitSince = new HashMap<>();
+  private final Map<String, Long> slowSince = new HashMap<>();
   private final Map<String, Rest> rests = new HashMap<>();
   private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
+
+  /** How the cluster's checking stands. */
+  enum Strain {
+    IDLE,
+    /** A monitor that is busy holds nobody up: it may be checking late what was put aside. */
+    CURRENT,
+    LATE,
+    /** Busy and idle monitors change places by the second, and every one of them is needed. */
+    OVERLOADED
+  }
 
   private record Rest(long micros, long until) {}
 
@@ -44,24 +57,36 @@ public final class Staffing {
    */
   public void tick(Ledger ledger, Map<String, Standing> live, boolean leads, long now) {
     View view = ledger.view();
-    List<String> workers = choose(view.workers(), live, Surroundings.isIdle(view), now);
+    List<String> workers = choose(view.workers(), live, strain(view, live), now);
     if (leads && !workers.isEmpty() && !workers.equals(view.workers()) && write.isDone()) {
       write = ledger.assign(workers);
     }
   }
 
-  List<String> choose(List<String> workers, Map<String, Standing> live, boolean idle, long now) {
+  private static Strain strain(View view, Map<String, Standing> live) {
+    long time = view.rosterTime();
+    if (Surroundings.isIdle(view)) {
+      return Strain.IDLE;
+    } else if (time - view.overallCheckedThrough() < LATE_MICROS) {
+      return Strain.CURRENT;
+    }
+    boolean skipped =
+        live.values().stream().anyMatch(it -> time - it.judging().skippedAt() < 3 * Timing.PROMISE);
+    return skipped ? Strain.OVERLOADED : Strain.LATE;
+  }
+
+  List<String> choose(List<String> workers, Map<String, Standing> live, Strain strain, long now) {
     Map<String, Standing> fit = new TreeMap<>(live);
     fit.values().removeIf(standing -> !standing.able());
     if (2 * fit.values().stream().filter(Standing::diskFails).count() < fit.size()) {
       fit.values().removeIf(Standing::diskFails);
     }
-    restSlowOnes(workers, fit, now);
+    restSlowOnes(workers, fit, strain, now);
     removeBadlyLinked(workers, fit);
     fitSince.keySet().retainAll(fit.keySet());
     fit.keySet().forEach(name -> fitSince.putIfAbsent(name, now));
     List<String> chosen = new ArrayList<>(fit.keySet());
-    chosen.removeIf(name -> !workers.contains(name) && !idle && !hasBeenCalm(name, now));
+    chosen.removeIf(name -> !workers.contains(name) && strain != Strain.IDLE && !hasBeenCalm(name, now));
     // With most of the workers gone, as after a restart of all, waiting would cost more.
     return 2 * chosen.size() > fit.size() ? chosen : List.copyOf(fit.keySet());
   }
@@ -72,8 +97,9 @@ public final class Staffing {
         && (rest == null || now >= rest.until);
   }
 
-  private void restSlowOnes(List<String> workers, Map<String, Standing> fit, long now) {
+  private void restSlowOnes(List<String> workers, Map<String, Standing> fit, Strain strain, long now) {
     rests.values().removeIf(rest -> now - rest.until > Math.max(60_000_000, rest.micros));
+    slowSince.keySet().retainAll(workers);
     int[] loads =
         workers.stream()
             .map(fit::get)
@@ -81,12 +107,15 @@ public final class Staffing {
             .mapToInt(Standing::loadPercent)
             .sorted()
             .toArray();
-    if (loads.length < Standing.COPIES || 2 * loads[loads.length / 2] > SATURATED_PERCENT) {
-      return;
-    }
+    boolean othersHaveRoom =
+        loads.length >= Standing.COPIES && 2 * loads[loads.length / 2] <= SATURATED_PERCENT;
+    boolean late = strain == Strain.LATE || strain == Strain.OVERLOADED;
+    long patience = strain == Strain.OVERLOADED ? Timing.NODE_SILENT : 0;
     for (String name : workers) {
       Standing standing = fit.get(name);
-      if (standing != null && standing.loadPercent() >= SATURATED_PERCENT) {
+      if (standing == null || standing.loadPercent() < SATURATED_PERCENT || !othersHaveRoom) {
+        slowSince.remove(name);
+      } else if (now - slowSince.computeIfAbsent(name, unused -> now) >= patience && late) {
         fit.remove(name);
         Rest last = rests.get(name);
         if (last == null || now >= last.until) {

@@ -1,5 +1,6 @@
 package io.causeline.monitor.net;
 
+import java.util.Arrays;
 import io.causeline.monitor.intake.AgentLink;
 import io.causeline.monitor.intake.Intake;
 import io.causeline.wire.protocol.Credentials.Access;
@@ -36,13 +37,15 @@ public final class AgentConnection implements AgentLink, FrameListener {
   }
 
   @Override
-  public void send(Frame frame) {
+  public void send(Frame... frames) {
     if (ended || !channel.isActive()) {
       return;
     }
     // An agent that does not read is dropped, so that what waits for it stays small.
-    if (channel.isWritable() || frame instanceof Frame.Refused) {
-      transport.write(channel, Unpooled.wrappedBuffer(Frames.encode(frame)));
+    if (channel.isWritable() || frames[0] instanceof Frame.Refused) {
+      byte[][] encoded = new byte[frames.length][];
+      Arrays.setAll(encoded, at -> Frames.encode(frames[at]));
+      transport.write(channel, Unpooled.wrappedBuffer(encoded));
     } else {
       transport.fail(channel, new IOException("the agent does not read"));
       ended = true;

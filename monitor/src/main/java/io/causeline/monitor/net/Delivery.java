@@ -2,7 +2,7 @@ package io.causeline.monitor.net;
 
 /** How soon a frame leaves for a peer. */
 public enum Delivery {
-  /** Within 10 ms, so that many frames share a write. */
+  /** Within 20 ms, so that many frames share a write. */
   GATHERED,
   /** With no wait, behind the frames that were sent before it. */
   AT_ONCE,

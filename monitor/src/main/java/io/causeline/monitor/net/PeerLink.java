@@ -25,7 +25,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
   static final long BACKLOG_BYTES_MAX = 128 << 20;
 
   private static final long ALL_BACKLOGS_BYTES_MAX = Runtime.getRuntime().maxMemory() / 4;
-  private static final long GATHER_MILLIS = 10;
+  private static final long GATHER_MILLIS = 20;
   private static final int WRITE_BYTES = 128 << 10;
 
   /** After this many writes, the thread's other connections get their turn. */

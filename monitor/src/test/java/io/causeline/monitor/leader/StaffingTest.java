@@ -16,6 +16,7 @@ class StaffingTest {
   private final Staffing staffing = new Staffing();
   private final Map<String, Standing> live = new HashMap<>();
   private List<String> workers = ALL;
+  private Staffing.Strain strain = Staffing.Strain.LATE;
   private long now;
 
   StaffingTest() {
@@ -50,6 +51,20 @@ class StaffingTest {
   }
 
   @Test
+  void aBusyMonitorStaysWhileCheckingIsCurrentAndForSomeSecondsOfOverload() {
+    stands("b", 100);
+    strain = Staffing.Strain.CURRENT;
+    assertThat(after(20)).isEqualTo(ALL);
+
+    stands("b", 10);
+    after(1);
+    stands("b", 100);
+    strain = Staffing.Strain.OVERLOADED;
+    assertThat(after(5)).isEqualTo(ALL);
+    assertThat(after(1)).doesNotContain("b");
+  }
+
+  @Test
   void theMonitorWithTheMostBrokenLinksGoes() {
     stands("a", 20, "b", "c");
     stands("b", 20, "a");
@@ -72,7 +87,7 @@ class StaffingTest {
   private List<String> after(int seconds) {
     for (int second = 0; second < seconds; second++) {
       now += SECOND;
-      workers = staffing.choose(workers, live, false, now);
+      workers = staffing.choose(workers, live, strain, now);
     }
     return workers;
   }

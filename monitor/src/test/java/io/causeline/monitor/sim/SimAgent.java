@@ -118,8 +118,8 @@ final class SimAgent {
     }
 
     @Override
-    public void send(Frame frame) {
-      down(() -> received(frame));
+    public void send(Frame... frames) {
+      down(() -> List.of(frames).forEach(this::received));
     }
 
     @Override
