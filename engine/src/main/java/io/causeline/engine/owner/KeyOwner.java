@@ -264,6 +264,7 @@ public final class KeyOwner {
 
   private List<Job> jobs(List<Partition> all, Situation situation) {
     List<Job> jobs = new ArrayList<>();
+    boolean timeToSpare = lateChecking.hasTimeToSpare(all, situation.rosterTime());
     for (Partition partition : all) {
       Delivery next = next(partition.pass, supply, situation);
       if (next != null) {
@@ -280,7 +281,7 @@ public final class KeyOwner {
       Pass late = partition.latePass;
       if (late != null) {
         // It gets only the turns in which the present has nothing to take.
-        boolean itsTurn = next == null && late.nextSlice < partition.pass.nextSlice;
+        boolean itsTurn = timeToSpare && next == null && lateChecking.mayGoOn(late, partition.pass);
         Delivery again = itsTurn ? next(late, lateSupply, situation) : null;
         if (again != null && !again.noted) {
           again.noted = true;

@@ -16,6 +16,8 @@ final class LateChecking {
   /** The first pass must have had all its records, and have kept up, for this long. */
   private static final long CALM_MICROS = Timing.RETRY;
 
+  private static final int WAITING_MAX = 50;
+
   private final EngineConfig config;
   private final Roster roster;
   private final Passes passes;
@@ -79,6 +81,18 @@ final class LateChecking {
       sum = Tally.plus(sum, more, 1);
     }
     return sum;
+  }
+
+  /** Late passes ask the same monitors as the present does, so they pause while that is behind. */
+  boolean hasTimeToSpare(List<Partition> all, long present) {
+    return !config.skipsWhenLate
+        || all.stream().noneMatch(each -> each.latePass != null)
+        || all.stream().allMatch(each -> present - each.pass.judgedThrough() < 2 * CALM_MICROS);
+  }
+
+  /** A late pass has many slices at hand, and would otherwise ask all their questions at once. */
+  boolean mayGoOn(Pass late, Pass first) {
+    return late.nextSlice < first.nextSlice && late.waitingKeys() < WAITING_MAX;
   }
 
   void stop(Partition partition) {

@@ -124,6 +124,10 @@ final class Pass {
     return through;
   }
 
+  int waitingKeys() {
+    return waiting.size();
+  }
+
   boolean canTake() {
     // A key that waits must not miss the time in which its old events keep their excerpts.
     return waiting.isEmpty()
