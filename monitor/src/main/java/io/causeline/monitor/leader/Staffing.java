@@ -1,5 +1,6 @@
 package io.causeline.monitor.leader;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.Standing;
