@@ -20,6 +20,9 @@ final class Witnesses {
 
   /** Whether {@code a} is sure to cause {@code b}. */
   boolean showCause(int a, int b, @Nullable Through through) {
+    if (mayChangeStrands(a, b, through)) {
+      return false;
+    }
     for (int cell = b; row.is(cell, Cell.SHARES_PARENTS_CAUSES) && passes(cell, a, b, through); ) {
       int parent = row.find(row.words[cell + Cell.PARENT]);
       if (parent == Row.NO_CELL || key.type(parent).hidesCauses()) {
@@ -37,6 +40,9 @@ final class Witnesses {
 
   /** Whether {@code a} is sure to have happened before {@code b}. */
   boolean showOrder(int a, int b, @Nullable Through through) {
+    if (mayChangeStrands(a, b, through)) {
+      return false;
+    }
     for (int cell = b; cell != Row.NO_CELL && admits(row.actor(cell), a, b, through); ) {
       long head = row.words[cell];
       if (cell == a
@@ -92,10 +98,15 @@ final class Witnesses {
     if (through == null) {
       return true;
     }
-    // One thread's strands share an identity, and a path may not go from one to another.
-    boolean own =
-        (actor == row.actor(a) && !isThreads(a)) || (actor == row.actor(b) && !isThreads(b));
+    boolean own = actor == row.actor(a) || actor == row.actor(b);
     return own || through.namesEntity(actor);
+  }
+
+  /**
+   * One thread's strands share an identity, so no cell shows a path that goes from one to another.
+   */
+  private boolean mayChangeStrands(int a, int b, @Nullable Through through) {
+    return through != null && (isThreads(a) || isThreads(b));
   }
 
   private boolean isThreads(int cell) {

@@ -19,7 +19,21 @@ class EngineAgreesWithVerifierTest {
   @ParameterizedTest
   @ValueSource(
       longs = {
-        106, 115, 460, 485, 1475, 3193, 6783, 10279, 10575, 15231, 20547, 22135, 28608, 42147
+        106,
+        115,
+        460,
+        485,
+        1475,
+        3193,
+        6783,
+        10279,
+        10575,
+        15231,
+        20547,
+        22135,
+        28608,
+        42147,
+        3000032359L
       })
   void onRareCasesThatOnceFailed(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
