@@ -29,9 +29,11 @@ final class Leadership {
 
   /**
    * After an entry, an urgent one waits this many times as long as that took to commit, and at most
-   * a round. So readers share entries, and the busier the monitors are, the more.
+   * 50 ms. So readers share entries, and the busier the monitors are, the more.
    */
   private static final int REST_PER_COMMIT = 5;
+
+  private static final long REST_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int WAITING_MAX = 4 * Membership.MEMBERS_MAX;
@@ -142,6 +144,6 @@ final class Leadership {
   }
 
   private void committed(long tookNanos) {
-    restNanos = Math.min(ROUND_NANOS, REST_PER_COMMIT * tookNanos);
+    restNanos = Math.min(REST_NANOS_MAX, REST_PER_COMMIT * tookNanos);
   }
 }

@@ -16,7 +16,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -56,8 +55,7 @@ public final class Transport implements Executor, AutoCloseable {
   private static final AttributeKey<Boolean> ENDING = AttributeKey.valueOf("causeline.ending");
 
   private final EventLoopGroup group;
-  private final EventLoop exchange =
-      new DefaultEventLoop(new DefaultThreadFactory("causeline-exchange"));
+  private final EventLoop exchange = threads(1, "causeline-exchange").next();
   private final AtomicLong handedOverBytes = new AtomicLong();
   private final Strangers strangers = new Strangers();
   private final Expiries agents = new Expiries();
@@ -77,18 +75,23 @@ public final class Transport implements Executor, AutoCloseable {
     this.handshakes = handshakes;
     this.credentials = credentials == null ? null : new Tls(credentials);
     this.counters = counters;
-    group =
-        new MultiThreadIoEventLoopGroup(
-            networkThreads,
-            new DefaultThreadFactory("causeline-network"),
-            NioIoHandler.newFactory());
-    group.forEach(thread -> thread.terminationFuture().addListener(this::haltIfFatal));
-    exchange.terminationFuture().addListener(this::haltIfFatal);
+    group = networkThreads == 0 ? exchange : threads(networkThreads, "causeline-network");
   }
 
-  /** A network thread for every two processors, and at most four. */
+  /**
+   * A network thread for every four processors, and at most four. With none, the exchange thread
+   * does it all.
+   */
   public static int defaultThreads() {
-    return Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+    return Math.min(4, Runtime.getRuntime().availableProcessors() / 4);
+  }
+
+  private EventLoopGroup threads(int count, String name) {
+    var threads =
+        new MultiThreadIoEventLoopGroup(
+            count, new DefaultThreadFactory(name), NioIoHandler.newFactory());
+    threads.forEach(thread -> thread.terminationFuture().addListener(this::haltIfFatal));
+    return threads;
   }
 
   /** Runs a task on the exchange thread, unless the monitor is stopping. */
@@ -138,7 +141,8 @@ public final class Transport implements Executor, AutoCloseable {
       throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(group)
+            // Agents send many small frames, and a change of thread costs more than reading one.
+            .group(role == Access.AGENT ? exchange : group)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(
@@ -237,7 +241,7 @@ public final class Transport implements Executor, AutoCloseable {
 
   @Override
   public void close() {
-    // The exchange thread writes to the sockets, so it stops first.
+    // The exchange thread hands work to the others, so it stops first.
     exchange.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
