@@ -34,6 +34,21 @@ Not built:
 | The leader vouches for the time under a lease, with no entry | It would remove the five entries a second. But a new leader that does not yet know the time could then date a node's joining before a time already judged |
 | A transport of our own in place of gRPC | By our count five wake-ups for each append, not nine. It would be a second network stack to secure and test |
 
+### Whole monitors
+
+Five monitors with TLS on three cores, which they shared with `sim` (40 nodes), after 35 s at 30,000 messages a second. One run each.
+
+| | Idle | 4,000 messages a second |
+|---|---|---|
+| Target | 0.1 | 0.3 |
+| With the ledger above | 0.20 | 0.58 |
+| Agents and peers on the exchange thread, lower thresholds for the network, idle heartbeats each 300 ms | 0.15 | 0.54 |
+
+Neither target is met. In the last row the exchange thread takes 0.05 and 0.22, the ledger 0.05 and 0.13, the engine's two loops 0.02
+and 0.10, and the compilers 0.02 and 0.05. At 4,000 a second the cost follows the nodes and not the messages: each sends ten batches
+and ten pings a second, and each batch is relayed twice. What is left to try is fewer, larger batches from a quiet node, and engine loops that sleep until
+they have work. The slower idle heartbeats were not kept, since they leave less margin before a monitor is taken for dead.
+
 ## A report is packed once
 
 Each of five monitors parsed every report, worked out its shape, and wrote it out again. Now the finder does that once and compresses the
@@ -51,7 +66,8 @@ Letting the optimiser have Jackson cut the finder's share by 40%, but took half 
 flood would gain. The finder also reads each report back, about a third of its work, and that stays: see [the faults](ledger-faults.md).
 
 Longer rounds had a cost that we missed. A read's entry rested for up to a round, so paging through all reports slowed, and the crash
-suite, which does that after each fault, fell ever further behind its own writers. The rest is now 50 ms at most, and a page 3 MB.
+suite, which does that after each fault, fell ever further behind its own writers. The rest is now 50 ms at most. Pages of 3 MB would help more, but clients are promised
+pages of 1 MB. So one reader still cannot follow 5,000 reports a second.
 
 ## Monitors that do not vote
 

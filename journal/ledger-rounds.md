@@ -1,5 +1,7 @@
 # Rounds: what a report waits for, and what it costs
 
+[What the ledger costs](ledger-cost.md) later made the rounds 200 ms long.
+
 All figures are single runs on 4 cores of a shared 32-core machine, whose speed moved by up to a factor of two. Where it
 mattered, the variants ran at the same moment on the same cores.
 

@@ -81,7 +81,7 @@ final class RetentionCommand implements Callable<Integer> {
         size);
     table.row("gaps", String.valueOf(stored.gaps()), age(kept.gapSeconds()), "");
     table.row("nodes", String.valueOf(stored.nodes()), age(kept.nodeSeconds()), "");
-    Out.line(table.toString());
+    Out.lines(table.toString());
     return Exit.OK;
   }
 

@@ -20,9 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** Answers from one moment of one database, whether or not it is current. */
 final class ArchiveReader implements Archive {
   /** A page ends once so much has been read, so that a client gets it well within its timeout. */
-  private static final long PAGE_BYTES = 3 << 20;
+  private static final long PAGE_BYTES = 1 << 20;
 
   private final Database.Reading reading;
+
+  /** What unpacking has added to the bytes read. */
   private long bytesUnpacked;
 
   ArchiveReader(Database.Reading reading) {
@@ -113,7 +115,8 @@ final class ArchiveReader implements Archive {
   }
 
   private Report unpack(StoredReport stored) {
-    bytesUnpacked += stored.packed() == null ? 0 : stored.packed().jsonBytes();
+    PackedReport packed = stored.packed();
+    bytesUnpacked += packed == null ? 0 : packed.jsonBytes() - packed.deflated().length;
     return stored.whole();
   }
 

@@ -272,6 +272,20 @@ class LedgerTest {
     assertThat(ledger.view().cursors()).containsEntry("hook", 5L);
   }
 
+  @Test
+  void aClusterHasAtMostFortyMonitors() {
+    Membership members = Membership.NONE;
+    for (int i = 0; i < 40; i++) {
+      members = members.admit(TestCluster.member(i, 0), null);
+    }
+    Membership full = members;
+    assertThatThrownBy(() -> full.admit(TestCluster.member(40, 0), null))
+        .hasMessageContaining("at most 40");
+    assertThat(full.admit(TestCluster.member(40, 0), "m7").members())
+        .hasSize(40)
+        .doesNotContain(TestCluster.member(7, 0));
+  }
+
   private void store(Gap... gaps) throws Exception {
     ledger.submit(Samples.findings(List.of(), List.of(gaps))).get();
   }
