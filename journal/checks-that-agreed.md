@@ -12,7 +12,9 @@ On the engine of 0.1.0, 904 of the first 6,000 cases failed: invented links and 
 miss when `hash` was added, reports that JSON could not read back, `complete` that changed, chains that stopped at their trigger,
 and one key's unreadable field blinding another.
 
-On the divided engine, 11 of the first 4,000 failed, and five faults lay behind them.
+Once those were fixed, 8 of a million new cases still failed on that engine: one false report, four short chains and three needless gaps.
+
+The first 110,000 cases on the divided engine found these, among smaller ones. Most of the rare ones need a takeover or a thread.
 
 | Fault | Effect |
 |---|---|
@@ -21,6 +23,14 @@ On the divided engine, 11 of the first 4,000 failed, and five faults lay behind 
 | A forward search trusted that a record had been followed, though that was for another question | A short chain, and it could have been a wrong "no" |
 | A question interrupted a sequence's trigger after it was marked open | A report after `checkedThrough` had passed |
 | Starts and stops from outside the time that was asked for looked like two incarnations at once | A needless gap |
+| A key that waited for an answer began to watch its actor too late | Steps were not counted |
+| A checkpoint did not hold the slices whose steps were still past the frontier | A silent miss |
+| After a takeover, a forward search began before it knew that an earlier slice held later records | A wrong "no", and so a silent miss |
+| A lost record on a thread's strand hid the rest of it from `through` | A false report |
+| Witnesses took two strands of one thread for one | A silent miss |
+| An `unless` condition took the match's unreadable value for an unbound variable | A false report |
+
+A report that late checking made may stop growing if its monitor then dies (seed 14889). That was left.
 
 Trigger counts are exact unless a takeover comes within about 300 ms of a checkpoint. The checkpoint holds the triggers' states but
 not the counts that are yet to be stored. That was left, and the test does not ask for exact counts after a takeover.

@@ -53,6 +53,7 @@ final class Cone {
     this.admits = admits;
     lastSlice = Math.min(graph.moment.lastSlice(), Slices.of(until));
     partial = first.clock <= graph.moment.horizon();
+    graph.awaitExtents(first.clock, lastSlice);
     add(first, null);
   }
 

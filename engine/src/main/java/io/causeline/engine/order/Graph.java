@@ -232,6 +232,13 @@ public final class Graph {
     return directory.firstReaching(Math.max(clock, moment.horizon()), firstSlice());
   }
 
+  /**
+   * After a takeover {@link #firstReaching} is too late until the slices of this time are known.
+   */
+  void awaitExtents(long clock, long lastSlice) {
+    cover(firstReaching(clock), lastSlice, Long.MAX_VALUE);
+  }
+
   private long firstSlice() {
     return Slices.of(Math.min(roster.firstJoin(), moment.frontier()));
   }

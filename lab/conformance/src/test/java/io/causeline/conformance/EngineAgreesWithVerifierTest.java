@@ -33,6 +33,7 @@ class EngineAgreesWithVerifierTest {
         22135,
         28608,
         42147,
+        3000004380L,
         3000032359L
       })
   void onRareCasesThatOnceFailed(long seed) {
