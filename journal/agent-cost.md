@@ -3,6 +3,8 @@
 The targets were p99 within 3%, and half of the OpenTelemetry agent's added time. `docs/agent-cost.md` has the final figures.
 Both are missed.
 
+[agent-hot-path.md](agent-hot-path.md) has the later work on the hooks.
+
 ## Measuring
 
 The obvious paired test switches recording off and on in one JVM. That leaves the hooks and the larger envelope in both arms. We
