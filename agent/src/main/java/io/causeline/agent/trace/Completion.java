@@ -54,7 +54,7 @@ public final class Completion {
 
   /** Sends the completion of a future from whatever the frame is doing. */
   public static Completion send(Frame frame, @Nullable Object result) {
-    SetUp same = frame.unchangedSetUp();
+    SetUp same = SetUp.unchangedIn(frame);
     return same != null && same.plain ? same.completion() : sendAnew(frame, result);
   }
 

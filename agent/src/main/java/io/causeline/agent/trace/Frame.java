@@ -4,7 +4,6 @@ import io.causeline.agent.trace.Messages.Kind;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
-import io.causeline.recorder.Recorder;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +70,7 @@ public final class Frame extends Slot {
   boolean onOwnStrand;
 
   /** Whether an HTTP request has come in, and the application has not sent or waited since. */
-  private boolean untouchedRequest;
+  boolean untouchedRequest;
 
   /** What to call that strand, in place of the thread's name. */
   private @Nullable String rootName;
@@ -180,67 +179,9 @@ public final class Frame extends Slot {
     return turn;
   }
 
-  /**
-   * An earlier set-up whose past is the same as that of a built-in send made now, if there is one.
-   * Its stamp can then be handed on, in place of a new send.
-   */
-  @Nullable SetUp unchangedSetUp() {
-    SetUp last = lastSetUp;
-    if (last == null) {
-      return null;
-    }
-    boolean unchanged;
-    if (mode == Mode.STRAND) {
-      unchanged =
-          (continuation.bare || (last.plain && last.turn == turn && context.isAt(last.record)))
-              && !continuation.hasRunLong();
-    } else {
-      unchanged =
-          mode == Mode.THREAD
-              && (onOwnStrand
-                  ? last.plain && Node.recorder().isFresh(context, last.record)
-                  : last.thread.equals(Thread.currentThread().getName()));
-    }
-    return unchanged ? last : null;
-  }
-
   /** The actor for which continuations are set up here. */
   @Nullable ActorState owner() {
     return mode == Mode.ACTOR ? cell : mode == Mode.STRAND ? continuation.setUp().owner : null;
-  }
-
-  /** Whether a send is among the causes of what is done now, so that reading it adds nothing. */
-  boolean follows(Completion send) {
-    return send.turn == turn() || continuation.follows(send);
-  }
-
-  /** False if this turn is known to have taken the send already, or one that orders as much. */
-  boolean isNews(long record, long tick, boolean causes) {
-    return stack.isNews(turn(), record, causes ? ~tick : Stamp.isRecord(record) ? 0 : tick);
-  }
-
-  /**
-   * Puts what is done from now on after a send, with no new step.
-   *
-   * @param thread the thread to name, if the send has no past
-   * @param causes whether the send also causes what follows
-   */
-  void receive(Object message, long record, long tick, String thread, boolean causes) {
-    untouchedRequest = false;
-    open();
-    Recorder recorder = Node.recorder();
-    boolean root = Stamps.hasNoPast(record, tick);
-    if (root) {
-      recorder.root(context, thread, message);
-    }
-    long id = root ? context.stampId() : record;
-    long bits = root ? context.stampBits() : tick;
-    // A stream's interpreter mixes its elements, so none is known to cause its next send.
-    if (causes && (cell == null || cell.role != Cell.Role.OPAQUE)) {
-      recorder.join(context, message, id, bits);
-    } else {
-      recorder.waited(context, message, id, bits);
-    }
   }
 
   /** Stamps what is passed on through shared memory. A relayed message keeps its own stamp. */
@@ -302,7 +243,7 @@ public final class Frame extends Slot {
 
   /** Sends a set-up or a completion. A relay's own futures do not carry the message it relays. */
   void sendBuiltIn(BuiltIn message, Carrier out) {
-    SetUp same = unchangedSetUp();
+    SetUp same = SetUp.unchangedIn(this);
     if (same != null) {
       out.causelineCarry(same.record, same.tick, message);
     } else if (mode == Mode.FRAMEWORK) {
@@ -391,7 +332,7 @@ public final class Frame extends Slot {
   }
 
   /** Records whatever must come before the frame's next send or wait. */
-  private void open() {
+  void open() {
     if (mode == Mode.ACTOR) {
       activation.open();
     } else if (mode == Mode.STRAND) {

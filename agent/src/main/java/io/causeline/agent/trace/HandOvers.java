@@ -78,8 +78,8 @@ public final class HandOvers {
     if (frame.isRecorded()
         && !woken
         && (!Stamps.hasNoPast(record, tick) || Messages.kindOf(message) == Kind.APPLICATION)
-        && (message != BuiltIn.ELEMENT || frame.isNews(record, tick, causes))) {
-      frame.receive(message, record, tick, "(framework)", causes);
+        && (message != BuiltIn.ELEMENT || Waits.isNews(frame, record, tick, causes))) {
+      Waits.receive(frame, message, record, tick, Activation.FRAMEWORK_THREAD, causes);
     }
   }
 }

@@ -68,13 +68,35 @@ public final class SetUp extends Slot {
     return made.hasPast() || (made.extras != null && made.extras.relayed() != null) ? made : null;
   }
 
+  /**
+   * An earlier set-up whose past is the same as that of a built-in send made now, if there is one.
+   * Its stamp can then be handed on, in place of a new send.
+   */
+  static @Nullable SetUp unchangedIn(Frame frame) {
+    SetUp last = frame.lastSetUp;
+    return last != null && last.isCurrentIn(frame) ? last : null;
+  }
+
+  private boolean isCurrentIn(Frame frame) {
+    if (frame.mode == Mode.STRAND) {
+      Continuation run = frame.continuation;
+      return (run.bare || (plain && turn == frame.turn() && frame.context.isAt(record)))
+          && !run.hasRunLong();
+    } else if (frame.mode != Mode.THREAD) {
+      return false;
+    }
+    return frame.onOwnStrand
+        ? plain && Node.recorder().isFresh(frame.context, record)
+        : thread.equals(Thread.currentThread().getName());
+  }
+
   private static SetUp of(Frame frame, BuiltIn kind, boolean completes) {
     Slot relayed = frame.mode == Mode.FRAMEWORK ? relayedBy(frame) : null;
     if (completes || relayed != null || frame.timerMessage != null || frame.zipped != null) {
       return new SetUp(
           frame, kind, new Extras(relayed, frame.timerMessage, frame.zipped, completes));
     }
-    SetUp last = frame.unchangedSetUp();
+    SetUp last = unchangedIn(frame);
     if (last == null || last.kind != kind) {
       last = new SetUp(frame, kind, null);
       frame.lastSetUp = last;

@@ -1,5 +1,9 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
+import io.causeline.wire.Stamp;
+
 /**
  * Reads of a future's result by code that set no callback: {@code join}, {@code Await} and more.
  */
@@ -33,10 +37,47 @@ public final class Waits {
     }
     boolean made = Outcomes.noted(future).causelineMaker() == frame.turn();
     for (Completion send = Outcomes.of(future); send != null; send = send.also) {
-      if ((send.hasPast() ? !frame.follows(send) : made && frame.mode != Frame.Mode.THREAD)
-          && (frame.isNews(send.record, send.tick, made) || send.awaitsReceiver())) {
-        frame.receive(send.messageForRead(), send.record, send.tick, send.thread, made);
+      if ((send.hasPast() ? !follows(frame, send) : made && frame.mode != Frame.Mode.THREAD)
+          && (isNews(frame, send.record, send.tick, made) || send.awaitsReceiver())) {
+        receive(frame, send.messageForRead(), send.record, send.tick, send.thread, made);
       }
+    }
+  }
+
+  /** Whether a send is among the causes of what is done now, so that reading it adds nothing. */
+  private static boolean follows(Frame frame, Completion send) {
+    return send.turn == frame.turn() || frame.continuation.follows(send);
+  }
+
+  /** False if this turn is known to have taken the send already, or one that orders as much. */
+  static boolean isNews(Frame frame, long record, long tick, boolean causes) {
+    return frame.stack.isNews(
+        frame.turn(), record, causes ? ~tick : Stamp.isRecord(record) ? 0 : tick);
+  }
+
+  /**
+   * Puts what the frame does from now on after a send, with no new step.
+   *
+   * @param thread the thread to name, if the send has no past
+   * @param causes whether the send also causes what follows
+   */
+  static void receive(
+      Frame frame, Object message, long record, long tick, String thread, boolean causes) {
+    frame.untouchedRequest = false;
+    frame.open();
+    Recorder recorder = Node.recorder();
+    Context context = frame.context;
+    boolean root = Stamps.hasNoPast(record, tick);
+    if (root) {
+      recorder.root(context, thread, message);
+    }
+    long id = root ? context.stampId() : record;
+    long bits = root ? context.stampBits() : tick;
+    // A stream's interpreter mixes its elements, so none is known to cause its next send.
+    if (causes && (frame.cell == null || frame.cell.role != Cell.Role.OPAQUE)) {
+      recorder.join(context, message, id, bits);
+    } else {
+      recorder.waited(context, message, id, bits);
     }
   }
 }
