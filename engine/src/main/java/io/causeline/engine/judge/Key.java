@@ -137,6 +137,11 @@ final class Key {
         record(cell), row.clock(cell), type(cell), row.is(cell, Cell.ON_STRAND), row.actor(cell));
   }
 
+  /** As {@link Graph#fallSince}. */
+  long fallSince(long clock) {
+    return graph != null ? graph.fallSince(clock) : coverage.fallSince(coverage.clocks, clock);
+  }
+
   long skewSince(long clock) {
     return graph != null ? graph.skewSince(clock) : coverage.clocks.skewSince(clock);
   }

@@ -46,7 +46,7 @@ final class Orders {
 
   /** Whether the event of cell {@code a} happened before that of {@code b}. */
   Answer before(Trial asker, int a, int b, @Nullable Through through) {
-    if (isLaterOnNode(a, b) || row.clock(a) > row.clock(b) + key.skewSince(row.clock(b))) {
+    if (isLaterOnNode(a, b) || row.clock(a) > row.clock(b) + key.fallSince(row.clock(b))) {
       return Answer.NO;
     }
     boolean shown = witnesses.showOrder(a, b, through);

@@ -61,17 +61,23 @@ final class StepWindow {
       orders.doubt = Doubt.ID;
       return Answer.UNKNOWN;
     }
+    long earliest = earliestAfter(trial);
     long lastOlderStep = row.id(cell) - Use.recordsBack(row.use(use));
-    if (clock - Use.microsBack(row.use(use)) < trial.clock - trial.skew
+    if (clock - Use.microsBack(row.use(use)) < earliest
         || (lastOlderStep <= trial.record && Stamp.node(row.id(cell)) == Stamp.node(trial.record))
         || (!row.is(cell, Cell.ON_STRAND)
             && !key.notesEverything
-            && key.graph().allUpToAreBefore(lastOlderStep, trial.clock - trial.skew))) {
+            && key.graph().allUpToAreBefore(lastOlderStep, earliest))) {
       return Answer.YES;
     }
     long code =
         trial.code(Trial.NoteKind.IN_STEP_WINDOW, Keys.combine(trial.address(), row.id(cell)));
     return orders.noted(trial, code, () -> findWhetherInWindow(trial, cell));
+  }
+
+  /** No step with a lower clock can have begun after the trigger. */
+  private long earliestAfter(Trial trial) {
+    return trial.clock - (key.fallSince(trial.clock) == 0 ? 0 : trial.skew);
   }
 
   private Order findWhetherInWindow(Trial trial, int cell) {
@@ -90,7 +96,7 @@ final class StepWindow {
     }
     boolean resumes = count.doubt == null && count.through != 0;
     int room = trial.check.clause.withinSteps() - (resumes ? count.steps : 0);
-    long from = resumes ? firstUncounted(trial, count) : trial.clock - trial.skew;
+    long from = resumes ? firstUncounted(trial, count) : earliestAfter(trial);
     Steps.Found found = Steps.upTo(key.graph(), key.record(cell), from, room + 1);
     if (found.steps().size() <= room) {
       return found.doubt() == null ? Order.YES : Order.unknown(found.doubt());
@@ -110,7 +116,7 @@ final class StepWindow {
       return count;
     }
     long address = trial.address();
-    long from = count.through == 0 ? trial.clock - trial.skew : firstUncounted(trial, count);
+    long from = count.through == 0 ? earliestAfter(trial) : firstUncounted(trial, count);
     Doubt doubt = from <= key.moment.horizon() ? Doubt.EXPIRED : uncountable(trial, from, from);
     if (doubt == null) {
       Vertex trigger = count.steps > 0 ? null : key.vertex(trial.cell);

@@ -13,6 +13,19 @@ public final class ClockErrors {
 
   private final LongArrayList errors = new LongArrayList();
 
+  /** After this time no clock falls along a path. */
+  private long fallsThrough;
+
+  /** Says that a clock may have fallen among the records up to this time. */
+  public void noteFall(long latest) {
+    fallsThrough = Math.max(fallsThrough, latest + skewSince(latest));
+  }
+
+  /** How far the clock can fall along a path between events from this time on. */
+  public long fallSince(long time) {
+    return time > fallsThrough ? 0 : skewSince(time);
+  }
+
   public void add(long time, long error) {
     long latest = times.isEmpty() ? time : Math.max(time, times.topLong());
     while (!errors.isEmpty() && errors.topLong() <= error) {
@@ -31,17 +44,19 @@ public final class ClockErrors {
     ClockErrors copy = new ClockErrors();
     copy.times.addAll(times);
     copy.errors.addAll(errors);
+    copy.fallsThrough = fallsThrough;
     return copy;
   }
 
   void write(ByteWriter out) {
-    out.varint(times.size());
+    out.varint(fallsThrough).varint(times.size());
     for (int at = 0; at < times.size(); at++) {
       out.varint(times.getLong(at)).varint(errors.getLong(at));
     }
   }
 
   void read(ByteReader in) {
+    fallsThrough = in.varint();
     for (int left = in.count(); left > 0; left--) {
       add(in.varint(), in.varint());
     }

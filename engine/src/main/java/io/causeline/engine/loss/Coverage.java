@@ -127,6 +127,12 @@ public final class Coverage {
         || skipped.overlaps(from, to);
   }
 
+  /** As {@link ClockErrors#fallSince}, but a loss can be declared after the slices it lies in. */
+  public long fallSince(ClockErrors errors, long clock) {
+    long skew = errors.skewSince(clock);
+    return lacksLinks(clock - skew, Long.MAX_VALUE / 2) ? skew : errors.fallSince(clock);
+  }
+
   /** Whether a path in this time may have a link that was not seen. */
   public boolean lacksLinks(long from, long to) {
     return lacksRecords(from, to)

@@ -107,6 +107,11 @@ public final class Graph {
     return known.size();
   }
 
+  /** How far the clock can fall along a path between events from this time on. */
+  public long fallSince(long clock) {
+    return coverage.fallSince(clocks, clock);
+  }
+
   public long skewSince(long clock) {
     return clocks.skewSince(clock);
   }

@@ -21,7 +21,16 @@ import org.jspecify.annotations.Nullable;
 /** Orders an entity's incarnations: one precedes another only if it surely ended first. */
 public final class HandOffs {
   /** The starts and stops of some entities in one stretch of time. */
-  private record Asked(long from, long to, Lookup lookup) {}
+  private record Asked(long from, long to, Lookup lookup, Long2ObjectMap<List<Vertex>> byActor) {
+    List<Vertex> edgesOf(long actor) {
+      Reply reply = lookup.await();
+      if (byActor.isEmpty()) {
+        reply.records.forEach(
+            edge -> byActor.computeIfAbsent(edge.actor, unused -> new ArrayList<>()).add(edge));
+      }
+      return byActor.getOrDefault(actor, List.of());
+    }
+  }
 
   private record Overlap(long earlier, int laterNode) {}
 
@@ -52,7 +61,11 @@ public final class HandOffs {
               to,
               0);
       Asked asked =
-          new Asked(from, to, graph.ask(question, graph.firstReaching(from), Slices.of(to)));
+          new Asked(
+              from,
+              to,
+              graph.ask(question, graph.firstReaching(from), Slices.of(to)),
+              new Long2ObjectOpenHashMap<>(0));
       unasked.forEach(
           (long actor) -> byActor.computeIfAbsent(actor, unused -> new ArrayList<>()).add(asked));
     }
@@ -91,8 +104,9 @@ public final class HandOffs {
 
   /** A slice also gives edges outside the time that was asked for, but those need not be all. */
   private List<Vertex> of(long actor, long from, long to) {
-    return reply(actor, from, to).records.stream()
-        .filter(edge -> edge.actor == actor && edge.clock >= from && edge.clock <= to)
+    want(LongArrayList.of(actor), from, to);
+    return Objects.requireNonNull(asked(actor, from, to)).edgesOf(actor).stream()
+        .filter(edge -> edge.clock >= from && edge.clock <= to)
         .sorted(Vertex.BY_CLOCK)
         .toList();
   }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * backward side left it. "No" needs one of two proofs: nothing was lost between the clocks and the
  * sides have passed each other, or the later event's whole past since then has been seen. No
  * message carries the clock across a hand-off, so along a path it can fall by the clocks' error,
- * and every bound here is wider by that much.
+ * and every bound here is wider by that much, unless it is known that no clock fell.
  */
 public final class Search {
   /** A search that cannot end in "no" by crossing gets this share of the budget. */
@@ -48,6 +48,7 @@ public final class Search {
   private final Vertex from;
   private final Vertex to;
   private final long skew;
+  private final long fall;
   private final Passage passage;
   private final Cone forward;
   private final Reached backward = new Reached(-1);
@@ -71,8 +72,9 @@ public final class Search {
     this.from = from;
     this.to = to;
     skew = graph.skewSince(Math.min(from.clock, to.clock));
+    fall = graph.fallSince(Math.min(from.clock, to.clock));
     passage = new Passage(graph, from, to, through);
-    forward = new Cone(graph, from, Walk.ORDER, to.clock + skew, 2, passage::admits);
+    forward = new Cone(graph, from, Walk.ORDER, to.clock + fall, 2, passage::admits);
     seeForward();
     reachBack(to, null);
   }
@@ -85,14 +87,14 @@ public final class Search {
     if (a.node() == Stamp.node(b) && a.id >= b) {
       return Order.NO;
     }
-    long notBefore = a.clock - graph.skewSince(a.clock);
+    long notBefore = a.clock - graph.fallSince(a.clock);
     Vertex later = graph.find(b, Walk.ORDER, notBefore);
     if (later == null) {
       return graph.isLost(b, notBefore)
           ? Order.unknown(a.clock <= graph.moment.horizon() ? Doubt.EXPIRED : Doubt.ORDER)
           : Order.NO;
     }
-    if (a.clock > later.clock + graph.skewSince(later.clock)) {
+    if (a.clock > later.clock + graph.fallSince(later.clock)) {
       return Order.NO;
     }
     return graph
@@ -133,7 +135,7 @@ public final class Search {
   private void followLinks() {
     while (!links.isEmpty() && result == null) {
       Link link = links.element();
-      Graph.Place place = graph.placeOf(link.record, from.clock - skew);
+      Graph.Place place = graph.placeOf(link.record, from.clock - fall);
       links.remove();
       Vertex record = graph.peek(link.record);
       if (link.record == from.id) {
@@ -143,7 +145,7 @@ public final class Search {
       } else if (record == null) {
         pastIsWhole &= place == Graph.Place.EARLIER;
         lostLink |= place == Graph.Place.LOST && graph.isAnswerMissing(link.record);
-      } else if (record.clock >= from.clock - skew && passage.admits(record)) {
+      } else if (record.clock >= from.clock - fall && passage.admits(record)) {
         reachBack(record, link.from);
       }
     }
@@ -205,7 +207,7 @@ public final class Search {
         if (record != null && edge.record.kind() == RecordKind.START) {
           links.add(new Link(other, edge));
         } else if (record != null
-            && record.clock <= to.clock + skew
+            && record.clock <= to.clock + fall
             && forward.reached.of(other) == null) {
           forward.add(record, edge);
         }
@@ -234,7 +236,7 @@ public final class Search {
     boolean nothingLost = noLoss && !forward.partial;
     long back = backwardFront();
     boolean exhausted = back == Long.MIN_VALUE;
-    boolean crossed = exhausted || (kept && forwardFront() - skew > back);
+    boolean crossed = exhausted || (kept && forwardFront() - fall > back);
     if ((exhausted && (pastIsWhole || noLoss)) || (crossed && nothingLost)) {
       return handOffInDoubt
           ? Order.unknown(Doubt.HAND_OFF)
@@ -245,6 +247,8 @@ public final class Search {
             ? Doubt.EXPIRED
             : graph.coverage.idsHideHandOff(from.clock, to.clock) ? Doubt.ID : Doubt.ORDER;
     int share = nothingLost ? 1 : kept ? SHARE_WHEN_IN_DOUBT : SHARE_WHEN_EXPIRED;
+    // Against the clocks only a fall can order the two, and the whole skew must be searched for it.
+    share = from.clock > to.clock ? SHARE_WHEN_EXPIRED : share;
     long work = forward.work + forward.reached.size() + backward.size();
     if (work > Math.max(graph.budget / share, Math.min(graph.budget, 1000))
         || rounds > ROUNDS_MAX) {
@@ -278,7 +282,7 @@ public final class Search {
     int ahead = forward.reached.size();
     int behind = backward.size();
     boolean mayGoForward =
-        from.clock > graph.moment.horizon() && forward.front() - skew <= backwardFront();
+        from.clock > graph.moment.horizon() && forward.front() - fall <= backwardFront();
     LongArrayList actors = new LongArrayList();
     edges.forEach(edge -> actors.add(edge.record.actor));
     boolean edgesAreHere =
@@ -291,7 +295,7 @@ public final class Search {
       elsewhere.sort(Comparator.comparingLong(link -> -link.from.record.clock));
       LongArrayList ids = new LongArrayList();
       elsewhere.stream().limit(limit).forEach(link -> ids.add(link.record));
-      graph.fetch(ids, Walk.ORDER, from.clock - skew, limit);
+      graph.fetch(ids, Walk.ORDER, from.clock - fall, limit);
       limit = Math.min(2 * limit, LIMIT_MAX);
       throw NotYet.INSTANCE;
     }

@@ -19,6 +19,10 @@ final class Delivery {
   final Outline outline;
   final long partitions;
   final String from;
+
+  /** No clock falls along a path in this slice, unless the skew is more than this. */
+  final long noFallWithin;
+
   private final byte[] message;
   private final byte[] legendBytes;
   private final int[] offsets = new int[Keys.PARTITIONS];
@@ -34,6 +38,7 @@ final class Delivery {
     purpose = in.oneOf(Request.Purpose.values());
     outline = Outline.read(in);
     legendBytes = in.blob();
+    noFallWithin = in.signed();
     partitions = in.int64();
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       if (has(partition)) {

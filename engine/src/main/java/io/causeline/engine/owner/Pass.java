@@ -9,6 +9,7 @@ import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
 import io.causeline.engine.order.Roster;
+import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.state.Arena;
@@ -210,6 +211,7 @@ final class Pass {
   void take(Delivery delivery, Worker worker) {
     Outline outline = delivery.outline;
     noteLosses(outline);
+    noteFalls(delivery);
     long end = Slices.lastMicro(outline.extent().lastSlice());
     long frontier =
         Math.max(moment.frontier(), end - scope.coverage.clocks.skewSince(moment.frontier()));
@@ -245,6 +247,19 @@ final class Pass {
     }
     if (outOfRoom) {
       forgetOlderHalf(worker);
+    }
+  }
+
+  /** A loss may hide the stop or the start at which a clock fell. */
+  private void noteFalls(Delivery delivery) {
+    Extent extent = delivery.outline.extent();
+    long from = Slices.firstMicro(extent.slice()) - 2 * Timing.CLOCK_ERROR_MAX;
+    long end = Math.max(Slices.lastMicro(extent.lastSlice()), extent.latest());
+    Coverage coverage = scope.coverage;
+    if (!extent.whole()
+        || delivery.noFallWithin < coverage.clocks.skewSince(from)
+        || coverage.lacksLinks(from, end)) {
+      coverage.clocks.noteFall(Math.max(end, extent.latestEarlier()));
     }
   }
 

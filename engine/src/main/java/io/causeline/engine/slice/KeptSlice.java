@@ -50,6 +50,9 @@ final class KeptSlice {
   /** Whether the cells are held back for the {@link WitnessExchange}. */
   boolean awaitsWitnesses;
 
+  /** It is kept for as long as the cells are. */
+  @Nullable ClockFalls falls;
+
   /** By partition, if the exchange has looked for any. */
   LongArrayList[] lateReceives = new LongArrayList[0];
 
@@ -76,6 +79,7 @@ final class KeptSlice {
     cells = linked.cells();
     cellBytes = linked.cellBytes();
     keysOfUnreceived = linked.keysOfUnreceived();
+    falls = linked.falls();
     linkedAt = now;
   }
 
@@ -83,12 +87,13 @@ final class KeptSlice {
     outline = null;
     cells = new byte[0][];
     lateReceives = new LongArrayList[0];
+    falls = null;
     cellBytes = 0;
   }
 
   /** Returns null if the cells have been dropped. */
   byte @Nullable [] cellsMessage(Request request) {
-    if (outline == null) {
+    if (outline == null || falls == null) {
       return null;
     }
     int[] wanted =
@@ -96,13 +101,13 @@ final class KeptSlice {
             .filter(at -> (request.partitions() & 1L << at) != 0)
             .toArray();
     byte[][] receives = IntStream.of(wanted).mapToObj(this::lateReceivesOf).toArray(byte[][]::new);
-    int size = outline.length + 16;
+    int size = outline.length + 32;
     for (int at = 0; at < wanted.length; at++) {
       size += receives[at].length + cells[wanted[at]].length + 8;
     }
     ByteWriter out = new ByteWriter(size);
     Messages.begin(out, Messages.Part.CELLS).int8(request.purpose().ordinal());
-    out.raw(outline, 0, outline.length).int64(request.partitions());
+    out.raw(outline, 0, outline.length).signed(falls.noneWithin()).int64(request.partitions());
     for (int at = 0; at < wanted.length; at++) {
       byte[] own = cells[wanted[at]];
       out.varint((long) receives[at].length + own.length);

@@ -20,11 +20,14 @@ record Linked(
     byte[] outline,
     byte[][] cells,
     OpenWitnesses open,
+    ClockFalls falls,
     Long2LongMap keysOfUnreceived,
     boolean whole,
     long messages) {
 
   long cellBytes() {
-    return outline.length + Stream.of(cells).mapToLong(blob -> blob.length).sum();
+    return outline.length
+        + falls.heapBytes()
+        + Stream.of(cells).mapToLong(blob -> blob.length).sum();
   }
 }

@@ -61,26 +61,19 @@ final class OpenWitnesses {
     return places.size() + sends.size();
   }
 
-  /** Returns a code of the request. The reply depends on nothing else, and repeats the code. */
-  long writeRequest(ByteWriter out) {
-    long code = Keys.combine(codeOf(walks), codeOf(sends));
-    out.int64(code).varint(walks.size()).words(walks.elements(), 0, walks.size());
+  void writeRequest(ByteWriter out) {
+    out.varint(walks.size()).words(walks.elements(), 0, walks.size());
     out.varint(sends.size()).words(sends.elements(), 0, sends.size());
-    return code;
-  }
-
-  private static long codeOf(LongArrayList words) {
-    long code = words.size();
-    for (int at = 0; at < words.size(); at++) {
-      code = Keys.combine(code, words.getLong(at));
-    }
-    return code;
   }
 
   /** What a later slice's owner has asked. */
-  record Asked(long code, long[] walks, long[] sends) {
-    static Asked read(ByteReader in) {
-      return new Asked(in.int64(), Messages.words(in), Messages.words(in));
+  static final class Asked {
+    private final long[] walks;
+    private final long[] sends;
+
+    Asked(ByteReader in) {
+      walks = Messages.words(in);
+      sends = Messages.words(in);
     }
 
     /** Each list names its entries by their number in the request, from 1, and ends with 0. */

@@ -321,7 +321,7 @@ public final class SliceOwner {
       return;
     }
     slice.take(done.linked, now);
-    witnesses.begin(slice, done.linked.open(), situation);
+    witnesses.begin(slice, done.linked, situation);
     kept.noteDecoded(done.linked.records().heapBytes());
     messages.addAndGet(slice.counted ? 0 : done.linked.messages());
     slice.counted = true;

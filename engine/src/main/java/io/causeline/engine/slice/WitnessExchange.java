@@ -7,17 +7,19 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
-import io.causeline.wire.Keys;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 
 /**
  * Completes a slice's witnesses with the owners of the slices before it, in one message each.
  * Without this, every order that crosses a slice's start costs a question, and slow hops make that
- * most of them. Witnesses only save work, so whatever is not answered soon is left out.
+ * most of them. Witnesses only save work, so whatever is not answered soon is left out. The same
+ * messages look for {@link ClockFalls}.
  */
 final class WitnessExchange {
   private static final long WAIT_MICROS = Timing.RETRY / 2;
@@ -27,18 +29,26 @@ final class WitnessExchange {
   private static final class Held {
     final KeptSlice slice;
     final OpenWitnesses open;
+    final ClockFalls falls;
     final long since;
     int slicesBack;
     long code;
 
-    Held(KeptSlice slice, OpenWitnesses open, long since) {
+    Held(KeptSlice slice, Linked linked, long since) {
       this.slice = slice;
-      this.open = open;
+      open = linked.open();
+      falls = linked.falls();
       this.since = since;
     }
   }
 
-  private record Pending(String by, long slice, OpenWitnesses.Asked asked, long at) {}
+  private record Pending(
+      String by,
+      long slice,
+      long code,
+      OpenWitnesses.Asked witnesses,
+      ClockFalls.Asked falls,
+      long at) {}
 
   private final KeptSlices kept;
   private final Post post;
@@ -53,9 +63,9 @@ final class WitnessExchange {
   }
 
   /** Holds back the cells of a slice that has just been linked, if enough of them would gain. */
-  void begin(KeptSlice slice, OpenWitnesses open, Situation situation) {
-    if (open.size() >= worthAsking) {
-      Held more = new Held(slice, open, situation.now());
+  void begin(KeptSlice slice, Linked linked, Situation situation) {
+    if (linked.open().size() + linked.falls().size() >= worthAsking) {
+      Held more = new Held(slice, linked, situation.now());
       slice.awaitsWitnesses = true;
       held.add(more);
       askNext(more, situation);
@@ -66,12 +76,26 @@ final class WitnessExchange {
     long earlier = asking.slice.number() - ++asking.slicesBack;
     ByteWriter out = new ByteWriter(64 + 4 * Long.BYTES * asking.open.size());
     Messages.begin(out, Messages.Part.WITNESSES_WANTED).varint(earlier);
-    asking.code = Keys.combine(asking.open.writeRequest(out), earlier);
+    asking.open.writeRequest(out);
+    asking.falls.writeRequest(out);
+    // A reply depends on its request alone, so it is known by that, even after a restart.
+    asking.code = codeOf(out.bytes(), out.size());
     post.toSliceOwner(situation.owners().ofSlice(earlier), out.toArray());
   }
 
   void asked(String by, ByteReader in, long now) {
-    pending.add(new Pending(by, in.varint(), OpenWitnesses.Asked.read(in), now));
+    long code = codeOf(in.bytes(), in.bytes().length);
+    pending.add(
+        new Pending(
+            by, in.varint(), code, new OpenWitnesses.Asked(in), new ClockFalls.Asked(in), now));
+  }
+
+  private static long codeOf(byte[] request, int length) {
+    CRC32C one = new CRC32C();
+    CRC32 other = new CRC32();
+    one.update(request, 0, length);
+    other.update(request, 0, length);
+    return one.getValue() << Integer.SIZE | other.getValue();
   }
 
   void answered(ByteReader in, Situation situation) {
@@ -82,10 +106,11 @@ final class WitnessExchange {
       return;
     }
     int found = asking.open.takeReply(in, asking.slice.cells);
+    asking.falls.take(in.oneOf(ClockFalls.Finding.values()));
     // Some causes are timers of long ago, and they alone are no reason to go on.
-    if (asking.open.size() >= worthAsking
-        && found >= Math.max(worthAsking, asking.open.size() / 8)
-        && asking.slicesBack < SLICES_BACK_MAX) {
+    boolean gains =
+        asking.open.size() >= worthAsking && found >= Math.max(worthAsking, asking.open.size() / 8);
+    if ((gains || asking.falls.size() > 0) && asking.slicesBack < SLICES_BACK_MAX) {
       askNext(asking, situation);
     } else {
       held.remove(asking);
@@ -112,9 +137,10 @@ final class WitnessExchange {
       return false;
     }
     ByteWriter out = Messages.begin(new ByteWriter(4096), Messages.Part.WITNESSES);
-    out.int64(Keys.combine(request.asked.code(), request.slice));
-    request.asked.reply(
+    out.int64(request.code);
+    request.witnesses.reply(
         records, slice == null ? Long2LongMaps.EMPTY_MAP : slice.keysOfUnreceived, out);
+    out.int8(request.falls.answer(slice == null ? null : slice.falls).ordinal());
     post.toSliceOwner(request.by, out.toArray());
     return true;
   }
