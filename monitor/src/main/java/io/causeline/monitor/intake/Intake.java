@@ -244,7 +244,9 @@ public final class Intake implements FetchServer.Spools {
   }
 
   private void welcome(Session session, Frame.Hello hello, NodeState node) {
-    if (node.status() == Status.EXITED || node.status() == Status.GONE) {
+    // An agent that missed its last acknowledgement must not take itself for a new node.
+    boolean exiting = node.status() == Status.EXITED && hello.node() != 0;
+    if (NodeMarks.hasEnded(node) && !exiting) {
       refuse(session.link, Reason.UNKNOWN_NODE, "this node has ended");
       return;
     }
@@ -259,6 +261,9 @@ public final class Intake implements FetchServer.Spools {
     if (earlier != null) {
       refuse(earlier.link, Reason.UNAVAILABLE, "the node has connected again");
     }
+    if (exiting) {
+      marks.merge(new NodeMarks.Mark(node.id(), Long.MAX_VALUE, node.since(), true, 0));
+    }
     NodeMarks.Mark mark = marks.of(node.id());
     session.cursor = new SpoolCursor(mark);
     List<String> monitors = view.members().stream().map(Member::agentAddress).toList();
@@ -266,6 +271,7 @@ public final class Intake implements FetchServer.Spools {
         new Frame.Welcome(
             view.clusterId(), node.id(), node.joinedAt(), mark.nextBatch(), monitors));
     sendPlan(session, view);
+    acknowledge(session);
   }
 
   private void take(Session session, byte[] batch) {

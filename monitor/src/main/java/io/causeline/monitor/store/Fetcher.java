@@ -47,6 +47,10 @@ public final class Fetcher implements PieceSource {
     final Set<String> awaited = new HashSet<>();
     final Set<String> haveNothing = new HashSet<>();
     final Set<Integer> beyondSpools = new HashSet<>();
+
+    /** The nodes that were known to send no more before the monitors were last asked. */
+    final Set<Integer> ended = new HashSet<>();
+
     @Nullable Long spoolsAskedAt;
 
     Hunt(long now) {
@@ -94,8 +98,7 @@ public final class Fetcher implements PieceSource {
     }
     boolean outOfPatience =
         now - hunt.begunAt > Timing.NODE_SILENT && around.peers().inTouchFor(Timing.NODE_SILENT);
-    return outOfPatience
-        || (allAsked && others.isEmpty() && missing.stream().allMatch(it -> isGivenUp(it, hunt)));
+    return outOfPatience || (allAsked && others.isEmpty() && isGivenUp(missing, hunt));
   }
 
   public synchronized void answered(String peer, byte[] body) {
@@ -113,8 +116,20 @@ public final class Fetcher implements PieceSource {
     }
   }
 
-  private static boolean isGivenUp(NodeState node, Hunt hunt) {
-    return node.status() != NodeState.Status.LIVE || hunt.beyondSpools.contains(node.id());
+  private static boolean isGivenUp(List<NodeState> missing, Hunt hunt) {
+    boolean sentLately = false;
+    for (NodeState node : missing) {
+      boolean live = node.status() == NodeState.Status.LIVE;
+      if (live && !hunt.beyondSpools.contains(node.id())) {
+        return false;
+      }
+      sentLately |= (live || node.status() == NodeState.Status.EXITED) && hunt.ended.add(node.id());
+    }
+    // A node's last pieces may have reached a monitor after it said that it had none.
+    if (sentLately) {
+      hunt.haveNothing.clear();
+    }
+    return !sentLately;
   }
 
   /** The holders are asked one at a time, since each would send the same pieces. */

@@ -168,13 +168,16 @@ final class SimAgent {
         skew = pong.time() - timeline.now() + world.dice.between(-2 * MILLI, 2 * MILLI);
         memory = new MemoryNode(node, CapturePlan.decode(plan), 1 << 12, this::nanos, spool::add);
       } else if (frame instanceof Frame.Ack ack) {
-        acked = Math.max(acked, ack.batch());
+        acked = Math.max(acked, Math.min(ack.batch(), spool.size() - 1));
         heardAt = timeline.now();
       } else if (frame instanceof Frame.Resend resend) {
         cursor = Math.min(cursor, resend.fromBatch());
       } else if (frame instanceof Frame.Refused refused) {
         if (refused.reason() == Frame.Reason.REJECTED) {
           throw new AssertionError(name + " was rejected: " + refused.detail());
+        }
+        if (exiting && refused.detail().equals("this node has ended") && world.ledger.hasExited(node)) {
+          throw new AssertionError(name + " was disowned as it exited");
         }
         dead |= refused.reason() == Frame.Reason.UNKNOWN_NODE;
       }

@@ -64,6 +64,11 @@ final class SimLedger implements AutoCloseable {
     return Watchdog.checkedThrough(stored);
   }
 
+  boolean hasExited(int id) {
+    NodeState node = stored.node(id);
+    return node != null && node.status() == Status.EXITED;
+  }
+
   List<NodeState> roster() {
     return stored.roster();
   }

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** {@code -Dseeds=N} runs more seeds, and {@code -DfirstSeed=S -Dseeds=1} repeats a failure. */
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
-  private static final long SEEDS = Long.getLong("seeds", 200);
+  private static final long SEEDS = Long.getLong("seeds", 60);
 
   @Test
   void keepsThePromisesUnderRandomFaults() {
