@@ -1,6 +1,5 @@
 package io.causeline.monitor.net;
 
-import java.util.Arrays;
 import io.causeline.monitor.intake.AgentLink;
 import io.causeline.monitor.intake.Intake;
 import io.causeline.wire.protocol.Credentials.Access;
@@ -10,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.Arrays;
 
 /** Joins one agent's socket to the intake. It is used only on the exchange thread. */
 public final class AgentConnection implements AgentLink, FrameListener {

@@ -1,12 +1,13 @@
 package io.causeline.monitor.intake;
 
-import io.causeline.wire.BatchHeader;
-import java.util.List;
-import io.causeline.monitor.peer.NodeMarks;
-import io.causeline.wire.Slices;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.causeline.monitor.intake.SpoolCursor.Prospect;
+import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Slices;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class SpoolCursorTest {
   private static final long NOW = 60_000_000;
@@ -42,6 +43,7 @@ class SpoolCursorTest {
     long since = Slices.firstMicro(slice);
     long watermark = Slices.lastMicro(slice);
     cursor.received(
-        new BatchHeader(1, slice, true, false, false, 0, 0, since, watermark, 0, 0, 0, 0, List.of()));
+        new BatchHeader(
+            1, slice, true, false, false, 0, 0, since, watermark, 0, 0, 0, 0, List.of()));
   }
 }

@@ -176,7 +176,9 @@ final class SimAgent {
         if (refused.reason() == Frame.Reason.REJECTED) {
           throw new AssertionError(name + " was rejected: " + refused.detail());
         }
-        if (exiting && refused.detail().equals("this node has ended") && world.ledger.hasExited(node)) {
+        if (exiting
+            && refused.detail().equals("this node has ended")
+            && world.ledger.hasExited(node)) {
           throw new AssertionError(name + " was disowned as it exited");
         }
         dead |= refused.reason() == Frame.Reason.UNKNOWN_NODE;

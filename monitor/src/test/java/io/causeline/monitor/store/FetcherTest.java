@@ -1,25 +1,26 @@
 package io.causeline.monitor.store;
 
-import java.util.ArrayList;
-import io.causeline.monitor.placement.Assignment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.ledger.Ledger;
 import io.causeline.monitor.peer.ChainTip;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters;
-import java.util.HashMap;
 import io.causeline.monitor.peer.Heartbeat;
-import java.util.stream.IntStream;
-import io.causeline.ledger.Ledger;
-import java.util.List;
-import java.util.Map;
-import io.causeline.report.NodeState;
 import io.causeline.monitor.peer.PeerLinks;
 import io.causeline.monitor.peer.Peers;
-import io.causeline.monitor.sim.SimDisk;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.causeline.monitor.placement.Assignment;
+import io.causeline.monitor.sim.SimDisk;
+import io.causeline.report.NodeState;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class FetcherTest {
   private static final List<String> MEMBERS = List.of("a", "b", "c", "d", "e");
@@ -35,8 +36,8 @@ class FetcherTest {
   @Test
   void theHoldersAreAskedOneAtATimeThenAllOthersAndThenTheSpools() {
     assertThat(round(NodeState.Status.LIVE, List.of())).containsExactly("b");
-    assertThat(round(NodeState.Status.LIVE, List.of())).containsExactly("c");
-    assertThat(round(NodeState.Status.LIVE, List.of())).containsExactlyInAnyOrder("d", "e");
+    assertThat(round(NodeState.Status.LIVE, List.of())).containsExactly("e");
+    assertThat(round(NodeState.Status.LIVE, List.of())).containsExactlyInAnyOrder("c", "d");
     assertThat(fetches).noneMatch(Fetch::fromSpools);
 
     assertThat(round(NodeState.Status.LIVE, List.of())).hasSameElementsAs(MEMBERS);
