@@ -84,8 +84,7 @@ final class Faults {
   void backlog(long lasting) {
     long cost = MONITORS * dice.between(7_000, 9_500);
     tell("two nodes are cut off, and every message takes " + cost + " µs for good", lasting);
-    long perSlice = cost * Workload.MESSAGES_PER_SECOND * Slices.MICROS / SECOND;
-    world.monitors.forEach(it -> it.microsPerLink = perSlice);
+    world.monitors.forEach(it -> it.microsPerLinkedMessage = cost);
     for (SimAgent node : world.agents.subList(0, 2)) {
       node.cutOff = true;
       timeline.after(lasting, () -> node.cutOff = false);

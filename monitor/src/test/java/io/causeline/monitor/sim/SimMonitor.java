@@ -37,8 +37,8 @@ final class SimMonitor {
   /** How long linking takes for one message, in which no question is answered. */
   long microsPerMessage;
 
-  /** How long linking a slice takes, first or again, on a thread of its own. */
-  long microsPerLink;
+  /** How long linking takes for one message, on a thread of its own. */
+  long microsPerLinkedMessage;
 
   /** How long judging takes for one slice. */
   long microsPerSlice;
@@ -103,6 +103,8 @@ final class SimMonitor {
     final Stages stages;
     private boolean paused;
     private long linkingMicros;
+    private long linkedAt;
+    private long messagesLinked;
 
     Jvm() {
       Peers peers = new Peers(name, world.names(), this::monotonic);
@@ -189,13 +191,19 @@ final class SimMonitor {
       return Map.of();
     }
 
+    /** What a slice held is known only afterwards, so it is the next one that waits for it. */
     private void link(Runnable task) {
-      if (microsPerLink == 0) {
+      long counted = stages.messages() - messagesLinked;
+      messagesLinked += counted;
+      if (microsPerLinkedMessage == 0) {
         task.run();
-      } else {
-        linkingMicros += microsPerLink;
-        timeline.after(microsPerLink, () -> run(task));
+        return;
       }
+      // A slice that is linked again is not counted again, and costs as much as an average one.
+      long cost = microsPerLinkedMessage * (counted > 0 ? counted : Workload.MESSAGES_PER_SLICE);
+      linkingMicros += cost;
+      linkedAt = Math.max(timeline.now(), linkedAt + cost);
+      timeline.at(linkedAt, () -> run(task));
     }
 
     private void exchange() {

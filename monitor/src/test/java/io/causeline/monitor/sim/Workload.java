@@ -50,7 +50,7 @@ final class Workload {
   static final long SEARCH_MICROS = 18 * SECOND;
 
   /** Six for each shipment, of which one is booked about every 63 ms. */
-  static final long MESSAGES_PER_SECOND = 95;
+  static final long MESSAGES_PER_SLICE = 10;
 
   static final List<String> RULE_NAMES = List.of("paid", "confirmed", "kept");
 
