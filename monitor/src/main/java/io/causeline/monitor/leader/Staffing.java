@@ -87,7 +87,8 @@ public final class Staffing {
     fitSince.keySet().retainAll(fit.keySet());
     fit.keySet().forEach(name -> fitSince.putIfAbsent(name, now));
     List<String> chosen = new ArrayList<>(fit.keySet());
-    chosen.removeIf(name -> !workers.contains(name) && strain != Strain.IDLE && !hasBeenCalm(name, now));
+    chosen.removeIf(
+        name -> !workers.contains(name) && strain != Strain.IDLE && !hasBeenCalm(name, now));
     // With most of the workers gone, as after a restart of all, waiting would cost more.
     return 2 * chosen.size() > fit.size() ? chosen : List.copyOf(fit.keySet());
   }
@@ -98,7 +99,8 @@ public final class Staffing {
         && (rest == null || now >= rest.until);
   }
 
-  private void restSlowOnes(List<String> workers, Map<String, Standing> fit, Strain strain, long now) {
+  private void restSlowOnes(
+      List<String> workers, Map<String, Standing> fit, Strain strain, long now) {
     rests.values().removeIf(rest -> now - rest.until > Math.max(60_000_000, rest.micros));
     slowSince.keySet().retainAll(workers);
     int[] loads =
