@@ -141,6 +141,9 @@ public final class Exchange {
     if (!peers.justPaused()) {
       staffing.tick(around.ledger(), live, leads && peers.inTouchFor(0), monotonic);
     }
+    if (peers.inTouchFor(0) && live.values().stream().allMatch(it -> it.judging().held() == 0)) {
+      outages.noneIsJudging();
+    }
     long sinceOutage = outages.microsSinceLast();
     if (leads) {
       silence.judge(view, clock.now(), monotonic);

@@ -17,6 +17,9 @@ final class Lateness {
   /** Keys that hold a partition up go without answers just before time would be put aside. */
   private static final long ANSWERS_OVERDUE = Timing.OVERLOADED - Timing.RETRY / 2;
 
+  /** After an outage, new keys do not wait for a longer backlog that will not be done in time. */
+  private static final long LONG_BACKLOG = 2 * Timing.OVERLOADED;
+
   private long resumedAt;
   private long lastPresent;
   private long lastFrontier;
@@ -48,10 +51,18 @@ final class Lateness {
       latestAt = present;
       latestLag = lag;
     }
-    if (earlierAt == 0 || present - Math.max(covered, resumedAt) < Timing.OVERLOADED) {
+    if (earlierAt == 0 || present - covered < Timing.OVERLOADED) {
       return 0;
     }
     double gainPerMicro = (double) (earlierLag - lag) / (double) (present - earlierAt);
+    long graceLeft = resumedAt + Timing.OVERLOADED - present;
+    if (graceLeft > 0) {
+      boolean hopeless =
+          present - resumedAt >= 2 * MEASURED_OVER
+              && present - covered > LONG_BACKLOG
+              && gainPerMicro * graceLeft < (double) (lag - Timing.OVERLOADED);
+      return hopeless ? Slices.of(resumedAt) : 0;
+    }
     if (gainPerMicro * Timing.OVERLOADED >= (double) (lag - Timing.NODE_SILENT)) {
       return 0;
     }

@@ -5,10 +5,9 @@ import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,10 +21,7 @@ import org.jspecify.annotations.Nullable;
  * may call it.
  */
 public final class PieceIndex {
-  private static final Comparator<Piece> BY_NODE_AND_NUMBER =
-      Comparator.<Piece>comparingInt(piece -> piece.header().node())
-          .thenComparingLong(piece -> piece.header().number());
-
+  /** Each slice's are in the order of node and number. */
   private final NavigableMap<Long, Long2ObjectMap<Piece>> bySlice = new TreeMap<>();
 
   /** By node, and then by the first slice that each covers. */
@@ -43,7 +39,7 @@ public final class PieceIndex {
   public synchronized void add(Piece piece) {
     BatchHeader header = piece.header();
     bySlice
-        .computeIfAbsent(header.slice(), unused -> new Long2ObjectOpenHashMap<>())
+        .computeIfAbsent(header.slice(), unused -> new Long2ObjectAVLTreeMap<>())
         .put(key(header), piece);
     if (header.spansSlices()) {
       spans
@@ -66,14 +62,9 @@ public final class PieceIndex {
   }
 
   /** The pieces that belong to a slice, by node and number. */
-  public List<Piece> of(long slice) {
-    List<Piece> pieces;
-    synchronized (this) {
-      Long2ObjectMap<Piece> held = bySlice.get(slice);
-      pieces = held == null ? new ArrayList<>() : new ArrayList<>(held.values());
-    }
-    pieces.sort(BY_NODE_AND_NUMBER);
-    return pieces;
+  public synchronized List<Piece> of(long slice) {
+    Long2ObjectMap<Piece> held = bySlice.get(slice);
+    return held == null ? List.of() : new ArrayList<>(held.values());
   }
 
   /** A number that changes whenever more may be known of a slice. */

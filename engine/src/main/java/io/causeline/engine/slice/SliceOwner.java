@@ -205,7 +205,7 @@ public final class SliceOwner {
     List<KeptSlice> slices = new ArrayList<>(asked.question.slices().length);
     int left = 0;
     for (long number : asked.question.slices()) {
-      KeptSlice slice = sealed(number, situation);
+      KeptSlice slice = sealedAsBefore(number, situation);
       if (slice != null && Answerer.canAnswer(asked.question, slice)) {
         slices.add(slice);
       } else if (slice != null && Answerer.mayGoWithout(asked.question)) {
@@ -238,6 +238,16 @@ public final class SliceOwner {
       kept.remove(slice);
     }
     return slice.lostPiece != null;
+  }
+
+  /** Only late checking needs a node's backlog, so no question has it linked. */
+  private @Nullable KeptSlice sealedAsBefore(long number, Situation situation) {
+    KeptSlice slice = kept.get(number);
+    if (slice == null) {
+      return sealed(number, situation);
+    }
+    slice.usedAt = situation.now();
+    return slice;
   }
 
   /** A slice that lacked pieces is sealed again once more have come. */

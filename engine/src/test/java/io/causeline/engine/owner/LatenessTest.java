@@ -48,11 +48,28 @@ class LatenessTest {
     assertThat(lagAtSkip(1)).isZero();
   }
 
-  @ParameterizedTest
-  @CsvSource({"5, false", "1.1, true"})
-  void afterAnOutageItSkipsOnlyIfItGainsTooSlowly(double pace, boolean skips) {
+  @Test
+  void aLongOutageThatIsNotCaughtUpIsSoonPutAsideUpToItsEnd() {
     assertThat(lagAtSkip(1)).isZero();
     present += 3 * Timing.PROMISE;
+    long end = present + TURN;
+
+    long slice = 0;
+    while (slice == 0) {
+      present += TURN;
+      frontier += TURN * 11 / 10;
+      slice = lateness.review(present, frontier, frontier);
+    }
+
+    assertThat(slice).isEqualTo(Slices.of(end));
+    assertThat(present - end).isLessThan(Timing.NODE_SILENT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 5, false", "10, 1.1, true"})
+  void afterAnOutageItSkipsOnlyIfItGainsTooSlowly(int seconds, double pace, boolean skips) {
+    assertThat(lagAtSkip(1)).isZero();
+    present += seconds * 1_000_000L;
 
     assertThat(lagAtSkip(pace) != 0).isEqualTo(skips);
   }

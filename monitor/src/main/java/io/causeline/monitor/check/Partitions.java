@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the engine holding the partitions that are this monitor's, and takes their checkpoints. */
 final class Partitions {
   private static final long CHECKPOINT_MICROS = Timing.PROMISE / 2;
+
+  /** Busy keys all change in either period, so a longer one saves bytes and lengthens a replay. */
+  private static final long LARGE_CHECKPOINT_MICROS = Timing.PROMISE * 8 / 10;
+
+  private static final long LARGE_BYTES = 256 << 10;
   private static final long IDLE_CHECKPOINT_MICROS = 60_000_000;
 
   /** Changes smaller than this in all are not worth a new chain, whose file must be synced. */
@@ -85,8 +90,9 @@ final class Partitions {
 
   /** Takes the checkpoints that are due. */
   void checkpoint(KeyOwner engine, long now, boolean idle) {
-    long period = idle ? IDLE_CHECKPOINT_MICROS : CHECKPOINT_MICROS;
     for (Partition partition : all) {
+      long busy = partition.wholeBytes > LARGE_BYTES ? LARGE_CHECKPOINT_MICROS : CHECKPOINT_MICROS;
+      long period = idle ? IDLE_CHECKPOINT_MICROS : busy;
       // Each partition has its own moment in the period, so that they do not all come at once.
       long phase = period * partition.number / Keys.PARTITIONS;
       long next = now + period - Math.floorMod(now - phase, period);

@@ -16,11 +16,17 @@ public final class Outages {
   private final Ledger ledger;
   private final ClusterClock clock;
   private boolean still = true;
+  private boolean allRestarted;
   private long endedAt;
 
   public Outages(Ledger ledger, ClusterClock clock) {
     this.ledger = ledger;
     this.clock = clock;
+  }
+
+  /** Says that a majority is heard and none of it judges anything, however short the outage. */
+  public synchronized void noneIsJudging() {
+    allRestarted |= still;
   }
 
   /** The time since the last outage ended; 0 while the ledger stands still, as seen from here. */
@@ -30,8 +36,10 @@ public final class Outages {
     boolean wasStill = still;
     still = !clock.known() || now - view.rosterTime() > STILL_MICROS;
     // If checking went on meanwhile, only this monitor was away.
-    if (wasStill && !still && now - view.overallCheckedThrough() > STILL_MICROS) {
-      endedAt = now;
+    if (wasStill && !still) {
+      boolean late = now - view.overallCheckedThrough() > STILL_MICROS;
+      endedAt = late || allRestarted ? now : endedAt;
+      allRestarted = false;
     }
     return still ? 0 : now - endedAt;
   }

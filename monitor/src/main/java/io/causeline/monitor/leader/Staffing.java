@@ -30,7 +30,7 @@ public final class Staffing {
 
   private static final long LATE_MICROS = 2_000_000;
 
-  /** A worker that is this busy is too slow, if the median worker is at most half as busy. */
+  /** A worker that is this busy is too slow, if the median worker is at most a third as busy. */
   private static final int SATURATED_PERCENT = 90;
 
   private final Map<String, Long> fitSince = new HashMap<>();
@@ -111,7 +111,7 @@ public final class Staffing {
             .sorted()
             .toArray();
     boolean othersHaveRoom =
-        loads.length >= Standing.COPIES && 2 * loads[loads.length / 2] <= SATURATED_PERCENT;
+        loads.length >= Standing.COPIES && 3 * loads[loads.length / 2] <= SATURATED_PERCENT;
     boolean late = strain == Strain.LATE || strain == Strain.OVERLOADED;
     long patience = strain == Strain.OVERLOADED ? Timing.NODE_SILENT : 0;
     for (String name : workers) {

@@ -75,15 +75,15 @@ public final class Transport implements Executor, AutoCloseable {
     this.handshakes = handshakes;
     this.credentials = credentials == null ? null : new Tls(credentials);
     this.counters = counters;
-    group = networkThreads == 0 ? exchange : threads(networkThreads, "causeline-network");
+    group = threads(networkThreads, "causeline-network");
   }
 
   /**
-   * A network thread for every four processors, and at most four. With none, the exchange thread
-   * does it all.
+   * A network thread for every two processors, from one to four. On a busy machine the exchange
+   * thread gets too little time to serve the peers too, and agents would give up on it.
    */
   public static int defaultThreads() {
-    return Math.min(4, Runtime.getRuntime().availableProcessors() / 4);
+    return Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
   }
 
   private EventLoopGroup threads(int count, String name) {
