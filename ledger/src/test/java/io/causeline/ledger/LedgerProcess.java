@@ -73,9 +73,14 @@ final class LedgerProcess {
   /** Each report as "NUMBER:SEQUENCE:ACKNOWLEDGED". */
   private static String everything(Ledger ledger) {
     StringBuilder all = new StringBuilder();
-    for (var change : TestCluster.allReports(ledger)) {
-      all.append(change.value().bindings().get("s")).append(':').append(change.sequence());
-      all.append(':').append(change.value().acknowledgedAt()).append(',');
+    // One page is held at a time, since a long run's reports do not fit this process's heap.
+    var page = ledger.archive().reportsAfter(0, 1000);
+    while (!page.isEmpty()) {
+      for (var change : page) {
+        all.append(change.value().bindings().get("s")).append(':').append(change.sequence());
+        all.append(':').append(change.value().acknowledgedAt()).append(',');
+      }
+      page = ledger.archive().reportsAfter(page.get(page.size() - 1).sequence(), 1000);
     }
     return all.toString();
   }
