@@ -112,7 +112,7 @@ final class Evidence {
     Clause clause = check.clause;
     Graph graph = key.graph();
     // A chain gives up on old records after many rounds, but a report cannot do without these.
-    for (int cell : clause.negated() ? matches : IntArrayList.of()) {
+    for (int cell : matches) {
       graph.find(key.record(cell), Walk.CAUSES, key.moment.horizon());
     }
     List<LongArrayList> paths = forbiddenPaths(trial, ruling);

@@ -6,6 +6,7 @@ import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.NodeState;
 import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Notice;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -139,8 +140,15 @@ public final class Sealer {
     return node.status() == NodeState.Status.EXITED || node.status() == NodeState.Status.GONE;
   }
 
+  /** A pass that went without the piece has not heard of its lost records either. */
   private static long latestOfNode(BatchHeader header) {
-    return Math.max(header.latest(), header.latestEarlier());
+    long latest = Math.max(header.latest(), header.latestEarlier());
+    for (Notice notice : header.notices()) {
+      if (notice instanceof Notice.Loss loss) {
+        latest = Math.max(latest, Math.min(loss.to(), header.watermark()));
+      }
+    }
+    return latest;
   }
 
   private static Extent extent(

@@ -34,7 +34,9 @@ class EngineAgreesWithVerifierTest {
         28608,
         42147,
         3000004380L,
-        3000032359L
+        3000032359L,
+        5000042430L,
+        5000057596L
       })
   void onRareCasesThatOnceFailed(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
