@@ -284,7 +284,8 @@ final class Pass {
                             .noneMatch(
                                 remark ->
                                     remark.kind() == Remark.Kind.MISSING_PIECES
-                                        && remark.node() == node));
+                                        && remark.node() == node
+                                        && remark.from() <= start));
   }
 
   /** A node that is silent or gone has a gap until it is back, or for all the rest of its life. */

@@ -36,7 +36,8 @@ class EngineAgreesWithVerifierTest {
         3000004380L,
         3000032359L,
         5000042430L,
-        5000057596L
+        5000057596L,
+        5000071838L
       })
   void onRareCasesThatOnceFailed(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
