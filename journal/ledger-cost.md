@@ -65,8 +65,9 @@ At 5,000 a second the finders, the appliers and RocksDB's compactions take about
 Letting the optimiser have Jackson cut the finder's share by 40%, but took half a core for 40 s to compile. It is left out, since only a
 flood would gain. The finder also reads each report back, about a third of its work, and that stays: see [the faults](ledger-faults.md).
 
-Longer rounds had a cost that we missed. A read's entry rested for up to a round, so paging through all reports slowed, and the crash
-suite, which does that after each fault, fell ever further behind its own writers. The rest is now 50 ms at most. Pages of 3 MB would help more, but clients are promised
+The crash suite, which pages through all reports after each fault, once fell ever further behind its own writers and failed. We blamed the
+longer rounds, since a read's entry rested for up to a round, and a shorter rest did help. But its processes also held every report in a
+small heap. Once they held a page at a time, twelve rounds passed in 217 s. The rest is now 50 ms at most. Pages of 3 MB would help more, but clients are promised
 pages of 1 MB. So one reader still cannot follow 5,000 reports a second.
 
 ## Monitors that do not vote

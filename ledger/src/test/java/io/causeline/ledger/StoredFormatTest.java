@@ -101,12 +101,17 @@ class StoredFormatTest {
     }
   }
 
-  /** How the kept folder was made. Its store has the first round, and only its log the second. */
+  /**
+   * Keeps a folder of the present format. Its store has the first round, and only its log the
+   * second.
+   */
   @Test
   @EnabledIfSystemProperty(named = "keepFormat", matches = "true")
   void keep() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1).startAll();
-        var zip = FileSystems.newFileSystem(KEPT, Map.of("create", true))) {
+        var zip =
+            FileSystems.newFileSystem(
+                KEPT.resolveSibling("format-" + Format.CURRENT + ".zip"), Map.of("create", true))) {
       writeEveryCommand(cluster.get(0), 0);
       cluster.stop(0);
       cluster.startAll();
