@@ -281,7 +281,9 @@ public final class SliceOwner {
   }
 
   private boolean isOutdated(KeptSlice slice, Situation situation) {
-    boolean holdsNone = slice.sealed.pieces().isEmpty() && slice.sealedAt != situation.now();
+    // Linking takes a turn, so a slice that was sealed anew in every turn would never be served.
+    boolean holdsNone =
+        slice.sealed.pieces().isEmpty() && situation.now() - slice.sealedAt > Timing.RETRY / 2;
     return holdsNone || source.index().changes(slice.number()) != slice.sealed.changes();
   }
 
