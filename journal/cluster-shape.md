@@ -1,5 +1,7 @@
 # Every monitor holds the whole step log
 
+This was the design of 0.1.0. [divided-design.md](divided-design.md) replaced it.
+
 ## The problem
 
 The plan gave each monitor its own nodes' step log, and had searches cross between monitors in rounds. But the step log

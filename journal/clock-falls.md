@@ -1,0 +1,34 @@
+# Searches are widened only where a clock may have fallen
+
+## The problem
+
+Along a message the hybrid clock rises. Across an entity's hand-off no message carries it, so it can fall by the clocks' error. The
+undivided engine kept one list of close hand-offs. The divided one has no place for that list, so it widened every search by the
+error. That looked cheap, and the benchmark agreed, since its clocks are exact.
+
+On separate machines the error was about 7 ms, and five monitors collapsed at the reference load. The profile named step windows: a busy truck
+takes more than five steps in twice that time, so each confirmation needed a search among busy actors. Adding an error to the benchmark showed it
+at once. Nanoseconds a message, in seconds 10 to 20 unless it says otherwise:
+
+| Clock error | Always widened | Widened only near a fall |
+|---|---|---|
+| None | 720 to 840 | |
+| 5 ms | 2,260 | 990 |
+| 25 ms | 10 s of load did not finish in a minute | 980 |
+| 100 ms | The same | 1,620, in the first 10 s |
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Ignore falls | A step that really followed the trigger would go uncounted, which is a silent miss |
+| Let the entity's partition find them. It sees all its starts and stops | Every partition would wait for every other |
+| Send all starts and stops to every key owner | The traffic grows with the number of monitors |
+| **Each slice compares its starts and stops with its own and, in the witnesses' message, with those just before it** | Chosen |
+
+A slice says "no clock falls here, unless two clocks differ by more than this". Anything else counts as a fall: a loss, a node's exit, an
+earlier slice that does not answer. The key owner keeps one time, after which none fell.
+
+The first version still hung at an error of 50 ms. It took a new or restored pass for one that may have had a fall, and a tenth of a second of
+widened searches was enough. So that time is now in the checkpoint. And where only a fall could order two events, a search gets
+a 256th of its budget. A fast hand-off can therefore cost a busy actor's windows a short gap.
