@@ -14,7 +14,7 @@ and one key's unreadable field blinding another.
 
 Once those were fixed, 8 of a million new cases still failed on that engine: one false report, four short chains and three needless gaps.
 
-The first 110,000 cases on the divided engine found these, among smaller ones. Most of the rare ones need a takeover or a thread.
+The first 200,000 cases on the divided engine found these, among smaller ones. Most of the rare ones need a takeover or a thread.
 
 | Fault | Effect |
 |---|---|
@@ -28,6 +28,7 @@ The first 110,000 cases on the divided engine found these, among smaller ones. M
 | After a takeover, a forward search began before it knew that an earlier slice held later records | A wrong "no", and so a silent miss |
 | A lost record on a thread's strand hid the rest of it from `through` | A false report |
 | Witnesses took two strands of one thread for one | A silent miss |
+| An unread piece's notice of lost records was not covered, nor its records if the node's next hole began later in the slice | Two silent misses |
 | An `unless` condition took the match's unreadable value for an unbound variable | A false report |
 
 A report that late checking made may stop growing if its monitor then dies (seed 14889). That was left.
