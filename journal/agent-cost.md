@@ -7,6 +7,8 @@ Both are missed.
 
 ## Measuring
 
+[Another method](measuring-p99.md) has since replaced this one.
+
 The obvious paired test switches recording off and on in one JVM. That leaves the hooks and the larger envelope in both arms. We
 load Pekko twice instead, and a second agent restores the original bytes of one copy. Each copy has its own compiled code, so the
 interval is bootstrapped over JVMs and not over windows.

@@ -79,3 +79,5 @@ uses the two calls that the claim has just made from deeper in the stack. If tha
 
 Unlinking the file at once would leave nothing to clean up, but a restarted process could then open it only through `/proc`. Instead the
 application locks it, and each new process removes its user's files that nobody has locked.
+
+[measuring-p99.md](measuring-p99.md) has the trials of the process against a thread, and of its priority.
