@@ -20,7 +20,11 @@ final class Lateness {
   /** After an outage, new keys do not wait for a longer backlog that will not be done in time. */
   private static final long LONG_BACKLOG = 2 * Timing.OVERLOADED;
 
+  /** A takeover's replay is over once it has caught up, so it may take longer than overload may. */
+  private static final long TAKEOVER_REPLAY = 4 * Timing.OVERLOADED;
+
   private long resumedAt;
+  private long replayEndsBy;
   private long lastPresent;
   private long lastFrontier;
   private long earlierAt;
@@ -43,6 +47,9 @@ final class Lateness {
     if (leapt || frontier < lastFrontier) {
       latestAt = 0;
     }
+    if (frontier < lastFrontier && present > Math.max(resumedAt + Timing.OVERLOADED, replayEndsBy)) {
+      replayEndsBy = present + TAKEOVER_REPLAY;
+    }
     lastPresent = present;
     lastFrontier = frontier;
     if (present - latestAt >= MEASURED_OVER) {
@@ -63,7 +70,10 @@ final class Lateness {
               && gainPerMicro * graceLeft < (double) (lag - Timing.OVERLOADED);
       return hopeless ? Slices.of(resumedAt) : 0;
     }
-    if (gainPerMicro * Timing.OVERLOADED >= (double) (lag - Timing.NODE_SILENT)) {
+    // A replay begins slowly, while checkpoints are restored and slices are linked again.
+    boolean replayBegins = replayEndsBy - present > TAKEOVER_REPLAY - Timing.OVERLOADED;
+    long allowed = Math.max(Timing.OVERLOADED, replayEndsBy - present);
+    if (replayBegins || gainPerMicro * allowed >= (double) (lag - Timing.NODE_SILENT)) {
       return 0;
     }
     earlierAt = 0;

@@ -73,4 +73,22 @@ class LatenessTest {
 
     assertThat(lagAtSkip(pace) != 0).isEqualTo(skips);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1.5, false", "1.0, true"})
+  void aTakeoversReplayGoesOnForAsLongAsItGains(double pace, boolean skips) {
+    Lateness lateness = new Lateness();
+    long tick = 100_000;
+    long present = 1_000_000_000;
+    for (int turn = 0; turn < 200; turn++, present += tick) {
+      lateness.review(present, present, present);
+    }
+    long frontier = present - 15_000_000;
+    boolean skipped = false;
+    for (int turn = 0; turn < 400 && !skipped; turn++, present += tick) {
+      skipped = lateness.review(present, frontier, frontier) != 0;
+      frontier = Math.min(present, frontier + (long) (pace * tick));
+    }
+    assertThat(skipped).isEqualTo(skips);
+  }
 }
