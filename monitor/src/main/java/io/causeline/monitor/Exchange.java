@@ -80,7 +80,7 @@ public final class Exchange {
     if (!view.members().isEmpty()) {
       List<String> members = view.members().stream().map(Member::name).toList();
       List<String> voters = view.health().voters();
-      peers.setMembers(members, voters.isEmpty() ? members.size() : voters.size());
+      peers.setMembers(members, voters.isEmpty() ? members : voters);
     }
     peers.tick();
     boolean leads = peers.self().equals(view.health().leader());

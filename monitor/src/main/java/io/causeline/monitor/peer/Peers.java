@@ -24,7 +24,7 @@ public final class Peers {
   private final Map<String, Peer> heard = new ConcurrentHashMap<>();
 
   private volatile List<String> members;
-  private volatile int voters;
+  private volatile List<String> voters;
   private volatile long inTouchSince = NEVER;
   private volatile long lastTick = NEVER;
   private volatile long resumedAt = NEVER;
@@ -48,7 +48,7 @@ public final class Peers {
   public Peers(String self, List<String> members, LongSupplier monotonic) {
     this.self = self;
     this.members = members;
-    voters = members.size();
+    voters = members;
     this.monotonic = monotonic;
   }
 
@@ -62,19 +62,21 @@ public final class Peers {
   }
 
   public int majority() {
-    return voters / 2 + 1;
+    return voters.size() / 2 + 1;
   }
 
   /** A member that has been admitted, and may not even have started, does not vote yet. */
-  public void setMembers(List<String> names, int voterCount) {
+  public void setMembers(List<String> names, List<String> voterNames) {
     members = names;
-    voters = voterCount;
+    voters = voterNames;
   }
 
   /** Call it often. */
   public void tick() {
     long now = monotonic.getAsLong();
-    boolean inTouch = members.contains(self) && live().size() + 1 >= majority();
+    // Monitors that do not vote may be many, and cut off together.
+    long heardVoters = voters.stream().filter(it -> it.equals(self) || live(it) != null).count();
+    boolean inTouch = members.contains(self) && heardVoters >= majority();
     if (!inTouch) {
       inTouchSince = NEVER;
     } else if (inTouchSince == NEVER || now - lastTick > LIVE_MICROS) {

@@ -35,8 +35,20 @@ class PeersTest {
     assertThat(peers.medianWallClock(NOON)).isEqualTo(NOON);
   }
 
+  @Test
+  void monitorsThatDoNotVoteMakeNoMajority() {
+    peers.setMembers(List.of("a", "b", "c", "d", "e", "f"), List.of("d", "e", "f"));
+    List.of("b", "c", "d").forEach(name -> hear(name, NOON));
+    peers.tick();
+    assertThat(peers.inTouchFor(0)).isFalse();
+
+    hear("e", NOON);
+    peers.tick();
+    assertThat(peers.inTouchFor(0)).isTrue();
+  }
+
   private void hear(String name, long wallClock) {
-    var times = new Heartbeat.Times(0, Heartbeat.Times.NO_ECHO, 0, 0, 0, wallClock);
+    var times = new Heartbeat.Times(0, monotonic, 0, 0, 0, wallClock);
     peers.heard(name, new Heartbeat(times, Standing.STARTING, List.of(), null));
   }
 }
