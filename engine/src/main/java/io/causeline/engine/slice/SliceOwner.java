@@ -281,7 +281,9 @@ public final class SliceOwner {
   }
 
   private boolean isOutdated(KeptSlice slice, Situation situation) {
-    boolean holdsNone = slice.sealed.pieces().isEmpty() && slice.sealedAt != situation.now();
+    // Linking takes a turn, so a slice that was sealed anew in every turn would never be served.
+    boolean holdsNone =
+        slice.sealed.pieces().isEmpty() && situation.now() - slice.sealedAt > Timing.RETRY / 2;
     return holdsNone || source.index().changes(slice.number()) != slice.sealed.changes();
   }
 
@@ -331,7 +333,7 @@ public final class SliceOwner {
       return;
     }
     slice.take(done.linked, now);
-    witnesses.begin(slice, done.linked.open(), situation);
+    witnesses.begin(slice, done.linked, situation);
     kept.noteDecoded(done.linked.records().heapBytes());
     messages.addAndGet(slice.counted ? 0 : done.linked.messages());
     slice.counted = true;
