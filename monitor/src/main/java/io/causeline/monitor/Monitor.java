@@ -87,8 +87,7 @@ public final class Monitor implements AutoCloseable {
     PeerNetwork network =
         new PeerNetwork(
             transport, peers.self(), Topic.PROTOCOL_VERSION, workers.pool("names", 2), counters);
-    PeerLinks links =
-        (peer, topic, body) -> network.send(peer, topic.type(), body, delivery(topic));
+    PeerLinks links = links(network);
     var around =
         new Surroundings(RealMachine::monotonicMicros, clock, ledger, peers, links, counters);
     var figures = new Figures(config.dir(), tls, transport);
@@ -162,11 +161,26 @@ public final class Monitor implements AutoCloseable {
         memory.bufferBytes());
   }
 
+  private static PeerLinks links(PeerNetwork network) {
+    return new PeerLinks() {
+      @Override
+      public void send(String peer, Topic topic, byte[] body) {
+        network.send(peer, topic.type(), body, delivery(topic));
+      }
+
+      @Override
+      public boolean isBackedUp(String peer) {
+        return network.isBackedUp(peer);
+      }
+    };
+  }
+
   private static Delivery delivery(Topic topic) {
     return switch (topic) {
       case HEARTBEAT, PIECES_HELD -> Delivery.AHEAD;
       case PIECE, FETCHED_PIECE -> Delivery.GATHERED;
-      default -> Delivery.AT_ONCE;
+      case FETCH_ANSWERED, CHAIN_PART -> Delivery.AT_ONCE;
+      case FETCH, CHAIN_PART_WANTED, FOR_SLICE_OWNER, FOR_KEY_OWNER -> Delivery.PROMPT;
     };
   }
 

@@ -14,6 +14,7 @@ import io.causeline.monitor.intake.Relay;
 import io.causeline.monitor.leader.Pulse;
 import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.monitor.peer.PeerLinks;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
@@ -73,7 +74,7 @@ public final class Stages {
             outside.clock(),
             outside.ledger(),
             outside.peers(),
-            (peer, topic, body) -> send(outside, peer, topic, body),
+            new LinksWithSelf(outside.peers().self(), outside.links()),
             outside.counters());
     assignment = Assignment.initial(around.peers().self(), around.peers().members());
     Supplier<Assignment> assigned = () -> assignment;
@@ -87,7 +88,7 @@ public final class Stages {
     store = new PieceStore(machine.segmentFiles(), limits.store(), around.counters());
     relay = new Relay(around, assigned, marks, this::hold, bytes);
     intake = new Intake(around, machine.exchangeThread(), rulebook, relay, marks);
-    fetcher = new Fetcher(around, store, assigned);
+    fetcher = new Fetcher(around, store, marks, assigned);
     fetchServer = new FetchServer(around, store, intake, machine.readerThread());
     keeper = new Keeper(around, machine.chainFiles(), assigned, keeperLoop::wake, bytes);
     Post post = new EnginePost();
@@ -183,17 +184,6 @@ public final class Stages {
         keys.judging().frontier());
   }
 
-  private void send(Surroundings outside, String peer, Topic topic, byte[] body) {
-    if (!peer.equals(outside.peers().self())) {
-      outside.links().send(peer, topic, body);
-    } else if (topic == Topic.FOR_SLICE_OWNER || topic == Topic.FOR_KEY_OWNER) {
-      // These two only queue the message, so they need no change of thread.
-      received(peer, topic, body);
-    } else {
-      machine.exchangeThread().execute(() -> received(peer, topic, body));
-    }
-  }
-
   private boolean hold(BatchHeader header, byte[] batch) {
     boolean held = store.add(header, batch);
     if (store.hasBacklog()) {
@@ -230,6 +220,33 @@ public final class Stages {
 
   private static long earlier(long time, Standing.Judging judging) {
     return judging.needsFrom() > 0 ? Math.min(time, judging.needsFrom()) : time;
+  }
+
+  private final class LinksWithSelf implements PeerLinks {
+    private final String self;
+    private final PeerLinks others;
+
+    LinksWithSelf(String self, PeerLinks others) {
+      this.self = self;
+      this.others = others;
+    }
+
+    @Override
+    public void send(String peer, Topic topic, byte[] body) {
+      if (!peer.equals(self)) {
+        others.send(peer, topic, body);
+      } else if (topic == Topic.FOR_SLICE_OWNER || topic == Topic.FOR_KEY_OWNER) {
+        // These two only queue the message, so they need no change of thread.
+        received(peer, topic, body);
+      } else {
+        machine.exchangeThread().execute(() -> received(peer, topic, body));
+      }
+    }
+
+    @Override
+    public boolean isBackedUp(String peer) {
+      return others.isBackedUp(peer);
+    }
   }
 
   private final class EnginePost implements Post {

@@ -110,7 +110,8 @@ public final class Keeper {
   }
 
   public void partWanted(String peer, byte[] request) {
-    if (tasks.size() < MESSAGES_WAITING_MAX) {
+    if (tasks.size() < MESSAGES_WAITING_MAX
+        && (Pull.isUrgent(request) || !around.links().isBackedUp(peer))) {
       post(chains -> around.links().send(peer, Topic.CHAIN_PART, Pull.answer(request, chains)));
     }
   }
@@ -263,6 +264,9 @@ public final class Keeper {
     if (source != null && pullBytes() < pullBytesMax) {
       pull = new Pull(partition, source.peer, chains.tip(partition), source.tip);
       pulls.put(partition, pull);
+    }
+    if (pull != null) {
+      pull.urgent = restores.containsKey(partition);
     }
     if (pull != null && !pull.isComplete() && !pull.advance(around)) {
       pulls.remove(partition);

@@ -10,9 +10,9 @@ import io.causeline.wire.Keys;
 import io.causeline.wire.WireException;
 
 /**
- * Brings what this monitor lacks of a peer's chain into memory, a part at a time. A request is the
- * partition, the chain, an offset and a length. Its answer repeats the first three before the
- * bytes.
+ * Brings what this monitor lacks of a peer's chain into memory, a part at a time. A request is its
+ * urgency, the partition, the chain, an offset and a length. Its answer has the partition, the
+ * chain and the offset before the bytes.
  */
 final class Pull {
   private static final int PART_BYTES = 2 << 20;
@@ -26,6 +26,10 @@ final class Pull {
   final ChainTip before;
   final ChainTip target;
   final byte[] bytes;
+
+  /** A takeover waits for it. Otherwise it is a backup, which gives way to pieces. */
+  boolean urgent;
+
   private int filled;
   private int tries;
   private long askedAt;
@@ -57,7 +61,7 @@ final class Pull {
     }
     tries++;
     askedAt = now;
-    ByteWriter out = new ByteWriter().varint(partition).int64(target.id());
+    ByteWriter out = new ByteWriter().int8(urgent ? 1 : 0).varint(partition).int64(target.id());
     out.varint(before.length() + filled).varint(Math.min(PART_BYTES, bytes.length - filled));
     around.links().send(source, Topic.CHAIN_PART_WANTED, out.toArray());
     return true;
@@ -74,8 +78,13 @@ final class Pull {
     }
   }
 
+  static boolean isUrgent(byte[] request) {
+    return new ByteReader(request).int8() != 0;
+  }
+
   static byte[] answer(byte[] request, Chains chains) {
     ByteReader in = new ByteReader(request);
+    in.skip(1);
     int partition = readPartition(in);
     long chain = in.int64();
     int offset = in.count();

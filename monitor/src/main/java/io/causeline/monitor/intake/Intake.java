@@ -346,6 +346,10 @@ public final class Intake implements FetchServer.Spools {
 
   private void acknowledge(Session session) {
     Frame.Ack ack = dueAck(session, ACK_ALONE_MICROS);
+    if (ack == null && session.paused && session.acked >= 0) {
+      // Its pings are not being read, and it must not take this monitor for dead.
+      ack = new Frame.Ack(session.acked);
+    }
     if (ack != null) {
       session.link.send(ack);
     }

@@ -2,6 +2,7 @@ package io.causeline.monitor.intake;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
@@ -19,13 +20,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** Takes each batch to its holders, and keeps it until enough of them have confirmed it. */
+/**
+ * Takes each batch to its holders, and keeps it until enough of them have confirmed it. A link
+ * keeps the order, so a copy counts as lost only if a later one is confirmed or the link has
+ * stopped. A slow link therefore gets nothing twice.
+ */
 public final class Relay {
   /** Short enough for a second try to be confirmed before the agent moves on. */
   private static final long CONFIRM_MICROS = Timing.RETRY * 6 / 10;
 
   /** Roughly what an unconfirmed batch takes beside its bytes. */
   private static final int OVERHEAD_BYTES = 400;
+
+  private static final Progress NO_PROGRESS = new Progress(0, Long.MIN_VALUE);
 
   private final Surroundings around;
   private final Supplier<Assignment> assignment;
@@ -35,7 +42,10 @@ public final class Relay {
   private final Map<Integer, ArrayDeque<Unconfirmed>> byNode = new HashMap<>();
   private final Map<Long, Unconfirmed> byKey = new HashMap<>();
   private final Map<String, ByteWriter> confirmations = new LinkedHashMap<>();
+  private final Map<String, Progress> progress = new HashMap<>();
   private long bytes;
+  private long copiesSent;
+  private boolean congested;
 
   /** This monitor as a holder of pieces. */
   public interface Holder {
@@ -43,13 +53,17 @@ public final class Relay {
     boolean hold(BatchHeader header, byte[] batch);
   }
 
+  /** One sending of a batch. They are numbered across all peers. */
+  private record Copy(long number, long sentAt, boolean repeated) {}
+
+  /** The latest copy that a peer has confirmed, and when. */
+  private record Progress(long number, long at) {}
+
   private static final class Unconfirmed {
     final BatchHeader header;
     final byte[] batch;
-    final List<String> sentTo = new ArrayList<>(Standing.COPIES);
+    final Map<String, Copy> sent = new HashMap<>(2 * Standing.COPIES);
     final List<String> heldBy = new ArrayList<>(Standing.COPIES);
-    int tries;
-    long triedAt;
 
     Unconfirmed(BatchHeader header, byte[] batch) {
       this.header = header;
@@ -79,12 +93,17 @@ public final class Relay {
   }
 
   public void confirmed(String peer, byte[] keys) {
+    long latest = progress.getOrDefault(peer, NO_PROGRESS).number;
     for (ByteReader in = new ByteReader(keys); in.remaining() > 0; ) {
       Unconfirmed piece = byKey.get(in.varint());
-      if (piece != null && !piece.heldBy.contains(peer)) {
+      Copy copy = piece == null ? null : piece.sent.get(peer);
+      if (piece != null && copy != null && !piece.heldBy.contains(peer)) {
         piece.heldBy.add(peer);
+        // This may confirm the earlier sending, which says nothing of those that followed that.
+        latest = copy.repeated ? latest : Math.max(latest, copy.number);
       }
     }
+    progress.put(peer, new Progress(latest, around.monotonic().getAsLong()));
   }
 
   /** Confirms what has come, moves the nodes' marks on, and sends again what is overdue. */
@@ -97,12 +116,16 @@ public final class Relay {
         finish(pieces.remove());
       }
       for (Unconfirmed piece : pieces) {
-        if (now - piece.triedAt >= CONFIRM_MICROS * piece.tries && !isSafe(piece)) {
+        if (!isSafe(piece) && !isOnItsWay(piece, now)) {
           send(piece, now);
         }
       }
     }
     byNode.values().removeIf(ArrayDeque::isEmpty);
+    // One or two links back up when their monitors die. More show that this one sends too much.
+    List<Peers.Peer> live = around.peers().live();
+    long backedUp = live.stream().filter(peer -> around.links().isBackedUp(peer.name())).count();
+    congested = 2 * backedUp > live.size();
   }
 
   void add(BatchHeader header, byte[] batch) {
@@ -115,7 +138,7 @@ public final class Relay {
   }
 
   boolean isFull() {
-    return bytes > bytesMax;
+    return bytes > bytesMax || congested;
   }
 
   /** Whether a batch of the node that begins by this time is not yet confirmed. */
@@ -131,23 +154,45 @@ public final class Relay {
     bytes = 0;
   }
 
-  /** A holder that has not answered is passed over at first, since it may be dead or behind. */
   private void send(Unconfirmed piece, long now) {
     List<String> holders = assignment.get().holders(piece.header.slice());
+    int others = holders.size();
+    holders.removeIf(to -> !piece.heldBy.contains(to) && isOnItsWay(piece, to, now));
+    int wanted = Standing.COPIES - piece.heldBy.size() - (others - holders.size());
     holders.removeAll(piece.heldBy);
-    holders.sort(Comparator.comparing(piece.sentTo::contains));
-    int wanted =
-        piece.header.spansSlices() ? holders.size() : Standing.COPIES - piece.heldBy.size();
-    for (String to : holders.subList(0, Math.max(0, Math.min(wanted, holders.size())))) {
-      piece.sentTo.add(to);
+    // A holder that has stopped answering is passed over at first.
+    holders.sort(Comparator.comparing(to -> piece.sent.containsKey(to) && !isOvertaken(piece, to)));
+    wanted = piece.header.spansSlices() ? holders.size() : Math.min(wanted, holders.size());
+    for (String to : holders.subList(0, Math.max(0, wanted))) {
       if (!to.equals(around.peers().self())) {
+        piece.sent.put(to, new Copy(++copiesSent, now, piece.sent.containsKey(to)));
         around.links().send(to, Topic.PIECE, piece.batch);
       } else if (holder.hold(piece.header, piece.batch)) {
         piece.heldBy.add(to);
       }
     }
-    piece.tries++;
-    piece.triedAt = now;
+  }
+
+  private boolean isOnItsWay(Unconfirmed piece, long now) {
+    int copies = piece.heldBy.size();
+    for (String to : piece.sent.keySet()) {
+      copies += !piece.heldBy.contains(to) && isOnItsWay(piece, to, now) ? 1 : 0;
+    }
+    return copies >= Standing.COPIES;
+  }
+
+  private boolean isOnItsWay(Unconfirmed piece, String to, long now) {
+    Copy copy = piece.sent.get(to);
+    if (copy == null || isOvertaken(piece, to) || around.peers().live(to) == null) {
+      return false;
+    }
+    long movedAt = Math.max(copy.sentAt, progress.getOrDefault(to, NO_PROGRESS).at);
+    return now - movedAt < CONFIRM_MICROS || around.links().isBackedUp(to);
+  }
+
+  private boolean isOvertaken(Unconfirmed piece, String to) {
+    Copy copy = piece.sent.get(to);
+    return copy != null && copy.number < progress.getOrDefault(to, NO_PROGRESS).number;
   }
 
   private boolean isSafe(Unconfirmed piece) {

@@ -6,6 +6,8 @@ public enum Delivery {
   GATHERED,
   /** With no wait, behind the frames that were sent before it. */
   AT_ONCE,
+  /** With no wait, and ahead of the two kinds above. */
+  PROMPT,
   /** With no wait, and ahead of any backlog but the frame that is being written. */
   AHEAD
 }

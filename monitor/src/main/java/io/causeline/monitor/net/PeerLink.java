@@ -26,6 +26,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
 
   private static final long ALL_BACKLOGS_BYTES_MAX = Runtime.getRuntime().maxMemory() / 4;
   private static final long GATHER_MILLIS = 20;
+  private static final long BACKED_UP_NANOS = 300_000_000;
   private static final int WRITE_BYTES = 128 << 10;
 
   /** After this many writes, the thread's other connections get their turn. */
@@ -42,9 +43,11 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
   private final AtomicLong allBacklogBytes;
   private final AtomicLong backlogBytes = new AtomicLong();
   private final Queue<Frame> ahead = new ConcurrentLinkedQueue<>();
+  private final Queue<Frame> prompt = new ConcurrentLinkedQueue<>();
   private final Queue<Frame> ordinary = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean writeDueNow = new AtomicBoolean();
   private final AtomicBoolean writeDueSoon = new AtomicBoolean();
+  private volatile long emptyAtNanos = System.nanoTime();
   private volatile boolean proven;
   private volatile boolean closed;
 
@@ -85,13 +88,23 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
       return false;
     }
     long backlog = count(size);
-    (delivery == Delivery.AHEAD ? ahead : ordinary).add(frame);
+    if (backlog == size) {
+      emptyAtNanos = System.nanoTime();
+    }
+    (delivery == Delivery.AHEAD ? ahead : delivery == Delivery.PROMPT ? prompt : ordinary)
+        .add(frame);
     if (delivery == Delivery.GATHERED && backlog < 2 * WRITE_BYTES) {
       wake(writeDueSoon, GATHER_MILLIS);
     } else {
       wake(writeDueNow, 0);
     }
     return true;
+  }
+
+  boolean isBackedUp() {
+    return proven
+        && backlogBytes.get() > UNSENT.low()
+        && System.nanoTime() - emptyAtNanos > BACKED_UP_NANOS;
   }
 
   boolean isClosed() {
@@ -158,14 +171,18 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
   }
 
   private boolean hasFrames() {
-    return beingWritten != null || !ahead.isEmpty() || !ordinary.isEmpty();
+    return beingWritten != null || !ahead.isEmpty() || !prompt.isEmpty() || !ordinary.isEmpty();
+  }
+
+  private Frame nextFrame() {
+    return (!ahead.isEmpty() ? ahead : !prompt.isEmpty() ? prompt : ordinary).remove();
   }
 
   private ByteBuf fill(ByteBuf bytes) {
     while (bytes.writerIndex() + FrameReader.HEADER_BYTES < WRITE_BYTES && hasFrames()) {
       Frame frame = beingWritten;
       if (frame == null) {
-        frame = ahead.isEmpty() ? ordinary.remove() : ahead.remove();
+        frame = nextFrame();
         bytes.writeInt(frame.body().length + 1).writeByte(frame.type());
         written = 0;
       }
@@ -192,7 +209,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
     while (hasFrames()) {
       Frame frame = beingWritten;
       beingWritten = null;
-      count(-size(frame != null ? frame : ahead.isEmpty() ? ordinary.remove() : ahead.remove()));
+      count(-size(frame != null ? frame : nextFrame()));
     }
   }
 

@@ -81,6 +81,12 @@ public final class PeerNetwork {
     return link != null && link.send(new FrameReader.Frame(type, body), delivery);
   }
 
+  /** Whether frames have been waiting for the peer for 300 ms without a break. */
+  public boolean isBackedUp(String peer) {
+    PeerLink link = links.get(peer);
+    return link != null && link.isBackedUp();
+  }
+
   /** The release that a monitor last said it runs; null if it has never connected. */
   public @Nullable String release(String name) {
     return name.equals(self) ? Release.NAME : releases.get(name);

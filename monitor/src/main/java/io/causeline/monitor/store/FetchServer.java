@@ -40,7 +40,7 @@ public final class FetchServer {
 
   /** Call it on the thread that runs the intake. */
   public void serve(String asker, Fetch fetch) {
-    if (store.isLoading(fetch.slice())) {
+    if (store.isLoading(fetch.slice()) || around.links().isBackedUp(asker)) {
       return;
     }
     List<Integer> beyondSpools = new ArrayList<>();

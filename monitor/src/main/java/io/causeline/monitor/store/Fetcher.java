@@ -4,12 +4,14 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.pieces.PieceSource;
+import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.report.NodeState;
 import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Slices;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,6 +38,7 @@ public final class Fetcher implements PieceSource {
 
   private final Surroundings around;
   private final PieceStore store;
+  private final NodeMarks marks;
   private final Supplier<Assignment> assignment;
   private final Map<Long, Hunt> hunts = new HashMap<>();
 
@@ -44,6 +47,7 @@ public final class Fetcher implements PieceSource {
     final long begunAt;
     long calledAt;
     final Map<String, Long> askedAt = new HashMap<>();
+    final Set<Integer> nodes = new HashSet<>();
     final Set<String> awaited = new HashSet<>();
     final Set<String> haveNothing = new HashSet<>();
     final Set<Integer> beyondSpools = new HashSet<>();
@@ -58,7 +62,9 @@ public final class Fetcher implements PieceSource {
     }
   }
 
-  public Fetcher(Surroundings around, PieceStore store, Supplier<Assignment> assignment) {
+  public Fetcher(
+      Surroundings around, PieceStore store, NodeMarks marks, Supplier<Assignment> assignment) {
+    this.marks = marks;
     this.around = around;
     this.store = store;
     this.assignment = assignment;
@@ -82,10 +88,26 @@ public final class Fetcher implements PieceSource {
     if (store.isLoading(slice) || !around.peers().inTouchFor(0)) {
       return false;
     }
+    // What is not confirmed is still on its way from its intake, or will come from its agent.
+    List<NodeState> sent = missing.stream().filter(node -> hasSent(node, slice)).toList();
+    return !sent.isEmpty() && hunt(slice, sent) && sent.size() == missing.size();
+  }
+
+  private boolean hasSent(NodeState node, long slice) {
+    NodeMarks.Mark mark = marks.of(node.id());
+    return node.status() != NodeState.Status.LIVE
+        || mark.exited()
+        || mark.watermark() >= Slices.lastMicro(slice);
+  }
+
+  private boolean hunt(long slice, List<NodeState> missing) {
     long now = around.monotonic().getAsLong();
     hunts.values().removeIf(old -> now - old.calledAt > Timing.AGENT_RESENDS);
     Hunt hunt = hunts.computeIfAbsent(slice, unused -> new Hunt(now));
     hunt.calledAt = now;
+    if (hunt.nodes.addAll(missing.stream().map(NodeState::id).toList())) {
+      hunt.haveNothing.clear();
+    }
     List<String> others = assignment.get().holders(slice);
     others.remove(around.peers().self());
     // A monitor that has just started may have pieces on its disk, though it takes none yet.

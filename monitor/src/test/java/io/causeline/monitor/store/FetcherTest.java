@@ -7,6 +7,7 @@ import io.causeline.monitor.peer.ChainTip;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Heartbeat;
+import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.PeerLinks;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Standing;
@@ -14,6 +15,7 @@ import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.monitor.sim.SimDisk;
 import io.causeline.report.NodeState;
+import io.causeline.wire.Slices;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +33,7 @@ class FetcherTest {
   private final List<Fetch> fetches = new ArrayList<>();
   private long now = 1_000_000;
   private final Peers peers = new Peers("a", MEMBERS, () -> now);
+  private final NodeMarks marks = new NodeMarks();
   private final Fetcher fetcher = fetcher();
 
   @Test
@@ -44,6 +47,14 @@ class FetcherTest {
     assertThat(fetches.get(fetches.size() - 1).fromSpools()).isTrue();
     assertThat(givesUp(NodeState.Status.LIVE)).as("while the agent may have it").isFalse();
     assertThat(givesUp(NodeState.Status.SILENT)).isTrue();
+  }
+
+  @Test
+  void aPieceThatIsStillOnItsWayIsNotFetched() {
+    var node = new NodeState(NODE, "app", 0, NodeState.Status.LIVE, 0);
+
+    assertThat(fetcher.fetchMissing(SLICE + 1, List.of(node))).isFalse();
+    assertThat(asked).isEmpty();
   }
 
   @Test
@@ -104,11 +115,13 @@ class FetcherTest {
     Counters counters = new Counters();
     var store = new PieceStore(new SimDisk(), new PieceStore.Limits(256, 512, 512, 9, 0), counters);
     store.upkeep(1, 0, 0);
+    marks.merge(new NodeMarks.Mark(NODE, SLICE + 1, Slices.lastMicro(SLICE), false, 0));
     Assignment assignment = Assignment.initial("a", MEMBERS).next(MEMBERS, MEMBERS, live);
     return new Fetcher(
         new Surroundings(
             () -> now, new ClusterClock(() -> now), unusedLedger, peers, links, counters),
         store,
+        marks,
         () -> assignment);
   }
 }
