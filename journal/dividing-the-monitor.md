@@ -51,8 +51,21 @@ together they held under 15 MB. A dump showed 49 MB of pieces that one turn's qu
 between turns, and about 50 MB in slices that several threads were linking at once. Both are now bounded in bytes, and the same run passes.
 The keys that wait for answers are bounded by number and by the search budget, and not by bytes.
 
+## Narrow links
+
+On five 2-core machines whose links carried about 100 MB a second, the first version collapsed: 547,000 relays dropped and 115,000 pieces
+served, with the key owners idle. Three timeouts, each right for a lost message, acted on pieces that were only queued: the relay sent them
+to a fourth holder, the slice's owner fetched them, and each copy lengthened the queue. The simulation loses messages but has no bandwidth,
+so it could not show this.
+
+A copy now counts as lost only if a later one on its link is confirmed, or the link has stopped with nothing queued. Nothing unconfirmed is
+fetched, a link that is backed up carries no fetch or backup, and the engine's messages pass queued pieces. One run each on a throttled loopback did
+not reproduce the collapse on either version. There fetches fell from 2,471 to 1,048, and the unchecked share rose from 31% to 42%, on crowded cores.
+
 ## What is left
 
 - Late checking starts from a copy in the owner's memory. If the partition moves or the monitor restarts first, the time stays a gap.
 - A takeover's replay grows with the checkpoint's age, so monitors that are over about half busy may skip after losing two of five.
+- A monitor that returns with an empty disk gets its checkpoints back, but not its old pieces. For two minutes, the loss of two more can
+  leave a search with no copy of a slice. Spools are asked only for the last 20 s.
 - After the members change, old slices belong to other monitors, which must fetch and link them before they can answer.

@@ -99,8 +99,7 @@ public final class Exchange {
     }
     stages.relay.tick();
     // A monitor that has lost its disk learns from the others where the agents should go on.
-    long withMarks = live.values().stream().filter(Standing::storing).count();
-    stages.intake.tick(view, storing && withMarks >= peers.majority());
+    stages.intake.tick(view, storing && majorityStores(live));
     lead(view, live, leads && view.health().ready() && clock.known());
     sendHeartbeats(view);
   }
@@ -113,6 +112,10 @@ public final class Exchange {
       clock.measure(times.time(), times.error(), roundTrip);
     }
     heartbeat.marks().forEach(stages.marks::merge);
+  }
+
+  private boolean majorityStores(Map<String, Standing> live) {
+    return live.values().stream().filter(Standing::storing).count() >= peers.majority();
   }
 
   private Standing stand(View view) {
@@ -135,7 +138,8 @@ public final class Exchange {
 
   private void lead(View view, Map<String, Standing> live, boolean leads) {
     long monotonic = machine.monotonic();
-    if (!stages.intake.hasStarted() || !peers.inTouchFor(0)) {
+    // Monitors are heard seconds before they take pieces, and until then nothing is confirmed.
+    if (!stages.intake.hasStarted() || !peers.inTouchFor(0) || !majorityStores(live)) {
       silence.couldNotListen(monotonic);
     }
     if (!peers.justPaused()) {
