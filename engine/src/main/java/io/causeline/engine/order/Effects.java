@@ -2,6 +2,7 @@ package io.causeline.engine.order;
 
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -14,6 +15,8 @@ import java.util.function.Predicate;
 public final class Effects {
   /** A loop of timers goes through a slice a round, and need not end. */
   private static final int ROUNDS_MAX = 150;
+
+  private static final long SOON_MICROS = 2_000_000;
 
   private record Key(long first, Walk walk, long until) {}
 
@@ -38,14 +41,12 @@ public final class Effects {
 
   /** A record and its first effects. Whatever later comes from one of their actors is after it. */
   public static List<Vertex> first(Graph graph, Vertex record, int limit) {
-    Cone cone =
-        grow(
-            graph,
-            record,
-            Walk.CAUSES,
-            graph.moment.frontier(),
-            Integer.MAX_VALUE,
-            grown -> grown.reached.size() >= limit);
+    Predicate<Cone> enough = grown -> grown.reached.size() >= limit;
+    Cone cone = grow(graph, record, Walk.CAUSES, record.clock + SOON_MICROS, 2, enough);
+    // Every later slice must be asked, so only a send that nobody has yet received is worth it.
+    if (cone.reached.size() == 1 && record.kind().event() == EventKind.SEND) {
+      cone = grow(graph, record, Walk.CAUSES, graph.moment.frontier(), Integer.MAX_VALUE, enough);
+    }
     return cone.reached.inOrder.stream().limit(limit).map(visit -> visit.record).toList();
   }
 

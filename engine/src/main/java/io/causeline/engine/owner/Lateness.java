@@ -47,7 +47,8 @@ final class Lateness {
     if (leapt || frontier < lastFrontier) {
       latestAt = 0;
     }
-    if (frontier < lastFrontier && present > Math.max(resumedAt + Timing.OVERLOADED, replayEndsBy)) {
+    if (frontier < lastFrontier
+        && present > Math.max(resumedAt + Timing.OVERLOADED, replayEndsBy)) {
       replayEndsBy = present + TAKEOVER_REPLAY;
     }
     lastPresent = present;
