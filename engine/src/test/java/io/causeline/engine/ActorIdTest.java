@@ -59,9 +59,9 @@ class ActorIdTest {
     Entity payment = scene.east.start("Payment", 7);
     Entity dock = scene.east.start("Dock", 1);
     scene.pass(ofMinutes(5));
-    // The path is longer than what the ack keeps of its effects.
+    // The path is longer than what the ack keeps of its future.
     Sent onward = payment.wakes().sends(new Ack(7));
-    for (int clerk = 1; clerk < 20; clerk++) {
+    for (int clerk = 1; clerk < 60; clerk++) {
       onward = scene.east.start("Clerk", clerk).receives(onward).sends("on");
     }
     dock.receives(shipment.receives(onward).sends("go"));

@@ -27,6 +27,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A search goes back two minutes. These verdicts need events that are much older. */
 class LongLookBackTest {
+  private static void outgrowTrail(Entity entity) {
+    for (int step = 0; step < 100; step++) {
+      entity.wakes();
+    }
+  }
+
   @Test
   void anAckADayOldStillCounts() throws RuleException {
     Scene scene = new Scene(PAID);
@@ -113,6 +119,7 @@ class LongLookBackTest {
     Entity dock = scene.east.start("Dock", 1);
     Entity shipment = scene.west.start("Shipment", 7);
     shipment.receives(scene.east.start("Payment", 7).wakes().sends(new Ack(7)));
+    outgrowTrail(shipment);
     scene.pass(ofHours(12));
     dock.receives(shipment.wakes().sends("paid"));
     scene.pass(ofHours(12));
@@ -190,6 +197,7 @@ class LongLookBackTest {
     Sent unconfirmed = dock.wakes().sends(new Release(7));
     Sent confirmed = dock.wakes().sends(new Release(8));
     Instant released = scene.now();
+    outgrowTrail(dock);
     scene.pass(ofSeconds(290));
     unconfirmed = scene.west.start("Yard", 7).receives(unconfirmed).sends("go");
     confirmed = scene.west.start("Yard", 8).receives(confirmed).sends("go");

@@ -11,6 +11,12 @@ public final class EngineConfig {
   /** How far back a search may go. Older events keep an excerpt of the records around them. */
   public long searchMicros = 120_000_000;
 
+  /**
+   * How many records around old events one monitor goes on following. Each costs a look-up in every
+   * slice. Events that a clause waits for, and that seem to have gone unheard, get as many again.
+   */
+  public int recordsFollowed = 10_000;
+
   /** The most records that one search may visit. */
   public int searchBudget = 400_000;
 

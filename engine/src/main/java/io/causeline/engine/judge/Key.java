@@ -17,7 +17,6 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.VertexReader;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
-import io.causeline.wire.ByteReader;
 import io.causeline.wire.Definitions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -69,7 +68,7 @@ final class Key {
     long oldestTrigger;
   }
 
-  private record Excerpt(long event) {}
+  private record ExcerptOf(long event) {}
 
   Key(Plan plan, RecordTypes types, GraphMaker graphs) {
     this.plan = plan;
@@ -116,19 +115,22 @@ final class Key {
   long record(int cell) {
     long id = row.id(cell);
     if (row.is(cell, Cell.OLD)) {
-      graph().resume(new Excerpt(id), () -> addExcerpt(id));
+      graph().resume(new ExcerptOf(id), () -> addExcerpt(id));
     }
     return id;
   }
 
   private boolean addExcerpt(long id) {
-    byte[] bytes = row.notes.excerpt(id);
-    if (bytes != null) {
-      ByteReader in = new ByteReader(bytes);
-      VertexReader records = new VertexReader(typeReader);
-      graph().addExcerpt(in.list(records::read));
+    Excerpt excerpt = excerpt(id);
+    if (excerpt != null) {
+      graph().addExcerpt(id, excerpt.trail(), excerpt.records());
     }
-    return bytes != null;
+    return excerpt != null;
+  }
+
+  @Nullable Excerpt excerpt(long event) {
+    byte[] bytes = row.notes.excerpt(event);
+    return bytes == null ? null : Excerpt.read(bytes, new VertexReader(typeReader));
   }
 
   /** A cell as the first event of a search, which needs nothing that led to it. */

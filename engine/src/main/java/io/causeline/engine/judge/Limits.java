@@ -1,6 +1,7 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.gap.Budget;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.plan.Check;
 import io.causeline.wire.Keys;
 import java.util.Map;
@@ -11,6 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class Limits {
   private final int chainEventsPerSecond;
+  private final Budget followingUnheard;
+  private final Budget followingOthers;
   private final Map<Check, OfClause> byCheck = new ConcurrentHashMap<>();
 
   /** Keys that gaps may name. Past it, a gap names only their key ranges. */
@@ -28,8 +31,15 @@ public final class Limits {
   /** How many monitors with as many partitions as this one would hold them all. */
   private volatile double shares = 1;
 
-  public Limits(int chainEventsPerSecond) {
-    this.chainEventsPerSecond = chainEventsPerSecond;
+  public Limits(EngineConfig config) {
+    chainEventsPerSecond = config.chainEventsPerSecond;
+    followingUnheard = new Budget(config.recordsFollowed, 20);
+    followingOthers = new Budget(config.recordsFollowed, 20);
+  }
+
+  /** For trails, in records times seconds. Correct flows must not crowd out likely violations. */
+  Budget following(boolean unheard) {
+    return unheard ? followingUnheard : followingOthers;
   }
 
   /** Reports are limited for the whole cluster, since one ledger stores them all. */

@@ -78,7 +78,11 @@ final class Orders {
   }
 
   Order walkCauses(int a, int b, @Nullable Through through) {
-    return Causes.causes(key.graph(), key.vertex(a), key.record(b), through);
+    Order order = Causes.causes(key.graph(), key.vertex(a), key.record(b), through);
+    // What is not after an event is not caused by it, and the event's trail may still show that.
+    return order.doubt() == Doubt.EXPIRED && search(a, b, through).answer() == Answer.NO
+        ? Order.NO
+        : order;
   }
 
   Answer noted(Trial asker, long code, Supplier<Order> find) {

@@ -36,13 +36,13 @@ final class TriggerLifecycle {
   private static final int SUSPECTS_REMEMBERED = 256;
 
   final Judge judge;
+  final Excerpts excerpts;
   private final Key key;
   private final Row row;
   private final Limits limits;
   private final Trials trials;
   private final RelationCounter counter;
   private final Evidence evidence;
-  private final Excerpts excerpts;
   private final Ruling ruling = new Ruling();
 
   TriggerLifecycle(Key key, Limits limits) {
@@ -56,7 +56,7 @@ final class TriggerLifecycle {
     judge = new Judge(key, orders, counter, stepWindow);
     Ways ways = new Ways(key, orders);
     evidence = new Evidence(key, orders, ways);
-    excerpts = new Excerpts(key, ways);
+    excerpts = new Excerpts(key, ways, limits);
   }
 
   /**
@@ -142,10 +142,6 @@ final class TriggerLifecycle {
       judge.judge(bare, ruling);
       excerpts.addChainOf(trials.withValues(bare), ruling, into);
     }
-  }
-
-  void keepExcerpt(int cell, LongLinkedOpenHashSet more) {
-    excerpts.keep(cell, more);
   }
 
   /** Returns when the trial must be judged again, or {@link #DONE}. */

@@ -239,8 +239,8 @@ public final class Visit {
         }
         tidyAt = Math.min(tidyAt, unneededAt);
       }
-      if (slot != null && slot.needsOrder() && !row.is(cell, Cell.OLD)) {
-        oldestNew = Math.min(oldestNew, row.clock(cell));
+      if (slot != null && slot.needsOrder()) {
+        oldestNew = Math.min(oldestNew, agesFrom(cell));
       }
     }
     if (oldestNew <= moment.agedThrough()) {
@@ -282,7 +282,7 @@ public final class Visit {
     return unneededAt;
   }
 
-  /** Gives the old events their excerpts, and returns the clock of the oldest that has none. */
+  /** Gives the old events their excerpts, extends their trails, and returns what ages next. */
   private long age() {
     key.notesEverything = true;
     long oldest = Rows.NEVER;
@@ -315,10 +315,13 @@ public final class Visit {
         if (needed && keeps) {
           keepExcerpt(cell, first, end, evidence);
         }
+        if (needed && row.is(cell, Cell.OLD) && agesFrom(cell) <= key.moment.agedThrough()) {
+          lifecycle.excerpts.follow(cell);
+        }
       } catch (NotYet question) {
         asked = question;
       }
-      oldest = needed && !row.is(cell, Cell.OLD) ? Math.min(oldest, row.clock(cell)) : oldest;
+      oldest = needed ? Math.min(oldest, agesFrom(cell)) : oldest;
     }
     if (asked != null) {
       throw asked;
@@ -326,19 +329,35 @@ public final class Visit {
     return oldest;
   }
 
+  /** The earliest time whose slices a cell has yet to take something from. */
+  private long agesFrom(int cell) {
+    if (!row.is(cell, Cell.OLD)) {
+      return row.clock(cell);
+    }
+    long followedThrough = row.notes.excerptHead(row.id(cell));
+    return followedThrough == 0 ? Rows.NEVER : followedThrough + 1;
+  }
+
   private boolean isAgeing(int cell) {
     return row.clock(cell) <= key.moment.agedThrough() && !row.is(cell, Cell.OLD);
   }
 
   private void keepExcerpt(int cell, int firstUse, int endUse, LongLinkedOpenHashSet evidence) {
+    boolean isAwaited = false;
     for (int use = firstUse; use < endUse; use++) {
       Slot slot = row.slot(use) == 0 ? null : key.slot(use);
+      isAwaited |=
+          slot != null
+              && slot.part == Slot.Part.TARGET
+              && slot.check != null
+              && slot.check.relation.backward()
+              && !slot.check.clause.negated();
       if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null) {
         lifecycle.keepEvidence(slot.check, use, evidence);
         row.notes.keepNotesOf(row.id(cell));
       }
     }
-    lifecycle.keepExcerpt(cell, evidence);
+    lifecycle.excerpts.keep(cell, evidence, isAwaited);
     row.set(cell, Cell.OLD, true);
   }
 

@@ -29,12 +29,20 @@ final class Cone {
   /** How many times a slice has been asked about a record. */
   long work;
 
+  /** How many answers have been taken in. */
+  int rounds;
+
   private final Graph graph;
   private final Walk walk;
+  private final long since;
   private final long until;
   private final long lastSlice;
   private final Predicate<Vertex> admits;
   private final List<Reached.Visit> open = new ArrayList<>();
+
+  /** The visits whose first slice may be earlier than was known when they were added. */
+  private final List<Reached.Visit> unplaced = new ArrayList<>();
+
   private @Nullable Lookup lookup;
   private int askedCount;
   private long askedThrough;
@@ -46,26 +54,44 @@ final class Cone {
    * {@code span} is how many slices the first round asks. Later ones ask more if they find little.
    */
   Cone(Graph graph, Vertex first, Walk walk, long until, long span, Predicate<Vertex> admits) {
+    this(graph, first, walk, 0, until, span, admits);
+  }
+
+  /** The excerpts hold all that follows up to {@code since}, so no earlier slice is asked. */
+  Cone(
+      Graph graph,
+      Vertex first,
+      Walk walk,
+      long since,
+      long until,
+      long span,
+      Predicate<Vertex> admits) {
     this.graph = graph;
+    this.since = since;
     this.walk = walk;
     this.until = until;
     this.span = span;
     this.admits = admits;
     lastSlice = Math.min(graph.moment.lastSlice(), Slices.of(until));
-    partial = first.clock <= graph.moment.horizon();
-    graph.awaitExtents(first.clock, lastSlice);
+    partial = Math.max(first.clock, since) <= graph.moment.horizon();
     add(first, null);
   }
 
   void add(Vertex record, Reached.@Nullable Visit from) {
     add(record, from, false);
+    // The excerpts may hold what follows it.
+    excerptsSeen = 0;
   }
 
   /** Only this cone's own answers have been followed through their slice on its terms. */
   private void add(Vertex record, Reached.@Nullable Visit from, boolean answered) {
     Reached.Visit visit = reached.add(record, from);
-    long firstSlice = graph.firstReaching(record.clock);
+    long firstSlice = graph.firstKnownToReach(Math.max(record.clock, since));
     visit.askedThrough = answered && record.followedIn == firstSlice ? firstSlice : firstSlice - 1;
+    if (graph.hidesEarlier(firstSlice)) {
+      visit.askedThrough = firstSlice - 1;
+      unplaced.add(visit);
+    }
     open.add(visit);
   }
 
@@ -79,6 +105,7 @@ final class Cone {
       for (Reached.Visit asked : open.subList(0, askedCount)) {
         asked.askedThrough = Math.max(asked.askedThrough, askedThrough);
       }
+      rounds++;
       partial |= lookup.reply.partial;
       boolean foundLittle = lookup.reply.records.size() < limit;
       span = foundLittle ? Math.min(2 * span, Integer.MAX_VALUE) : Math.max(1, span / 2);
@@ -130,6 +157,10 @@ final class Cone {
     if (lookup != null) {
       return;
     }
+    for (Reached.Visit visit : unplaced) {
+      visit.askedThrough = graph.firstReaching(Math.max(visit.record.clock, since)) - 1;
+    }
+    unplaced.clear();
     long last = Math.min(lastSlice, Slices.of(front()) + span - 1);
     long first = last;
     long from = Long.MAX_VALUE;

@@ -55,6 +55,7 @@ public final class Graph {
   private final Map<Object, Object> underWay = new HashMap<>();
   private final List<Lookup> open = new ArrayList<>();
   private final List<Vertex> excerpts = new ArrayList<>();
+  private final Long2ObjectMap<Trail> trails = new Long2ObjectOpenHashMap<>(0);
   private int rounds;
   private boolean unanswered;
   private boolean directoryLacksSlices;
@@ -94,9 +95,15 @@ public final class Graph {
   }
 
   /** Adds records that a key has kept from slices which may be gone. */
-  public void addExcerpt(List<Vertex> records) {
+  public void addExcerpt(long event, Trail trail, List<Vertex> records) {
     excerpts.addAll(records);
     records.forEach(record -> known.putIfAbsent(record.id, record));
+    trails.put(event, trail);
+    handOffs.note(trail.handOffs());
+  }
+
+  Trail trailOf(long event) {
+    return trails.getOrDefault(event, Trail.NONE);
   }
 
   List<Vertex> excerpts() {
@@ -234,14 +241,21 @@ public final class Graph {
 
   /** The first slice, of those that are kept, that may hold a record of this time or later. */
   long firstReaching(long clock) {
+    long slice = firstKnownToReach(clock);
+    if (hidesEarlier(slice)) {
+      cover(slice, slice, Long.MAX_VALUE);
+    }
+    return slice;
+  }
+
+  /** The same without asking, so it is too late if it {@link #hidesEarlier}. */
+  long firstKnownToReach(long clock) {
     return directory.firstReaching(Math.max(clock, moment.horizon()), firstSlice());
   }
 
-  /**
-   * After a takeover {@link #firstReaching} is too late until the slices of this time are known.
-   */
-  void awaitExtents(long clock, long lastSlice) {
-    cover(firstReaching(clock), lastSlice, Long.MAX_VALUE);
+  /** Only a slice's extent says whether earlier slices hold records of its time. */
+  boolean hidesEarlier(long slice) {
+    return slice <= moment.lastSlice() && !directory.knows(slice);
   }
 
   private long firstSlice() {

@@ -8,6 +8,8 @@ import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -36,9 +38,24 @@ public final class HandOffs {
 
   private final Graph graph;
   private final Long2ObjectMap<List<Asked>> byActor = new Long2ObjectOpenHashMap<>(0);
+  private final Long2LongMap startByStop = new Long2LongOpenHashMap(0);
 
   HandOffs(Graph graph) {
     this.graph = graph;
+  }
+
+  /** Takes a trail's pairs of a stop and the next start. A start that was not kept is no use. */
+  void note(LongArrayList pairs) {
+    for (int at = 0; at < pairs.size(); at += 2) {
+      if (graph.peek(pairs.getLong(at + 1)) != null) {
+        startByStop.put(pairs.getLong(at), pairs.getLong(at + 1));
+      }
+    }
+  }
+
+  /** The start that a trail has after a stop, or {@link Stamp#NONE}. */
+  long noted(long stop) {
+    return startByStop.getOrDefault(stop, Stamp.NONE);
   }
 
   /** Asks at once about all these entities. Returns whether everything about them is here. */
@@ -183,7 +200,7 @@ public final class HandOffs {
         : Answer.UNKNOWN;
   }
 
-  private boolean mayHaveOverlapped(Vertex earlier, Vertex later) {
+  boolean mayHaveOverlapped(Vertex earlier, Vertex later) {
     var question =
         new Question(
             Question.Kind.OVERLAP,

@@ -8,6 +8,8 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,6 +51,14 @@ public final class Search {
   private final Vertex to;
   private final long skew;
   private final long fall;
+
+  /** Nothing earlier is searched. It is later than the first event where that has a trail. */
+  private final long since;
+
+  /** The backward side goes no further back than this. */
+  private final long earliest;
+
+  private final boolean usesTrail;
   private final Passage passage;
   private final Cone forward;
   private final Reached backward = new Reached(-1);
@@ -74,7 +84,11 @@ public final class Search {
     skew = graph.skewSince(Math.min(from.clock, to.clock));
     fall = graph.fallSince(Math.min(from.clock, to.clock));
     passage = new Passage(graph, from, to, through);
-    forward = new Cone(graph, from, Walk.ORDER, to.clock + fall, 2, passage::admits);
+    Trail trail = graph.trailOf(from.id);
+    usesTrail = from.clock - skew <= graph.moment.horizon() && holdsAllPaths(trail);
+    since = (usesTrail ? trail.through() : from.clock) - skew;
+    earliest = usesTrail ? since : from.clock - fall;
+    forward = new Cone(graph, from, Walk.ORDER, since, to.clock + fall, 2, passage::admits);
     seeForward();
     reachBack(to, null);
   }
@@ -100,6 +114,18 @@ public final class Search {
     return graph
         .resume(new Key(a.id, b, through), () -> new Search(graph, a, later, through))
         .run();
+  }
+
+  /** Whether any path to the later event lies in the trail, and then in slices that are kept. */
+  private boolean holdsAllPaths(Trail trail) {
+    return trail.whole()
+        && trail.through() - skew > graph.moment.horizon()
+        && !graph.coverage.lacksLinks(from.clock, to.clock)
+        && trail
+            .looseEnds()
+            .longStream()
+            .mapToObj(graph::peek)
+            .noneMatch(end -> end == null || passage.admits(end));
   }
 
   private Order run() {
@@ -135,7 +161,7 @@ public final class Search {
   private void followLinks() {
     while (!links.isEmpty() && result == null) {
       Link link = links.element();
-      Graph.Place place = graph.placeOf(link.record, from.clock - fall);
+      Graph.Place place = graph.placeOf(link.record, earliest);
       links.remove();
       Vertex record = graph.peek(link.record);
       if (link.record == from.id) {
@@ -197,23 +223,32 @@ public final class Search {
     boolean crossed = false;
     for (Iterator<Reached.Visit> all = edges.iterator(); all.hasNext() && result == null; ) {
       Reached.Visit edge = all.next();
-      if (graph.handOffs.isHere(edge.record.actor, from.clock - skew, to.clock + skew)) {
+      Vertex noted = graph.peek(graph.handOffs.noted(edge.record.id));
+      if (noted != null) {
         all.remove();
-        long other = graph.handOffs.across(edge.record, from.clock - skew, to.clock + skew);
+        crossed = true;
+        reachForward(noted, edge);
+      } else if (graph.handOffs.isHere(edge.record.actor, since, to.clock + skew)) {
+        all.remove();
+        long other = graph.handOffs.across(edge.record, since, to.clock + skew);
         Vertex record = graph.peek(other);
         handOffInDoubt |= other == Stamp.UNKNOWN;
-        lostLink |= graph.handOffs.isPartial(edge.record.actor, from.clock - skew, to.clock + skew);
+        lostLink |= graph.handOffs.isPartial(edge.record.actor, since, to.clock + skew);
         crossed |= record != null;
         if (record != null && edge.record.kind() == RecordKind.START) {
           links.add(new Link(other, edge));
-        } else if (record != null
-            && record.clock <= to.clock + fall
-            && forward.reached.of(other) == null) {
-          forward.add(record, edge);
+        } else if (record != null) {
+          reachForward(record, edge);
         }
       }
     }
     return crossed;
+  }
+
+  private void reachForward(Vertex start, Reached.Visit stop) {
+    if (start.clock <= to.clock + fall && forward.reached.of(start.id) == null) {
+      forward.add(start, stop);
+    }
   }
 
   /** Returns whether the sides have met. */
@@ -231,14 +266,14 @@ public final class Search {
 
   /** Null while more must be asked. */
   private @Nullable Order conclude() {
-    boolean kept = from.clock - skew > graph.moment.horizon();
+    boolean kept = since > graph.moment.horizon();
     boolean noLoss = kept && !lostLink && !graph.coverage.lacksLinks(from.clock, to.clock);
     boolean nothingLost = noLoss && !forward.partial;
     long back = backwardFront();
     boolean exhausted = back == Long.MIN_VALUE;
     boolean crossed = exhausted || (kept && forwardFront() - fall > back);
     if ((exhausted && (pastIsWhole || noLoss)) || (crossed && nothingLost)) {
-      return handOffInDoubt
+      return handOffInDoubt || (usesTrail && trailMayHaveTwin())
           ? Order.unknown(Doubt.HAND_OFF)
           : passage.metUnknownId ? Order.unknown(Doubt.ID) : Order.NO;
     }
@@ -255,6 +290,16 @@ public final class Search {
       return Order.unknown(nothingLost ? Doubt.SEARCH : missing);
     }
     return exhausted || (crossed && !pastIsWhole) ? Order.unknown(missing) : null;
+  }
+
+  /** A second incarnation beside one on the trail would leave no mark on it. */
+  private boolean trailMayHaveTwin() {
+    LongSet seen = new LongOpenHashSet();
+    return forward.reached.inOrder.stream()
+        .map(visit -> visit.record)
+        .filter(record -> record.clock <= since + skew && record.type.role.outlivesIncarnations())
+        .anyMatch(
+            record -> seen.add(record.actor) && graph.handOffs.mayHaveOverlapped(record, record));
   }
 
   /** Every record that leads to the later event, and has a later clock than this, is reached. */
@@ -282,11 +327,10 @@ public final class Search {
     int ahead = forward.reached.size();
     int behind = backward.size();
     boolean mayGoForward =
-        from.clock > graph.moment.horizon() && forward.front() - fall <= backwardFront();
+        since + skew > graph.moment.horizon() && forward.front() - fall <= backwardFront();
     LongArrayList actors = new LongArrayList();
     edges.forEach(edge -> actors.add(edge.record.actor));
-    boolean edgesAreHere =
-        !actors.isEmpty() && graph.handOffs.want(actors, from.clock - skew, to.clock + skew);
+    boolean edgesAreHere = !actors.isEmpty() && graph.handOffs.want(actors, since, to.clock + skew);
     if (mayGoForward && (ahead <= 4 * behind + 256 || elsewhere.isEmpty())) {
       forward.ask();
     }
@@ -295,7 +339,7 @@ public final class Search {
       elsewhere.sort(Comparator.comparingLong(link -> -link.from.record.clock));
       LongArrayList ids = new LongArrayList();
       elsewhere.stream().limit(limit).forEach(link -> ids.add(link.record));
-      graph.fetch(ids, Walk.ORDER, from.clock - fall, limit);
+      graph.fetch(ids, Walk.ORDER, earliest, limit);
       limit = Math.min(2 * limit, LIMIT_MAX);
       throw NotYet.INSTANCE;
     }

@@ -139,8 +139,10 @@ public final class Steps {
       id = at.previous;
       if (at.kind() == RecordKind.START && at.type.boundsIncarnation() && id == Stamp.NONE) {
         id = graph.handOffs.across(at, from, at.clock + graph.skewSince(from));
-        if (id == Stamp.UNKNOWN
-            || (id == Stamp.NONE && graph.coverage.lacksLinks(from, at.clock))) {
+        // An excerpt may hold a start whose earlier incarnation has expired.
+        boolean mayHide =
+            from <= graph.moment.horizon() || graph.coverage.lacksLinks(from, at.clock);
+        if (id == Stamp.UNKNOWN || (id == Stamp.NONE && mayHide)) {
           doubt = id == Stamp.UNKNOWN ? Doubt.HAND_OFF : Doubt.LOSS;
           break;
         }

@@ -100,7 +100,7 @@ public final class KeyOwner {
     supply = new Supply(Request.Purpose.CHECKING, config);
     lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config);
     team = new Team(config.threads, config.executor);
-    limits = new Limits(config.chainEventsPerSecond);
+    limits = new Limits(config);
     GraphMaker graphs =
         (coverage, moment) -> new Graph(directory, roster, coverage, moment, config.searchBudget);
     workers = new Worker[config.threads];

@@ -92,6 +92,12 @@ public final class Notes {
     return bytes;
   }
 
+  /** The first word of an event's excerpt, or 0 if it has none. */
+  public long excerptHead(long event) {
+    long[] words = excerpts.isEmpty() ? null : excerpts.get(event);
+    return words == null ? 0 : words[0];
+  }
+
   int words() {
     int words = (PAYLOAD + 2) * byCode.size();
     return excerpts.isEmpty()

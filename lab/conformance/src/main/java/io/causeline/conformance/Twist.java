@@ -81,6 +81,10 @@ enum Twist {
   static Set<Twist> drawOfApplication(long seed) {
     var dice = new Dice(seed, "application");
     Set<Twist> twists = EnumSet.noneOf(Twist.class);
+    // Every case from 915,200,000 to 915,299,999 has old events.
+    if (seed / 100_000 == 9_152) {
+      twists.add(SHORT_SEARCH);
+    }
     if (dice.percent(35)) {
       twists.add(WAITS);
     }
