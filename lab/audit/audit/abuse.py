@@ -27,8 +27,9 @@ rule flood {
 
 
 def burst(trial: Trial) -> None:
-    """Ten times the load for 30 s, on five monitors that share one core."""
-    trial.cluster.launcher = ["taskset", "-c", str(min(os.sched_getaffinity(0)))]
+    """Ten times the load for 30 s, on five monitors that share four cores."""
+    cores = sorted(os.sched_getaffinity(0))[:4]
+    trial.cluster.launcher = ["taskset", "-c", ",".join(map(str, cores))]
     shape = ["--burst", "10", "--burst-start", "40", "--burst-seconds", "30"]
     trial.load(100, *shape, "--threads", "4")
     trial.fault(40, 70)
