@@ -40,6 +40,9 @@ public final class SliceOwner {
   /** An asker repeats what it still wants, so what is older than this has been given up. */
   private static final long WANTED_MICROS = 3 * Timing.RETRY;
 
+  /** Roughly what a record takes while it is linked: decoded, indexed, and as cells twice. */
+  private static final int LINKING_BYTES_PER_RECORD = 150;
+
   private record Letter(String from, byte[] message) {}
 
   private record Asker(String monitor, Request.Purpose purpose) {}
@@ -202,7 +205,7 @@ public final class SliceOwner {
     List<KeptSlice> slices = new ArrayList<>(asked.question.slices().length);
     int left = 0;
     for (long number : asked.question.slices()) {
-      KeptSlice slice = sealed(number, situation);
+      KeptSlice slice = sealedAsBefore(number, situation);
       if (slice != null && Answerer.canAnswer(asked.question, slice)) {
         slices.add(slice);
       } else if (slice != null && Answerer.mayGoWithout(asked.question)) {
@@ -216,7 +219,11 @@ public final class SliceOwner {
     }
     Reply reply = new Reply();
     reply.partial = left > 0;
-    slices.forEach(slice -> answerer.answer(asked.question, slice, reply));
+    for (KeptSlice slice : slices) {
+      answerer.answer(asked.question, slice, reply);
+      // One turn's questions can decode more than the heap holds.
+      kept.tidy(situation.now());
+    }
     if (slices.removeIf(this::dropIfPieceIsLost)) {
       return false;
     }
@@ -231,6 +238,16 @@ public final class SliceOwner {
       kept.remove(slice);
     }
     return slice.lostPiece != null;
+  }
+
+  /** Only late checking needs a node's backlog, so no question has it linked. */
+  private @Nullable KeptSlice sealedAsBefore(long number, Situation situation) {
+    KeptSlice slice = kept.get(number);
+    if (slice == null) {
+      return sealed(number, situation);
+    }
+    slice.usedAt = situation.now();
+    return slice;
   }
 
   /** A slice that lacked pieces is sealed again once more have come. */
@@ -264,12 +281,18 @@ public final class SliceOwner {
   }
 
   private boolean isOutdated(KeptSlice slice, Situation situation) {
-    boolean holdsNone = slice.sealed.pieces().isEmpty() && slice.sealedAt != situation.now();
+    // Linking takes a turn, so a slice that was sealed anew in every turn would never be served.
+    boolean holdsNone =
+        slice.sealed.pieces().isEmpty() && situation.now() - slice.sealedAt > Timing.RETRY / 2;
     return holdsNone || source.index().changes(slice.number()) != slice.sealed.changes();
   }
 
   private void link(KeptSlice slice, int threads, long now) {
     if (slice.beingLinked || slice.awaitsWitnesses || linking >= threads || now < slice.notBefore) {
+      return;
+    }
+    long bytes = (long) slice.table.size() * LINKING_BYTES_PER_RECORD;
+    if (linking > 0 && (linking + 1) * bytes > config.sliceBytes) {
       return;
     }
     slice.beingLinked = true;
@@ -310,7 +333,7 @@ public final class SliceOwner {
       return;
     }
     slice.take(done.linked, now);
-    witnesses.begin(slice, done.linked.open(), situation);
+    witnesses.begin(slice, done.linked, situation);
     kept.noteDecoded(done.linked.records().heapBytes());
     messages.addAndGet(slice.counted ? 0 : done.linked.messages());
     slice.counted = true;

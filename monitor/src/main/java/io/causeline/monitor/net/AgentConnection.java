@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.Arrays;
 
 /** Joins one agent's socket to the intake. It is used only on the exchange thread. */
 public final class AgentConnection implements AgentLink, FrameListener {
@@ -36,13 +37,15 @@ public final class AgentConnection implements AgentLink, FrameListener {
   }
 
   @Override
-  public void send(Frame frame) {
+  public void send(Frame... frames) {
     if (ended || !channel.isActive()) {
       return;
     }
     // An agent that does not read is dropped, so that what waits for it stays small.
-    if (channel.isWritable() || frame instanceof Frame.Refused) {
-      transport.write(channel, Unpooled.wrappedBuffer(Frames.encode(frame)));
+    if (channel.isWritable() || frames[0] instanceof Frame.Refused) {
+      byte[][] encoded = new byte[frames.length][];
+      Arrays.setAll(encoded, at -> Frames.encode(frames[at]));
+      transport.write(channel, Unpooled.wrappedBuffer(encoded));
     } else {
       transport.fail(channel, new IOException("the agent does not read"));
       ended = true;
