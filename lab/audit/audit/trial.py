@@ -17,6 +17,7 @@ from .timing import RECOVERY_SECONDS, WINDOW_SECONDS, Timing
 NODES = 40
 SIMULATOR_HEAP = 4 * GIB
 QUIET_SECONDS = 15
+LATE_CHECKING_SECONDS = 90
 
 
 class Trial:
@@ -65,11 +66,13 @@ class Trial:
             raise AssertionError("the simulator failed: see sim.log")
 
     def judge_after_late_checking(self) -> None:
-        """Late checking uses spare time, so it may go on until reports have stopped coming."""
+        """Late checking uses spare time, so it may go on for a while after the load."""
         self.await_simulator()
-        seen = -1
-        while seen < (seen := len(self.recorder.report_ids)):
+        for _ in range(LATE_CHECKING_SECONDS // QUIET_SECONDS):
+            seen = len(self.recorder.report_ids)
             time.sleep(QUIET_SECONDS)
+            if len(self.recorder.report_ids) == seen:
+                break
         self.judge()
         self.expect_share_reported()
 
