@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers from one moment of one database, whether or not it is current. */
 final class ArchiveReader implements Archive {
   /** A page ends once so much has been read, so that a client gets it well within its timeout. */
-  private static final long PAGE_BYTES = 3 << 20;
+  private static final long PAGE_BYTES = 1 << 20;
 
   private final Database.Reading reading;
 
