@@ -21,7 +21,7 @@ public final class EngineConfig {
   public int searchBudget = 400_000;
 
   /** What one clause's reports may hold in the whole cluster. Further violations get a gap. */
-  public int chainEventsPerSecond = 100_000;
+  public int chainEventsPerSecond = 15_000;
 
   /** How many slices a key owner asks for ahead of the one that it needs. */
   public int slicesAhead = 20;
