@@ -67,5 +67,5 @@ not reproduce the collapse on either version. There fetches fell from 2,471 to 1
 - Late checking starts from a copy in the owner's memory. If the partition moves or the monitor restarts first, the time stays a gap.
 - A takeover's replay grows with the checkpoint's age, so monitors that are over about half busy may skip after losing two of five.
 - A monitor that returns with an empty disk gets its checkpoints back, but not its old pieces. For two minutes, the loss of two more can
-  leave a search with no copy of a slice. Spools are asked only for the last 20 s.
+  leave a search with no copy of a slice. Spools are asked only for the last 20 s. Seed 5371 shows it.
 - After the members change, old slices belong to other monitors, which must fetch and link them before they can answer.
