@@ -68,13 +68,22 @@ public final class Sealer {
     for (NodeState node : missing) {
       long from = Math.max(node.joinedAt(), Slices.firstMicro(slice));
       long to = Math.max(Slices.lastMicro(lastSlice), latestOfIncomplete.get(node.id()));
-      from = isSilentIn(node, slice) ? Math.max(from, node.since() + 1) : from;
+      if (isSilentIn(node, slice) && hasAllUpToSilence(node, slice)) {
+        from = Math.max(from, node.since() + 1);
+      }
       from = Math.max(from, vouchedThrough(node.id(), pieces) + 1);
       to = hasEnded(node) ? Math.max(from, Math.min(to, node.since())) : to;
       holes.add(Remark.of(Remark.Kind.MISSING_PIECES, node.id(), from, to, "they did not arrive"));
     }
     return new Sealed(
         extent(slice, lastSlice, holes.isEmpty(), latestEarlier, pieces), pieces, holes, changes);
+  }
+
+  /** The ledger may know of a later piece than is here, and one before the silence may be lost. */
+  private boolean hasAllUpToSilence(NodeState node, long slice) {
+    BatchHeader newest = index.newest(node.id());
+    return node.since() <= node.joinedAt()
+        || (newest != null && newest.slice() < slice && newest.watermark() >= node.since());
   }
 
   /** A node's pieces from the slice's start on hold all its records up to this time. */

@@ -33,6 +33,7 @@ class EngineAgreesWithVerifierTest {
         22135,
         28608,
         42147,
+        43012931,
         915200080,
         915201786,
         915210943,
