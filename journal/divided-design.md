@@ -70,6 +70,17 @@ was false, missed or late.
 That run also found a livelock that simulated time cannot show. An empty slice was sealed anew whenever the time had moved, and
 linking takes one turn, so with all nodes silent it was never served.
 
+**A takeover needs more slack than before.** The old standbys had judged all along. Now three monitors must replay up to 11 s while they
+carry the load of five. On 4 cores they were saturated, and put the time aside, which left 75% unchecked. Giving a replay 30 s did not help there,
+since it hardly gained at all. At half the rate there was no gap.
+
+**Ageing became about a hundred times dearer.** Records do not point forward, so an excerpt's first effects are sought in every slice since: 800 of them.
+Looking only at the first two seconds was not enough, since the steps that a chain shows are sought in the same way. `bench/run steady` showed it, and
+we ran that last.
+
+**The limit on reports was raised too far.** At 2,000 a second, one broken rule left 99% of all rules unchecked. At 300 only its own rule is, but
+a late pass then loses reports to it too.
+
 ## What is left
 
 - Fewer bytes between monitors: three copies of each piece, cells of about 70 bytes, and checkpoints in which nearly every row has changed.
