@@ -62,7 +62,7 @@ real agent, with three JVMs at 10,000 messages a second. Each new seed found som
 | | | Real | Nothing | 2.6% |
 | 51a15e0 | 99033, ended after 20 minutes with no `verify` | Simulated | `gaps-are-prompt` 21 times; `new-keys-are-checked` after all three restarts | |
 | | | Real | A report after 10.4 s. Then `cluster-time-is-steady`, and with it most checks of time | |
-| a8621a9 | 99033 again | Both | See [the results](../docs/audit.md#results) | |
+| a8621a9 | 99033 again | Both | See [the results](audit-of-0.1.0.md) | |
 
 | Found | At | Then |
 |---|---|---|
@@ -82,6 +82,25 @@ How long new keys stayed under a gap, from the start of all five monitors, at 15
 | 9dd7ef6 | 11 s | 22 s | 21 s | New |
 
 The rows differ in the ledger's size as well as the code, so they overstate the last step's gain.
+
+## The divided design
+
+Ordinary faults passed at the first try on enough cores. Everything that failed follows a backlog or a flood.
+
+| Found | At | Then |
+|---|---|---|
+| **Late checking sustained an overload.** Two minutes after the load had ended, monitors were still at 100% and put time aside nine times, since each skip began the late pass again | 1d9418d, `burst` | Late passes pause while the present is behind, 84cd738. The same burst then ended about 100 s after its load |
+| One build gave 192 and then 434 of 434 reports after a restart of all five. A cold replay only matches the stream's pace, so the outcome hung on whether late passes pushed the present over its limit | 0d165e1, `all-killed` | The same pause, and a long backlog is put aside early. 428 of 429 |
+| Sixteen healthy nodes were declared silent while a returning majority was still taking them in | 1d9418d, `no-majority` | No node is blamed until a majority takes batches |
+| With a limit of about 2,000 reports a second for a clause, a flood left 99% of all rules unchecked, and gaps came up to 65 s late | 067bd5a, `flood` | See [the results](../docs/audit.md#results) |
+| Correct stream code was reported, on one core only. An interpreter polled a hub many times in one step, and the walk over causes dropped that step as too early to matter | 43e5702, outside the suite | Such a send's causes are unknown. Idle cores had hidden it, because each element then gets a step of its own |
+
+`two-killed` failed on four cores that other work shared, and passed on nine: five cold monitors take about a core each for
+their first 20 s. `burst` was once tried with all five monitors on one core, on the guess that four would no longer be
+overloaded. They could not take the simulator in, and four are overloaded enough.
+
+A message can now be linked and never judged, so `burst` also measures triggers a second. That measure is rough: late
+checking adds its counts in lumps, which can inflate the best rate.
 
 ## Where the tests were wrong
 
