@@ -92,7 +92,7 @@ Ordinary faults passed at the first try on enough cores. Everything that failed 
 | **Late checking sustained an overload.** Two minutes after the load had ended, monitors were still at 100% and put time aside nine times, since each skip began the late pass again | 1d9418d, `burst` | Late passes pause while the present is behind, 84cd738. The same burst then ended about 100 s after its load |
 | One build gave 192 and then 434 of 434 reports after a restart of all five. A cold replay only matches the stream's pace, so the outcome hung on whether late passes pushed the present over its limit | 0d165e1, `all-killed` | The same pause, and a long backlog is put aside early. 428 of 429 |
 | Sixteen healthy nodes were declared silent while a returning majority was still taking them in | 1d9418d, `no-majority` | No node is blamed until a majority takes batches |
-| With a limit of about 2,000 reports a second for a clause, a flood left 99% of all rules unchecked, and gaps came up to 65 s late | 067bd5a, `flood` | See [the results](../docs/audit.md#results) |
+| With a limit of about 2,000 reports a second for a clause, a flood left 99% of all rules unchecked, and gaps came up to 65 s late | 067bd5a, `flood` | The limit is about 300 a second, fc26487. Only the flooding rule is unchecked, and nothing is late |
 | Correct stream code was reported, on one core only. An interpreter polled a hub many times in one step, and the walk over causes dropped that step as too early to matter | 43e5702, outside the suite | Such a send's causes are unknown. Idle cores had hidden it, because each element then gets a step of its own |
 
 `two-killed` failed on four cores that other work shared, and passed on nine: five cold monitors take about a core each for
