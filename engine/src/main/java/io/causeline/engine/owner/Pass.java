@@ -5,23 +5,17 @@ import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Scope;
 import io.causeline.engine.judge.Visit;
-import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
 import io.causeline.engine.order.Roster;
-import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Outline;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Residences;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
-import io.causeline.report.NodeState;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -29,7 +23,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** One partition's way through the slices. One thread works on it at a time. */
 final class Pass {
@@ -64,6 +57,7 @@ final class Pass {
 
   private final EngineConfig config;
   private final Roster roster;
+  private final LossNotes losses;
   private final Long2ObjectLinkedOpenHashMap<Waiting> waiting =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -84,12 +78,6 @@ final class Pass {
   private long unknownStepsUntil;
 
   private long sweptAt;
-  private boolean hadHole;
-
-  /** The nodes that were silent in the last slice. */
-  private final IntSet silent = new IntOpenHashSet(0);
-
-  private @Nullable String skipReason;
   private boolean outOfRoom;
   private boolean closed;
 
@@ -103,6 +91,7 @@ final class Pass {
     this.scope = scope;
     this.config = config;
     this.roster = roster;
+    losses = new LossNotes(scope, roster);
     this.nextSlice = nextSlice;
     rows = new Rows(arena);
     rows.moveTo(nextSlice - 1);
@@ -156,17 +145,14 @@ final class Pass {
 
   /** Goes on at a later slice. What lies between is a loss. */
   void skipTo(long slice, String reason) {
-    long from = Slices.firstMicro(nextSlice);
-    scope.coverage.skip(from, Slices.firstMicro(slice) - 1);
-    scope.output.unjudged.add(new Unjudged(from, Slices.firstMicro(slice) - 1, List.of(), reason));
+    losses.skip(Slices.firstMicro(nextSlice), Slices.firstMicro(slice) - 1, reason);
     hasNews = true;
-    skipReason = reason;
     nextSlice = slice;
   }
 
   /** The end of what it has just put aside, until it has taken the next slice; otherwise 0. */
   long skippedThrough() {
-    return skipReason == null ? 0 : Slices.firstMicro(nextSlice) - 1;
+    return losses.hasJustSkipped() ? Slices.firstMicro(nextSlice) - 1 : 0;
   }
 
   /** Goes on with the keys whose answers have come. */
@@ -210,8 +196,7 @@ final class Pass {
 
   void take(Delivery delivery, Worker worker) {
     Outline outline = delivery.outline;
-    noteLosses(outline);
-    noteFalls(delivery);
+    losses.take(delivery);
     long end = Slices.lastMicro(outline.extent().lastSlice());
     long frontier =
         Math.max(moment.frontier(), end - scope.coverage.clocks.skewSince(moment.frontier()));
@@ -248,72 +233,6 @@ final class Pass {
     if (outOfRoom) {
       forgetOlderHalf(worker);
     }
-  }
-
-  /** A loss may hide the stop or the start at which a clock fell. */
-  private void noteFalls(Delivery delivery) {
-    Extent extent = delivery.outline.extent();
-    long from = Slices.firstMicro(extent.slice()) - 2 * Timing.CLOCK_ERROR_MAX;
-    long end = Math.max(Slices.lastMicro(extent.lastSlice()), extent.latest());
-    Coverage coverage = scope.coverage;
-    if (!extent.whole()
-        || delivery.noFallWithin < coverage.clocks.skewSince(from)
-        || coverage.lacksLinks(from, end)) {
-      coverage.clocks.noteFall(Math.max(end, extent.latestEarlier()));
-    }
-  }
-
-  private void noteLosses(Outline outline) {
-    Coverage coverage = scope.coverage;
-    long start = Slices.firstMicro(outline.extent().slice());
-    coverage.clocks.add(
-        Math.max(Slices.lastMicro(outline.extent().lastSlice()), outline.extent().latest()),
-        outline.clockError());
-    // A piece that was not read may have held records that are later than its slice.
-    long latestEarlier = outline.extent().latestEarlier();
-    if (latestEarlier >= start && (hadHole || skipReason != null || anyIsBack(outline, start))) {
-      coverage.forget(start, latestEarlier);
-      coverage.add(Remark.of(Remark.Kind.LOST_STEPS, 0, start, latestEarlier, ""));
-      String reason =
-          skipReason != null ? skipReason : "records of a node are missing: they did not arrive";
-      scope.output.unjudged.add(new Unjudged(start, latestEarlier, List.of(), reason));
-    }
-    skipReason = null;
-    hadHole = false;
-    silent.clear();
-    for (Remark remark : outline.remarks()) {
-      coverage.add(remark);
-      if (remark.kind() == Remark.Kind.MISSING_PIECES && isSilence(remark)) {
-        silent.add(remark.node());
-      } else if (remark.kind() == Remark.Kind.MISSING_PIECES) {
-        hadHole = true;
-      }
-    }
-  }
-
-  /** Whether a node's silence ends here. Its gap may not reach as far as its unread pieces do. */
-  private boolean anyIsBack(Outline outline, long start) {
-    return !silent.isEmpty()
-        && silent
-            .intStream()
-            .anyMatch(
-                node ->
-                    roster.endedAt(node) >= start
-                        && outline.remarks().stream()
-                            .noneMatch(
-                                remark ->
-                                    remark.kind() == Remark.Kind.MISSING_PIECES
-                                        && remark.node() == node
-                                        && remark.from() <= start));
-  }
-
-  /** A node that is silent or gone has a gap until it is back, or for all the rest of its life. */
-  private boolean isSilence(Remark hole) {
-    NodeState node = roster.get(hole.node());
-    return node != null
-        && (node.status() == NodeState.Status.SILENT
-            ? node.since() < hole.from()
-            : hole.to() >= roster.endedAt(node.id()));
   }
 
   private LongLinkedOpenHashSet wake(Delivery delivery) {
@@ -445,11 +364,11 @@ final class Pass {
   void writePosition(ByteWriter out) {
     out.varint(nextSlice)
         .varint(Math.max(0, judgedThrough()))
-        .int8(hadHole || skipReason != null || !silent.isEmpty() ? 1 : 0);
+        .int8(losses.lacksLastSlice() ? 1 : 0);
   }
 
   void restorePosition(boolean afterHole) {
-    hadHole = afterHole;
+    losses.restore(afterHole);
     unknownStepsUntil = Long.MAX_VALUE;
     oweSweep(Visit.STEPS | Visit.LOSSES);
   }
