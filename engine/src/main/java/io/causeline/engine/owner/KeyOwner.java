@@ -5,15 +5,13 @@ import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Situation;
-import io.causeline.engine.host.Team;
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.GraphMaker;
 import io.causeline.engine.judge.Limits;
-import io.causeline.engine.judge.Output;
 import io.causeline.engine.judge.Visit;
 import io.causeline.engine.order.Directory;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Roster;
+import io.causeline.engine.owner.Jobs.Job;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
@@ -22,13 +20,9 @@ import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Messages;
-import io.causeline.engine.protocol.Question;
-import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.Request;
 import io.causeline.engine.protocol.VertexReader;
 import io.causeline.report.Findings;
-import io.causeline.report.OpenSince;
-import io.causeline.report.Report;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Definitions;
 import io.causeline.wire.Keys;
@@ -36,34 +30,23 @@ import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One monitor's half for keys. One thread calls it, apart from {@link #receive}. */
 public final class KeyOwner {
-  /** A turn with fewer bytes of cells than this takes less time than waking other threads. */
-  private static final int BYTES_WORTH_SHARING = 1 << 20;
-
   private static final String SKIPPED = "checking fell behind, and this time was put aside";
 
   private record Letter(String from, byte[] message) {}
-
-  /** A pass that has something to do in this turn. */
-  private record Job(Pass pass, @Nullable Delivery delivery) {}
-
-  private record Asked(String by, long ticket, Question question, long at) {}
 
   private final EngineConfig config;
   private final Post post;
@@ -79,15 +62,15 @@ public final class KeyOwner {
   private final Questions questions = new Questions(directory, toSlices, toKeys);
   private final Lateness lateness = new Lateness();
   private final Queue<Letter> inbox = new ConcurrentLinkedQueue<>();
-  private final List<Asked> asked = new ArrayList<>();
   private final Map<Integer, Partition> partitions = new TreeMap<>();
+  private final Overlaps overlaps = new Overlaps(partitions, toKeys);
   private final Passes passes;
   private final LateChecking lateChecking;
   private final Supply supply;
   private final Supply lateSupply;
   private final Limits limits;
-  private final Team team;
-  private final Worker[] workers;
+  private final Jobs jobs;
+  private final Collector collector;
   private boolean storeIsBehind;
   private boolean hasWork;
   private long skips;
@@ -99,12 +82,12 @@ public final class KeyOwner {
     lateChecking = new LateChecking(config, roster, passes, tally);
     supply = new Supply(Request.Purpose.CHECKING, config);
     lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config);
-    team = new Team(config.threads, config.executor);
     limits = new Limits(config);
     GraphMaker graphs =
         (coverage, moment) -> new Graph(directory, roster, coverage, moment, config.searchBudget);
-    workers = new Worker[config.threads];
-    Arrays.setAll(workers, unused -> new Worker(new Visit(plan, types, graphs, limits)));
+    Supplier<Visit> visits = () -> new Visit(plan, types, graphs, limits);
+    jobs = new Jobs(config, visits);
+    collector = new Collector(plan, gaps, tally, questions, lateChecking, visits.get());
   }
 
   /** Queues a message for the next turn. Any thread may call it. */
@@ -195,10 +178,9 @@ public final class KeyOwner {
             lateness.answersOverdueBefore(partition.covered, partition.pass.moment.frontier());
       }
     }
-    work(jobs(all, situation));
-    Findings findings = collect(all, situation);
-    asked.removeIf(
-        question -> answer(question) || situation.now() - question.at > Timing.ANSWER_AWAITED);
+    jobs.run(dueJobs(all, situation));
+    Findings findings = collector.collect(all, situation);
+    overlaps.answerAll(situation.now());
     questions.review(situation);
     supply.request(all.stream().map(partition -> partition.pass).toList(), situation, toSlices);
     lateSupply.request(
@@ -207,12 +189,7 @@ public final class KeyOwner {
         toSlices);
     toSlices.send(post::toSliceOwner);
     toKeys.send(post::toKeyOwner);
-    hasWork |=
-        all.stream()
-            .anyMatch(
-                partition ->
-                    !partition.pass.answered.isEmpty()
-                        || (partition.latePass != null && !partition.latePass.answered.isEmpty()));
+    hasWork |= allPasses().anyMatch(pass -> !pass.answered.isEmpty());
     directory.dropBefore(Slices.of(earliest(pass -> pass.moment.frontier()) - config.searchMicros));
     return findings;
   }
@@ -256,14 +233,14 @@ public final class KeyOwner {
         }
         case EXTENT -> directory.add(Extent.read(in), letter.from);
         case REPLY -> questions.answered(in, vertices);
-        case QUESTION -> asked.add(new Asked(letter.from, in.varint(), Question.read(in), now));
+        case QUESTION -> overlaps.asked(letter.from, in, now);
         default -> throw new WireException("a key's owner was sent what is for a slice's owner");
       }
     }
   }
 
-  private List<Job> jobs(List<Partition> all, Situation situation) {
-    List<Job> jobs = new ArrayList<>();
+  private List<Job> dueJobs(List<Partition> all, Situation situation) {
+    List<Job> due = new ArrayList<>();
     boolean timeToSpare = lateChecking.hasTimeToSpare(all, situation.rosterTime());
     for (Partition partition : all) {
       Delivery next = next(partition.pass, supply, situation);
@@ -276,7 +253,7 @@ public final class KeyOwner {
         }
       }
       if (next != null || !partition.pass.answered.isEmpty()) {
-        jobs.add(new Job(partition.pass, next));
+        due.add(new Job(partition.pass, next));
       }
       Pass late = partition.latePass;
       if (late != null) {
@@ -288,13 +265,13 @@ public final class KeyOwner {
           gaps.addLate(again.outline);
         }
         if (again != null || !late.answered.isEmpty()) {
-          jobs.add(new Job(late, again));
+          due.add(new Job(late, again));
         }
       }
     }
     // A key that stops waiting may let its pass take a slice that has already come.
-    hasWork = !jobs.isEmpty();
-    return jobs;
+    hasWork = !due.isEmpty();
+    return due;
   }
 
   /** Every monitor hears of a trigger with no key, so one partition's owner counts it for all. */
@@ -318,119 +295,6 @@ public final class KeyOwner {
       directory.add(next.outline.extent(), next.from);
     }
     return next;
-  }
-
-  private void work(List<Job> jobs) {
-    Team.Task task =
-        (thread, item) -> {
-          Job job = jobs.get(item);
-          job.pass.hasNews = true;
-          job.pass.resume(workers[thread]);
-          if (job.delivery != null) {
-            job.pass.take(job.delivery, workers[thread]);
-          }
-        };
-    long bytes = 0;
-    for (Job job : jobs) {
-      bytes +=
-          2_000L * job.pass.answered.size()
-              + (job.delivery == null
-                  ? 0
-                  : job.delivery.bytes() / Long.bitCount(job.delivery.partitions));
-    }
-    if (bytes >= BYTES_WORTH_SHARING) {
-      team.forEach(jobs.size(), task);
-    } else {
-      IntStream.range(0, jobs.size()).forEach(item -> task.run(0, item));
-    }
-  }
-
-  private Findings collect(List<Partition> all, Situation situation) {
-    List<Report> reports = new ArrayList<>();
-    List<String> cleared = new ArrayList<>();
-    Map<Integer, Long> checkedThrough = new HashMap<>();
-    OpenSince openSince = OpenSince.UNKNOWN;
-    for (Partition partition : all) {
-      partition.coverEndedRules(plan.edition(), situation.openSince(), gaps);
-      if (partition.copy == null && !partition.pass.hasNews) {
-        continue;
-      }
-      partition.pass.hasNews = false;
-      collect(partition, partition.pass, situation, reports, cleared);
-      long through = partition.pass.vouchesThrough();
-      Partition.Copy copy = partition.copy;
-      // Counts go with the time that they are for, so that a replay knows which have been stored.
-      NavigableMap<Long, long[]> counts = partition.pass.scope.output.takeCounts(through);
-      counts.headMap(partition.countedThrough, true).clear();
-      long[] counted = LateChecking.sum(counts);
-      tally.add(counted, 1);
-      if (copy != null) {
-        copy.surplus = Tally.plus(copy.surplus, counted, 1);
-      }
-      if (copy != null && partition.latePass != null) {
-        collect(partition, partition.latePass, situation, reports, cleared);
-        copy.lateCounts =
-            Tally.plus(
-                copy.lateCounts,
-                LateChecking.sum(partition.latePass.scope.output.takeCounts(Long.MAX_VALUE)),
-                1);
-      }
-      if (through > partition.covered) {
-        partition.covered = through;
-        checkedThrough.put(partition.number, through);
-        openSince = openSince.mergedWith(partition.census(plan, workers[0].visit));
-      }
-      hasWork |= lateChecking.review(partition, situation.rosterTime());
-    }
-    return new Findings(
-        reports,
-        gaps.take(situation.openLosses()),
-        cleared,
-        checkedThrough,
-        tally.take(),
-        openSince);
-  }
-
-  private void collect(
-      Partition partition,
-      Pass pass,
-      Situation situation,
-      List<Report> reports,
-      List<String> cleared) {
-    pass.asking.forEach(key -> questions.ask(key, situation));
-    pass.asking.clear();
-    Output output = pass.scope.output;
-    reports.addAll(output.reports);
-    cleared.addAll(output.cleared);
-    output.unchecked.forEach(gaps::add);
-    output.unjudged.forEach(
-        stretch -> gaps.add(stretch, partition.number, partition.covered, situation.openSince()));
-    output.reports.clear();
-    output.cleared.clear();
-    output.unchecked.clear();
-    output.unjudged.clear();
-  }
-
-  /** Says whether an entity ever lived twice at once, when its partition has come far enough. */
-  private boolean answer(Asked question) {
-    long actor = question.question.subjects()[0];
-    Partition partition = partitions.get(Keys.partition(actor));
-    if (partition == null
-        || partition.pass.moment.frontier() + Timing.CLOCK_ERROR_MAX * 2 < question.question.to()) {
-      return false;
-    }
-    Reply reply = new Reply();
-    Pass pass = partition.pass;
-    long from = question.question.from();
-    long to = question.question.to();
-    // A lost stop shows as an overlap once the next start is seen, but a lost start shows nothing.
-    reply.partial =
-        pass.residences.hasOverlapped(actor)
-            || pass.scope.coverage.lacksState(from, to)
-            || (pass.scope.coverage.lacksRecords(from, to)
-                && !pass.residences.livesOn(actor, (int) question.question.subjects()[1]));
-    toKeys.reply(question.by, question.ticket, reply);
-    return true;
   }
 
   private Stream<Pass> allPasses() {

@@ -102,31 +102,30 @@ final class LateChecking {
     }
   }
 
-  /** Returns whether a late pass has started. */
-  boolean review(Partition partition, long present) {
+  /** Starts or ends the partition's late pass, if either is due. */
+  void review(Partition partition, long present) {
     Partition.Copy copy = partition.copy;
     Pass late = partition.latePass;
     long frontier = partition.pass.moment.frontier();
     if (copy == null) {
-      return false;
+      return;
     } else if (late != null) {
       // A late pass with keys that still wait for old answers would hold the present up.
       if (late.nextSlice >= partition.pass.nextSlice
           && late.judgedThrough() >= partition.pass.judgedThrough() - CALM_MICROS) {
         replace(partition, copy, late);
       }
-      return false;
+      return;
     } else if (frontier < copy.lastLackAt + CALM_MICROS || present - frontier > CALM_MICROS) {
-      return false;
+      return;
     } else if (!copy.skipped && copy.nodes.intStream().allMatch(this::isGone)) {
       partition.copy = null;
-      return false;
+      return;
     }
     copy.lateCounts = new long[0];
     partition.latePass =
         passes.restore(
             List.of(copy.snapshot), partition.number, partition.suspects, (rule, clock) -> {});
-    return true;
   }
 
   private boolean isGone(int node) {

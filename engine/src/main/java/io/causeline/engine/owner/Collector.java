@@ -1,0 +1,106 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.gap.GapBook;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.judge.Output;
+import io.causeline.engine.judge.Visit;
+import io.causeline.engine.plan.Plan;
+import io.causeline.report.Findings;
+import io.causeline.report.OpenSince;
+import io.causeline.report.Report;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+
+/** Takes from the passes what a turn has given: reports, gaps, counts, progress and questions. */
+final class Collector {
+  private final Plan plan;
+  private final GapBook gaps;
+  private final Tally tally;
+  private final Questions questions;
+  private final LateChecking lateChecking;
+  private final Visit visit;
+
+  Collector(
+      Plan plan,
+      GapBook gaps,
+      Tally tally,
+      Questions questions,
+      LateChecking lateChecking,
+      Visit visit) {
+    this.plan = plan;
+    this.gaps = gaps;
+    this.tally = tally;
+    this.questions = questions;
+    this.lateChecking = lateChecking;
+    this.visit = visit;
+  }
+
+  Findings collect(List<Partition> all, Situation situation) {
+    List<Report> reports = new ArrayList<>();
+    List<String> cleared = new ArrayList<>();
+    Map<Integer, Long> checkedThrough = new HashMap<>();
+    OpenSince openSince = OpenSince.UNKNOWN;
+    for (Partition partition : all) {
+      partition.coverEndedRules(plan.edition(), situation.openSince(), gaps);
+      if (partition.copy == null && !partition.pass.hasNews) {
+        continue;
+      }
+      partition.pass.hasNews = false;
+      collect(partition, partition.pass, situation, reports, cleared);
+      long through = partition.pass.vouchesThrough();
+      Partition.Copy copy = partition.copy;
+      // Counts go with the time that they are for, so that a replay knows which have been stored.
+      NavigableMap<Long, long[]> counts = partition.pass.scope.output.takeCounts(through);
+      counts.headMap(partition.countedThrough, true).clear();
+      long[] counted = LateChecking.sum(counts);
+      tally.add(counted, 1);
+      if (copy != null) {
+        copy.surplus = Tally.plus(copy.surplus, counted, 1);
+      }
+      if (copy != null && partition.latePass != null) {
+        collect(partition, partition.latePass, situation, reports, cleared);
+        copy.lateCounts =
+            Tally.plus(
+                copy.lateCounts,
+                LateChecking.sum(partition.latePass.scope.output.takeCounts(Long.MAX_VALUE)),
+                1);
+      }
+      if (through > partition.covered) {
+        partition.covered = through;
+        checkedThrough.put(partition.number, through);
+        openSince = openSince.mergedWith(partition.census(plan, visit));
+      }
+      lateChecking.review(partition, situation.rosterTime());
+    }
+    return new Findings(
+        reports,
+        gaps.take(situation.openLosses()),
+        cleared,
+        checkedThrough,
+        tally.take(),
+        openSince);
+  }
+
+  private void collect(
+      Partition partition,
+      Pass pass,
+      Situation situation,
+      List<Report> reports,
+      List<String> cleared) {
+    pass.asking.forEach(key -> questions.ask(key, situation));
+    pass.asking.clear();
+    Output output = pass.scope.output;
+    reports.addAll(output.reports);
+    cleared.addAll(output.cleared);
+    output.unchecked.forEach(gaps::add);
+    output.unjudged.forEach(
+        stretch -> gaps.add(stretch, partition.number, partition.covered, situation.openSince()));
+    output.reports.clear();
+    output.cleared.clear();
+    output.unchecked.clear();
+    output.unjudged.clear();
+  }
+}

@@ -1,0 +1,53 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Team;
+import io.causeline.engine.judge.Visit;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Does the passes' work of one turn, on several threads if there is much. */
+final class Jobs {
+  /** A turn with fewer bytes of cells than this takes less time than waking other threads. */
+  private static final int BYTES_WORTH_SHARING = 1 << 20;
+
+  /** A pass that has something to do in this turn. */
+  record Job(Pass pass, @Nullable Delivery delivery) {}
+
+  private final Team team;
+  private final Worker[] workers;
+
+  Jobs(EngineConfig config, Supplier<Visit> visits) {
+    team = new Team(config.threads, config.executor);
+    workers = new Worker[config.threads];
+    Arrays.setAll(workers, unused -> new Worker(visits.get()));
+  }
+
+  void run(List<Job> jobs) {
+    Team.Task task =
+        (thread, item) -> {
+          Job job = jobs.get(item);
+          job.pass.hasNews = true;
+          job.pass.resume(workers[thread]);
+          if (job.delivery != null) {
+            job.pass.take(job.delivery, workers[thread]);
+          }
+        };
+    long bytes = 0;
+    for (Job job : jobs) {
+      bytes +=
+          2_000L * job.pass.answered.size()
+              + (job.delivery == null
+                  ? 0
+                  : job.delivery.bytes() / Long.bitCount(job.delivery.partitions));
+    }
+    if (bytes >= BYTES_WORTH_SHARING) {
+      team.forEach(jobs.size(), task);
+    } else {
+      IntStream.range(0, jobs.size()).forEach(item -> task.run(0, item));
+    }
+  }
+}
