@@ -312,7 +312,7 @@ final class SimCommand implements Callable<Integer> {
 
   private List<InetSocketAddress> addresses(int workers) throws IOException {
     if (peers == null) {
-      return Simulation.freeLoopbackAddresses(workers);
+      return Simulation.oneProcess(workers);
     }
     List<InetSocketAddress> addresses = new ArrayList<>();
     for (String peer : peers) {

@@ -24,7 +24,7 @@ final class FitnessProbe implements AutoCloseable {
   private static final int BYTES_MIN = 1 << 16;
 
   private static final int LINKS_AT_ONCE = 32;
-  private static final int TRIES = 2;
+  private static final int TRIES = 3;
   private static final int LINK_MILLIS_MAX = 5_000;
   private static final long SPIN_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -76,16 +76,20 @@ final class FitnessProbe implements AutoCloseable {
     return rounds;
   }
 
+  /** A link is tried again only after all have had their turn, when the network is calmer. */
   private List<String> failing(List<String> addresses, int bytes) {
+    List<String> failed = addresses;
+    for (int attempt = 0; attempt < TRIES; attempt++) {
+      failed = failingOnce(failed, bytes);
+    }
+    return failed;
+  }
+
+  private List<String> failingOnce(List<String> addresses, int bytes) {
     ExecutorService threads = Executors.newFixedThreadPool(LINKS_AT_ONCE, FleetProtocol::daemon);
     List<CompletableFuture<Boolean>> tests =
         addresses.stream()
-            .map(
-                address ->
-                    CompletableFuture.supplyAsync(
-                        () ->
-                            IntStream.range(0, TRIES).anyMatch(attempt -> carries(address, bytes)),
-                        threads))
+            .map(address -> CompletableFuture.supplyAsync(() -> carries(address, bytes), threads))
             .toList();
     threads.shutdown();
     return IntStream.range(0, tests.size())

@@ -12,6 +12,9 @@ public interface Fleet {
         public void ship(int node, TruthLog log) {}
 
         @Override
+        public void started() {}
+
+        @Override
         public List<Integer> lostProcesses() {
           return List.of();
         }
@@ -19,6 +22,9 @@ public interface Fleet {
 
   /** Copies a node's log to the collector from now on, as it grows. */
   void ship(int node, TruthLog log);
+
+  /** The load begins. From now on a short silence means that this machine is lost. */
+  void started();
 
   /** The places of those that have vanished, in the order in which they did. */
   List<Integer> lostProcesses();

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -28,8 +29,12 @@ public final class FleetCollector {
   /** The roll is closed when no further machine has come for this long. */
   private static final int STRAGGLER_MILLIS = 45_000;
 
-  private static final int TEST_MILLIS_MAX = 90_000;
+  private static final int TEST_MILLIS_MAX = 180_000;
   private static final int SILENCE_MILLIS_MAX = 8_000;
+
+  /** While every machine opens all its links at once, a network can stall for longer. */
+  private static final int STARTING_SILENCE_MILLIS_MAX = 45_000;
+
   private static final long SLOW_LINK_MILLIS = 2_000;
   private static final double TAKING_PART_SHARE_MIN = 0.75;
 
@@ -37,6 +42,7 @@ public final class FleetCollector {
   private final Consumer<String> lines;
   private final ExecutorService threads = Executors.newCachedThreadPool(FleetProtocol::daemon);
   private final Map<String, Machine> machines = new ConcurrentSkipListMap<>();
+  private final AtomicBoolean loadStarted = new AtomicBoolean();
 
   private record Machine(Socket socket, DataInputStream in, DataOutputStream out) {}
 
@@ -144,11 +150,16 @@ public final class FleetCollector {
   private void storeLogs(Machine machine) throws IOException {
     try (Socket socket = machine.socket;
         var logs = new ArrivingLogs(folder)) {
-      socket.setSoTimeout(SILENCE_MILLIS_MAX);
+      socket.setSoTimeout(STARTING_SILENCE_MILLIS_MAX);
       for (byte type = machine.in.readByte();
           type != FleetProtocol.END;
           type = machine.in.readByte()) {
-        if (type == FleetProtocol.LOG) {
+        if (type == FleetProtocol.RUNNING) {
+          socket.setSoTimeout(SILENCE_MILLIS_MAX);
+          if (!loadStarted.getAndSet(true)) {
+            lines.accept("The load has started");
+          }
+        } else if (type == FleetProtocol.LOG) {
           int node = machine.in.readInt();
           byte[] piece =
               new byte[Math.max(0, Math.min(machine.in.readInt(), FleetProtocol.LOG_BYTES_MAX))];

@@ -6,9 +6,9 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -24,6 +24,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class FleetMember implements Fleet, AutoCloseable {
   private static final long SHIP_EVERY_MILLIS = 100;
 
+  /** A large fleet ships less often, so that the collector gets at most so many pieces a second. */
+  private static final long PIECES_PER_SECOND_MAX = 2_000;
+
   private final Socket socket;
   private final DataInputStream in;
   private final DataOutputStream out;
@@ -32,6 +35,7 @@ public final class FleetMember implements Fleet, AutoCloseable {
   private final Map<Integer, TruthLog> logs = new ConcurrentHashMap<>();
   private final List<Integer> lost = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> stored = new CompletableFuture<>();
+  private volatile boolean running;
   private volatile boolean ending;
 
   /**
@@ -74,6 +78,11 @@ public final class FleetMember implements Fleet, AutoCloseable {
     logs.put(node, log);
   }
 
+  @Override
+  public void started() {
+    running = true;
+  }
+
   /** It throws once the collector has given this machine up, since the others then have too. */
   @Override
   public List<Integer> lostProcesses() {
@@ -104,7 +113,7 @@ public final class FleetMember implements Fleet, AutoCloseable {
       InetSocketAddress address = FleetProtocol.resolve(collector);
       try {
         return new Socket(address.getHostString(), address.getPort());
-      } catch (ConnectException notUpYet) {
+      } catch (SocketException notUpYet) {
         if (System.nanoTime() - giveUp > 0) {
           throw new IOException("no collector answers at " + collector, notUpYet);
         }
@@ -116,15 +125,18 @@ public final class FleetMember implements Fleet, AutoCloseable {
   private void shipUntilEnd() {
     Map<Integer, Long> shipped = new HashMap<>();
     byte[] buffer = new byte[FleetProtocol.LOG_BYTES_MAX];
+    long everyMillis =
+        Math.max(SHIP_EVERY_MILLIS, 1_000L * machines.size() / PIECES_PER_SECOND_MAX);
     try {
-      for (boolean last = false; !last; Thread.sleep(SHIP_EVERY_MILLIS)) {
+      for (boolean last = false; !last; Thread.sleep(everyMillis)) {
         last = ending;
         for (var log : logs.entrySet()) {
           long size = log.getValue().size();
           send(log.getKey(), shipped.getOrDefault(log.getKey(), 0L), size, buffer);
           shipped.put(log.getKey(), size);
         }
-        out.writeByte(last ? FleetProtocol.END : FleetProtocol.BEAT);
+        out.writeByte(
+            last ? FleetProtocol.END : running ? FleetProtocol.RUNNING : FleetProtocol.BEAT);
         out.flush();
       }
     } catch (IOException | InterruptedException e) {

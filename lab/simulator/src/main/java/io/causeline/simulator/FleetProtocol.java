@@ -19,15 +19,16 @@ import java.util.List;
  * collector  the addresses of all that came
  * machine    its {@link Fitness}
  * collector  the addresses of those that take part, and why this one does not
- * machine    any number of LOG (node, length, bytes) and BEAT, and then END
+ * machine    any number of LOG (node, length, bytes), BEAT and RUNNING, and then END
  * collector  the place of each machine that is lost, and then STORED
  * </pre>
  */
 final class FleetProtocol {
-  static final int VERSION = 0x434c4601;
+  static final int VERSION = 0x434c4602;
   static final byte LOG = 0;
   static final byte BEAT = 1;
   static final byte END = 2;
+  static final byte RUNNING = 3;
   static final int STORED = -1;
   static final int LOG_BYTES_MAX = 1 << 20;
 

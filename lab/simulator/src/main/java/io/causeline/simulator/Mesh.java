@@ -1,6 +1,7 @@
 package io.causeline.simulator;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
@@ -10,36 +11,54 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One worker's connections to all the others: one for each pair, opened by the higher number. All
- * are open and have carried a greeting before the load starts.
+ * One worker's connections to the other processes: one to the worker with the same place in each,
+ * opened by the higher number. A link for each pair of workers would carry a packet for every few
+ * messages. All are open, and every process has said so, before the load starts.
  */
 final class Mesh implements AutoCloseable {
   /** What the mesh tells its worker. */
   interface Listener {
     void onEnvelope(Envelope envelope);
 
-    /** A worker vanished before it was done. These are its nodes' ids at the monitors. */
-    void onDeath(int worker, int[] monitorIds);
+    /** A process vanished before it was done. These are the ids of its linked worker's nodes. */
+    void onDeath(int process, int[] monitorIds);
   }
 
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
   private static final byte HELLO = 0;
   private static final byte ENVELOPE = 1;
   private static final byte DONE = 2;
+  private static final byte READY = 3;
+  private static final byte BEAT = 4;
+
+  /** Among many processes, each dials less often, so that they do not flood a slow starter. */
   private static final long REDIAL_NANOS = Duration.ofMillis(300).toNanos();
 
-  /** What is known of another worker. */
+  private static final long REDIAL_NANOS_PER_PEER = Duration.ofMillis(3).toNanos();
+
+  /** Some networks forget an idle path, and are slow to find it again. */
+  private static final long BEAT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** What is known of another process. */
   private static final class Peer {
     @Nullable Link link;
     int @Nullable [] monitorIds;
+    boolean ready;
     boolean done;
+    boolean usedSinceBeat;
+
+    boolean hasAnswered() {
+      return done || monitorIds != null;
+    }
   }
 
   private final Settings settings;
+  private final List<InetSocketAddress> addresses;
   private final int self;
   private final int[] ownMonitorIds;
   private final Listener listener;
@@ -47,54 +66,77 @@ final class Mesh implements AutoCloseable {
   private final List<Peer> peers;
   private final List<Link> unflushed = new ArrayList<>();
   private final Figures peerFigures;
-  private int greeted;
-  private int finished;
+  private final ServerSocketChannel server = ServerSocketChannel.open();
+  private long nextDial = System.nanoTime();
+  private long nextBeat = nextDial + BEAT_NANOS;
 
-  Mesh(Settings settings, int self, int[] ownMonitorIds, Listener listener) throws IOException {
+  /** {@code addresses} has one for each process, and {@code self} is this one's place there. */
+  Mesh(
+      Settings settings,
+      List<InetSocketAddress> addresses,
+      int self,
+      int[] ownMonitorIds,
+      Listener listener)
+      throws IOException {
     this.settings = settings;
+    this.addresses = addresses;
     this.self = self;
     peerFigures = new Figures(settings.load());
     this.ownMonitorIds = ownMonitorIds;
     this.listener = listener;
-    peers = settings.workers().stream().map(address -> new Peer()).toList();
-  }
-
-  /** Returns when every other worker has greeted this one. */
-  void connect(Duration limit) throws IOException {
-    long deadline = System.nanoTime() + limit.toNanos();
-    try (ServerSocketChannel server = ServerSocketChannel.open()) {
-      server.bind(settings.workers().get(self), peers.size());
+    peers = addresses.stream().map(address -> new Peer()).toList();
+    peers.get(self).done = true;
+    if (peers.size() > 1) {
+      server.bind(addresses.get(self), peers.size());
       server.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
-      long nextDial = System.nanoTime();
-      while (greeted < peers.size() - 1) {
-        long now = System.nanoTime();
-        if (now - deadline > 0) {
-          throw new IOException("these simulators did not answer: " + silentPeers());
-        }
-        if (now - nextDial >= 0) {
-          dial();
-          nextDial = now + REDIAL_NANOS;
-        }
-        poll(50);
-      }
     }
   }
 
-  /** Queues an envelope. One for a dead worker is lost, as on a real network. */
-  void send(int worker, Envelope envelope) {
-    Link link = peers.get(worker).link;
+  /** Works at the connections for a moment. Returns true once every live process has them all. */
+  boolean connect() throws IOException {
+    long now = System.nanoTime();
+    if (now - nextDial >= 0) {
+      dial();
+      nextDial = now + REDIAL_NANOS + peers.size() * REDIAL_NANOS_PER_PEER;
+    }
+    if (!peers.get(self).ready && peers.stream().allMatch(Peer::hasAnswered)) {
+      peers.get(self).ready = true;
+      peers.forEach(peer -> signal(peer, READY));
+    }
+    poll(5);
+    return peers.get(self).ready && peers.stream().allMatch(peer -> peer.ready || peer.done);
+  }
+
+  /** Those that have not answered, or else those that still wait for another. */
+  List<InetSocketAddress> awaited() {
+    return IntStream.range(0, peers.size())
+        .filter(
+            process -> {
+              Peer peer = peers.get(process);
+              return peers.get(self).ready ? !peer.ready && !peer.done : !peer.hasAnswered();
+            })
+        .mapToObj(addresses::get)
+        .toList();
+  }
+
+  /** Queues an envelope. One for a dead process is lost, as on a real network. */
+  void send(int process, Envelope envelope) {
+    Peer peer = peers.get(process);
+    Link link = peer.link;
     if (link != null) {
       envelope.encode(begin(link, ENVELOPE, Envelope.BYTES_MAX));
       link.endFrame();
+      peer.usedSinceBeat = true;
     }
   }
 
-  /** Takes a worker for dead, though its link is still open. */
-  void abandon(int worker) throws IOException {
-    Link link = peers.get(worker).link;
+  /** Takes a process for dead, though its link may still be open. */
+  void abandon(int process) throws IOException {
+    Link link = peers.get(process).link;
     if (link != null) {
       drop(link);
     }
+    noteDeath(process);
   }
 
   /** Tells everyone that this worker has nothing left to start, and what it counted. */
@@ -107,9 +149,9 @@ final class Mesh implements AutoCloseable {
     }
   }
 
-  /** Whether every other worker is done or dead, and nothing waits to be written. */
+  /** Whether every other process is done or dead, and nothing waits to be written. */
   boolean isDone() {
-    return finished == peers.size() - 1 && unflushed.isEmpty();
+    return unflushed.isEmpty() && peers.stream().allMatch(peer -> peer.done);
   }
 
   /** How long the slowest link has gone without taking all that it was given. */
@@ -123,6 +165,7 @@ final class Mesh implements AutoCloseable {
 
   /** Writes what is queued and reads what has come, waiting for at most so long. */
   void poll(long waitMs) throws IOException {
+    beatIfDue();
     unflushed.removeIf(this::flush);
     if (waitMs > 0) {
       selector.select(waitMs);
@@ -130,8 +173,8 @@ final class Mesh implements AutoCloseable {
       selector.selectNow();
     }
     for (SelectionKey key : selector.selectedKeys()) {
-      if (key.channel() instanceof ServerSocketChannel server) {
-        accept(server);
+      if (key.channel().equals(server)) {
+        accept();
       } else if (key.isValid()) {
         serve(key);
       }
@@ -144,16 +187,36 @@ final class Mesh implements AutoCloseable {
     for (SelectionKey key : selector.keys()) {
       key.channel().close();
     }
+    server.close();
     selector.close();
   }
 
+  private void beatIfDue() {
+    if (System.nanoTime() - nextBeat >= 0) {
+      nextBeat = System.nanoTime() + BEAT_NANOS;
+      for (Peer peer : peers) {
+        if (!peer.usedSinceBeat) {
+          signal(peer, BEAT);
+        }
+        peer.usedSinceBeat = false;
+      }
+    }
+  }
+
+  private void signal(Peer peer, byte type) {
+    if (peer.link != null && peer.monitorIds != null) {
+      begin(peer.link, type, 0);
+      peer.link.endFrame();
+    }
+  }
+
   private void dial() throws IOException {
-    for (int worker = 0; worker < self; worker++) {
-      if (peers.get(worker).link == null) {
+    for (int process = 0; process < self; process++) {
+      if (peers.get(process).link == null && !peers.get(process).done) {
         Link link = register(SocketChannel.open(), SelectionKey.OP_CONNECT);
-        peers.get(worker).link = link;
+        peers.get(process).link = link;
         try {
-          if (link.channel().connect(settings.workers().get(worker))) {
+          if (link.channel().connect(addresses.get(process))) {
             greet(link);
           }
         } catch (IOException notUpYet) {
@@ -163,7 +226,7 @@ final class Mesh implements AutoCloseable {
     }
   }
 
-  private void accept(ServerSocketChannel server) throws IOException {
+  private void accept() throws IOException {
     for (SocketChannel channel = server.accept(); channel != null; channel = server.accept()) {
       greet(register(channel, SelectionKey.OP_READ));
     }
@@ -205,13 +268,19 @@ final class Mesh implements AutoCloseable {
       listener.onEnvelope(Envelope.decode(frame));
     } else if (type == DONE) {
       peerFigures.addEncoded(frame);
-      peers.get(workerOf(link)).done = true;
-      finished++;
-    } else if (frame.get() == VERSION && frame.getInt() == settings.fingerprint()) {
+      peers.get(processOf(link)).done = true;
+    } else if (type == READY) {
+      peers.get(processOf(link)).ready = true;
+    } else if (type == HELLO) {
+      onHello(link, frame);
+    }
+  }
+
+  private void onHello(Link link, ByteBuffer frame) {
+    if (frame.get() == VERSION && frame.getInt() == settings.fingerprint()) {
       Peer peer = peers.get(frame.getInt());
       peer.link = link;
       peer.monitorIds = IntStream.generate(frame::getInt).limit(frame.getInt()).toArray();
-      greeted++;
     } else {
       throw new IllegalArgumentException("another simulator was started with different options");
     }
@@ -219,15 +288,20 @@ final class Mesh implements AutoCloseable {
 
   private void drop(Link link) throws IOException {
     link.channel().close();
-    int worker = workerOf(link);
-    if (worker < 0) {
-      return;
+    int process = processOf(link);
+    if (process >= 0) {
+      peers.get(process).link = null;
+      if (peers.get(process).monitorIds != null) {
+        noteDeath(process);
+      }
     }
-    Peer peer = peers.get(worker);
-    peer.link = null;
-    if (peer.monitorIds != null && !peer.done) {
-      finished++;
-      listener.onDeath(worker, peer.monitorIds);
+  }
+
+  private void noteDeath(int process) {
+    Peer peer = peers.get(process);
+    if (!peer.done) {
+      peer.done = true;
+      listener.onDeath(process, Objects.requireNonNullElse(peer.monitorIds, new int[0]));
     }
   }
 
@@ -248,17 +322,10 @@ final class Mesh implements AutoCloseable {
     }
   }
 
-  private int workerOf(Link link) {
+  private int processOf(Link link) {
     return IntStream.range(0, peers.size())
-        .filter(worker -> peers.get(worker).link == link)
+        .filter(process -> peers.get(process).link == link)
         .findAny()
         .orElse(-1);
-  }
-
-  private List<String> silentPeers() {
-    return IntStream.range(0, peers.size())
-        .filter(worker -> worker != self && peers.get(worker).monitorIds == null)
-        .mapToObj(worker -> settings.workers().get(worker).toString())
-        .toList();
   }
 }

@@ -4,20 +4,17 @@ import io.causeline.recorder.RecorderConfig;
 import io.causeline.truth.TruthClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 
 /** Runs this process's part of a simulated actor cluster. */
@@ -42,36 +39,26 @@ public final class Simulation {
 
   private Simulation() {}
 
-  /** Addresses for the workers of a simulation that has one process. */
-  public static List<InetSocketAddress> freeLoopbackAddresses(int count) throws IOException {
-    List<InetSocketAddress> addresses = new ArrayList<>();
-    // Below the range from which the system gives ports to the recorders' own connections.
-    for (int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-        addresses.size() < count;
-        port++) {
-      try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        addresses.add((InetSocketAddress) probe.getLocalSocketAddress());
-      } catch (BindException inUse) {
-        // Try the next.
-      }
-    }
-    return addresses;
+  /** Stands for the addresses of a simulation that has one process, which opens no port. */
+  public static List<InetSocketAddress> oneProcess(int workers) {
+    return Collections.nCopies(workers, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
   }
 
   /** Returns when every process has finished or died, with the figures of those that finished. */
   public static Figures run(Settings settings, Host host) throws IOException, InterruptedException {
-
+    var siblings = new Siblings(host.workers());
     ExecutorService threads = Executors.newFixedThreadPool(host.workers(), Simulation::daemon);
     try {
       CompletionService<Figures> results = new ExecutorCompletionService<>(threads);
       for (int i = 0; i < host.workers(); i++) {
         int worker = host.firstWorker() + i;
-        var unused = results.submit(() -> new Worker(settings, worker, host).call());
+        var unused = results.submit(() -> new Worker(settings, worker, host, siblings).call());
       }
+      Figures figures = results.take().get();
       for (int i = 1; i < host.workers(); i++) {
-        results.take().get();
+        figures.add(results.take().get());
       }
-      return results.take().get();
+      return figures;
     } catch (ExecutionException e) {
       if (e.getCause() instanceof UncheckedIOException unchecked) {
         throw unchecked.getCause();

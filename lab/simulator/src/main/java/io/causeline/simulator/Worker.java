@@ -11,7 +11,6 @@ import io.causeline.workload.World;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,15 +42,25 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   /** {@code turn} keeps timers that are due together in the order in which they were set. */
   private record Timer(long dueNanos, long turn, Runnable task) {}
 
+  /** A node's process, its worker's place in that process, and its own place in that worker. */
+  private record Seat(int process, int sibling, int place) {}
+
   private final Settings settings;
   private final int self;
+  private final int process;
+  private final int sibling;
   private final Simulation.Host host;
   private final World world;
   private final Placement placement;
   private final Generator generator;
   private final Figures figures;
   private final List<Node> nodes = new ArrayList<>();
-  private final Queue<Envelope> inbox = new ArrayDeque<>();
+  private final Inbox inbox;
+  private final Siblings.Port siblings;
+
+  /** Where each node is, worked out once because every message asks. */
+  private final Seat[] seats;
+
   private final Queue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::turn));
   private final Sender sender = Sender.start();
@@ -59,12 +68,20 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   private long turns;
   private int processesLost;
 
-  Worker(Settings settings, int self, Simulation.Host host) throws IOException {
+  Worker(Settings settings, int self, Simulation.Host host, Siblings all) throws IOException {
+    process = self / host.workers();
+    sibling = self % host.workers();
+    siblings = all.new Port(sibling);
     this.host = host;
     this.settings = settings;
     this.self = self;
     figures = new Figures(settings.load());
     int workers = settings.workers().size();
+    seats = new Seat[settings.nodes()];
+    for (int node = 0; node < seats.length; node++) {
+      int worker = settings.workerOf(node);
+      seats[node] = new Seat(worker / host.workers(), worker % host.workers(), node / workers);
+    }
     world = new World(settings.seed(), settings.load(), settings.actors());
     placement = new Placement(settings.nodes(), settings.load());
     generator = new Generator(world, settings.load(), self, workers);
@@ -78,6 +95,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
       Recorder recorder = sender.open(host.recorder().apply(name).withClockSkew(skewMicros));
       nodes.add(new Node(number, world, recorder, truth, this, figures));
     }
+    inbox = new Inbox(nodes);
     for (Node node : nodes) {
       if (!node.recorder().awaitPlan(PLAN_LIMIT)) {
         sender.close();
@@ -87,17 +105,21 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     mesh =
         new Mesh(
             settings,
-            self,
+            IntStream.iterate(
+                    sibling, worker -> worker < workers, worker -> worker + host.workers())
+                .mapToObj(settings.workers()::get)
+                .toList(),
+            process,
             nodes.stream().mapToInt(node -> node.recorder().nodeId()).toArray(),
             this);
   }
 
-  /** Runs to the end, and returns the figures of all the workers that got there. */
+  /** Runs to the end, and returns its figures with those of its linked workers. */
   @Override
-  public Figures call() throws IOException {
+  public Figures call() throws IOException, InterruptedException {
     try (sender;
         mesh) {
-      mesh.connect(Simulation.START_LIMIT);
+      connect();
       after(millis(settings.load().rampSeconds()), this::planRun);
       run();
       for (Node node : nodes) {
@@ -107,6 +129,18 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     }
     figures.add(mesh.peerFigures());
     return figures;
+  }
+
+  private void connect() throws IOException, InterruptedException {
+    siblings.awaitAll();
+    long deadline = System.nanoTime() + Simulation.START_LIMIT.toNanos();
+    while (!mesh.connect()) {
+      dropLostProcesses();
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException("these simulators did not answer: " + mesh.awaited());
+      }
+    }
+    host.fleet().started();
   }
 
   /** Sets what happens at fixed times from now, the end of the ramp. */
@@ -135,23 +169,21 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
           (now - start) / 1e9 - settings.load().rampSeconds(), EVENTS_PER_ROUND, this::inject);
       figures.behind(self, Math.max(generator.secondsBehind(), mesh.secondsBehind()));
       dropLostProcesses();
-      int round = inbox.size();
-      for (int i = 0; i < round; i++) {
-        Envelope envelope = inbox.remove();
-        node(envelope.node()).deliver(envelope);
-      }
-      if (round > 0) {
+      siblings.receive(this::onEnvelope);
+      if (inbox.deliverRound()) {
         lastBusy = now;
       } else if (now - lastBusy > QUIET_NANOS && timers.isEmpty() && generator.isDone()) {
         if (!announced) {
           figures.finish(generator, cpuNanos() - cpuAtStart);
           mesh.announceDone(figures);
           announced = true;
-        } else if (mesh.isDone() || now - lastBusy > GIVE_UP_NANOS) {
+        } else if ((mesh.isDone() && siblings.finish()) || now - lastBusy > GIVE_UP_NANOS) {
           return;
         }
       }
+      siblings.flush();
       mesh.poll(System.nanoTime() - now > ROUND_NANOS ? 0 : 1);
+      siblings.flush();
     }
   }
 
@@ -159,9 +191,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     for (List<Integer> lost = host.fleet().lostProcesses();
         processesLost < lost.size();
         processesLost++) {
-      for (int i = 0; i < host.workers(); i++) {
-        mesh.abandon(lost.get(processesLost) * host.workers() + i);
-      }
+      mesh.abandon(lost.get(processesLost));
     }
   }
 
@@ -205,17 +235,21 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   }
 
   @Override
-  public void onDeath(int worker, int[] monitorIds) {
+  public void onDeath(int lost, int[] monitorIds) {
     removeLater(
-        IntStream.range(0, settings.nodes())
-            .filter(node -> settings.workerOf(node) == worker)
-            .toArray(),
+        IntStream.range(0, settings.nodes()).filter(node -> seats[node].process == lost).toArray(),
         monitorIds);
   }
 
+  /** Takes an envelope for any node of this process. */
   @Override
   public void onEnvelope(Envelope envelope) {
-    inbox.add(envelope);
+    Seat seat = seats[envelope.node()];
+    if (seat.sibling == sibling) {
+      inbox.add(seat.place, envelope);
+    } else {
+      siblings.send(seat.sibling, envelope);
+    }
   }
 
   @Override
@@ -225,11 +259,11 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
 
   @Override
   public void post(Envelope envelope) {
-    int worker = settings.workerOf(envelope.node());
-    if (worker == self) {
-      inbox.add(envelope);
+    int to = seats[envelope.node()].process;
+    if (to == process) {
+      onEnvelope(envelope);
     } else {
-      mesh.send(worker, envelope);
+      mesh.send(to, envelope);
     }
   }
 
@@ -239,7 +273,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   }
 
   private Node node(int number) {
-    return nodes.get(number / settings.workers().size());
+    return nodes.get(seats[number].place);
   }
 
   private static long millis(double seconds) {

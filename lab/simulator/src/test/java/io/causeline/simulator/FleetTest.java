@@ -51,7 +51,7 @@ class FleetTest {
                 return null;
               });
       List<Future<FleetMember>> joining =
-          Simulation.freeLoopbackAddresses(2).stream()
+          Loopback.freeAddresses(2).stream()
               .map(
                   address ->
                       threads.submit(

@@ -15,6 +15,7 @@ import io.causeline.workload.RuleFile;
 import io.causeline.workload.Script;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,12 +52,21 @@ class SimulationTest {
   private Figures run(IntakeStub monitor, Settings.Fault fault) throws Exception {
     Load load = new Load(10_000, 2, 0.05, List.of(Script.CONFIRM_AT_STEP_6), Load.Burst.NONE);
     Settings settings =
-        new Settings(1, 6, 10_000, load, Simulation.freeLoopbackAddresses(3), List.of(fault), 0.2);
+        new Settings(1, 6, 10_000, load, Loopback.freeAddresses(4), List.of(fault), 0.2);
+    var other = new FutureTask<>(() -> runProcess(settings, 1, monitor));
+    new Thread(other).start();
+    Figures figures = runProcess(settings, 0, monitor);
+    assertThat(other.get().messages()).isEqualTo(figures.messages());
+    return figures;
+  }
+
+  /** With two workers in each of two processes, messages take every kind of route. */
+  private Figures runProcess(Settings settings, int process, IntakeStub monitor) throws Exception {
     return Simulation.run(
         settings,
         new Simulation.Host(
-            0,
-            3,
+            2 * process,
+            2,
             truth,
             name -> RecorderConfig.of(name, monitor.addresses()),
             TruthClock.of(truth),

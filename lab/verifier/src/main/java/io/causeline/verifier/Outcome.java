@@ -9,6 +9,7 @@ import java.util.List;
  * What the log says of the monitors' work.
  *
  * @param violations each is reported, under a gap or missed
+ * @param reportedInTime those whose report itself, and not only a gap, was seen within 10 s
  * @param underGapBesidesStreams see {@code uncheckedBesidesStreams}
  * @param doubtful reports that the log can neither confirm nor refute
  * @param unjudged triggers under a timely gap that were too costly to judge; violations among them
@@ -28,6 +29,7 @@ public record Outcome(
     long triggers,
     long violations,
     long reported,
+    long reportedInTime,
     long underGap,
     long underGapBesidesStreams,
     long missed,
@@ -61,6 +63,18 @@ public record Outcome(
   @JsonProperty
   public boolean nothingChecked() {
     return unchecked == triggers && reported == 0;
+  }
+
+  /** Of all violations, those that became reports. */
+  @JsonProperty
+  public double reportedShare() {
+    return violations == 0 ? 1 : (double) reported / violations;
+  }
+
+  /** Of all violations, those that became reports within 10 s. */
+  @JsonProperty
+  public double reportedInTimeShare() {
+    return violations == 0 ? 1 : (double) reportedInTime / violations;
   }
 
   @JsonIgnore

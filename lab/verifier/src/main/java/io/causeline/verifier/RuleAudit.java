@@ -304,6 +304,7 @@ final class RuleAudit {
     }
     if (report != null) {
       into.reported++;
+      into.reportedInTime += timeline.seenAt(report) - settledAt <= PROMISED_MICROS ? 1 : 0;
       toldAt = Math.min(toldAt, timeline.seenAt(report));
       into.delays.add(Math.max(0, toldAt - settledAt));
     } else if (firstSeen(standingGaps, clause, ways) != Window.NEVER) {

@@ -21,6 +21,7 @@ final class Tally {
   long uncheckedByStreams;
   long violations;
   long reported;
+  long reportedInTime;
   long underGap;
   long underGapByStreams;
   long doubtful;
@@ -55,6 +56,7 @@ final class Tally {
     uncheckedByStreams += later.uncheckedByStreams;
     violations += later.violations;
     reported += later.reported;
+    reportedInTime += later.reportedInTime;
     underGap += later.underGap;
     underGapByStreams += later.underGapByStreams;
     doubtful += later.doubtful;
@@ -78,6 +80,7 @@ final class Tally {
         triggers,
         violations,
         reported,
+        reportedInTime,
         underGap,
         underGap - underGapByStreams,
         count(Failure.MISSED),

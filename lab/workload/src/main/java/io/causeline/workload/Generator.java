@@ -3,7 +3,6 @@ package io.causeline.workload;
 import io.causeline.workload.Message.Arrival;
 import io.causeline.workload.Message.Order;
 import io.causeline.workload.Message.Telemetry;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 
@@ -31,7 +30,12 @@ public final class Generator {
 
   private static final double MIN_NEAR_MISS_RATE = 0.005;
 
-  private record Waiting(double dueAt, long shipment) {}
+  private record Waiting(double dueAt, long shipment) implements Comparable<Waiting> {
+    @Override
+    public int compareTo(Waiting other) {
+      return Double.compare(dueAt, other.dueAt);
+    }
+  }
 
   private final World world;
   private final Load load;
@@ -39,8 +43,7 @@ public final class Generator {
   private final List<Script> bugs;
   private final List<Script> nearMisses;
   private final long[] planted = new long[Script.values().length];
-  private final PriorityQueue<Waiting> waiting =
-      new PriorityQueue<>(Comparator.comparingDouble(Waiting::dueAt));
+  private final PriorityQueue<Waiting> waiting = new PriorityQueue<>();
   private long nextFlow;
   private long nextReading;
   private double spent;

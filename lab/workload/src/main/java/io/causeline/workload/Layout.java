@@ -40,6 +40,13 @@ public final class Layout {
     MethodHandle self =
         MethodHandles.identity(type).asType(MethodType.methodType(type, Message.class));
     fromRow = describe(type, "", self).asType(MethodType.methodType(Message.class, long[].class));
+    if (Message.OfOneCarrier.class.isAssignableFrom(type)) {
+      fields.add(Field.number("carrier()"));
+      getters.add(
+          LOOKUP
+              .findVirtual(type, "carrier", MethodType.methodType(long.class))
+              .asType(MethodType.methodType(long.class, Message.class)));
+    }
   }
 
   /** Every message class, in the order of {@link #index}. */

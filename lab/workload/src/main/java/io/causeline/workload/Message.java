@@ -15,6 +15,13 @@ public sealed interface Message {
     NO
   }
 
+  /** A message with a field that is the same on all, so that a rule can have one hot key. */
+  interface OfOneCarrier {
+    default long carrier() {
+      return 1;
+    }
+  }
+
   /** A nested value, so that a rule can read a nested field. */
   record Price(long amount, long fee) {}
 
@@ -32,13 +39,13 @@ public sealed interface Message {
 
   record Debit(long shipment, long amount) implements Message {}
 
-  record Debited(long shipment, long amount) implements Message {}
+  record Debited(long shipment, long amount) implements Message, OfOneCarrier {}
 
   record Retry(long shipment) implements Message {}
 
   record Acknowledge(long shipment) implements Message {}
 
-  record CaptureAck(long shipment) implements Message {}
+  record CaptureAck(long shipment) implements Message, OfOneCarrier {}
 
   record Post(long amount) implements Message {}
 
@@ -138,11 +145,11 @@ public sealed interface Message {
 
   record Telemetry(long truck, long reading) implements Message {}
 
-  record Poll(long truck, long reading) implements Message {}
+  record Poll(long truck, long reading) implements Message, OfOneCarrier {}
 
-  record Ping(long reading) implements Message {}
+  record Ping(long reading) implements Message, OfOneCarrier {}
 
-  record Position(long truck, long reading) implements Message {}
+  record Position(long truck, long reading) implements Message, OfOneCarrier {}
 
   record Traffic(long reading) implements Message {}
 

@@ -1,0 +1,70 @@
+package io.causeline.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The workers of one process. They hand each other a round's envelopes at once, in memory. */
+final class Siblings {
+  private final List<Queue<List<Envelope>>> mailboxes;
+  private final CountDownLatch unready;
+  private final CountDownLatch unfinished;
+
+  Siblings(int count) {
+    mailboxes =
+        Stream.<Queue<List<Envelope>>>generate(ConcurrentLinkedQueue::new).limit(count).toList();
+    unready = new CountDownLatch(count);
+    unfinished = new CountDownLatch(count);
+  }
+
+  /** One worker's end. Workers are numbered by their place in the process. */
+  final class Port {
+    private final int place;
+    private final List<List<Envelope>> outgoing = new ArrayList<>();
+    private boolean finished;
+
+    Port(int place) {
+      this.place = place;
+      mailboxes.forEach(mailbox -> outgoing.add(new ArrayList<>()));
+    }
+
+    /** Returns when every worker has called it. */
+    void awaitAll() throws InterruptedException {
+      unready.countDown();
+      unready.await();
+    }
+
+    void send(int sibling, Envelope envelope) {
+      outgoing.get(sibling).add(envelope);
+    }
+
+    void flush() {
+      for (int sibling = 0; sibling < outgoing.size(); sibling++) {
+        int size = outgoing.get(sibling).size();
+        if (size > 0) {
+          mailboxes.get(sibling).add(outgoing.set(sibling, new ArrayList<>(size)));
+        }
+      }
+    }
+
+    void receive(Consumer<Envelope> onEnvelope) {
+      Queue<List<Envelope>> mailbox = mailboxes.get(place);
+      for (List<Envelope> batch = mailbox.poll(); batch != null; batch = mailbox.poll()) {
+        batch.forEach(onEnvelope);
+      }
+    }
+
+    /** Says that this worker expects nothing more, and returns whether all have said so. */
+    boolean finish() {
+      if (!finished) {
+        finished = true;
+        unfinished.countDown();
+      }
+      return unfinished.getCount() == 0;
+    }
+  }
+}
