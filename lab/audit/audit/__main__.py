@@ -4,12 +4,13 @@ import argparse
 import json
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import threading
 from pathlib import Path
 
-from . import abuse, loads, scenarios, schedule, upkeep
+from . import abuse, application, capacity, loads, scenarios, schedule, timeline, upkeep
 from .checker import check
 from .cluster import Cluster
 from .history import History
@@ -27,13 +28,18 @@ SCENARIOS = {
         scenarios.no_majority,
         scenarios.membership,
         scenarios.more_monitors,
-        scenarios.node_killed,
-        scenarios.node_paused,
-        scenarios.long_pause,
+        application.node_killed,
+        application.unrelated_killed,
+        application.node_paused,
+        application.long_pause,
+        application.partitioned,
         loads.awkward,
         loads.old_acks,
         loads.hashed,
+        loads.odd_values,
         abuse.burst,
+        capacity.triple_burst,
+        capacity.tenfold_burst,
         abuse.flood,
         abuse.full_disk,
         abuse.slow_readers,
@@ -80,6 +86,11 @@ def judge(options: argparse.Namespace) -> bool:
     return outcome.kept()
 
 
+def show(options: argparse.Namespace) -> bool:
+    print(timeline.text(History.read(options.record)))
+    return True
+
+
 def print_schedule(options: argparse.Namespace) -> bool:
     for second, step in schedule.draw(options.seed, options.seconds):
         print(second, step)
@@ -100,12 +111,12 @@ def try_scenario(name: str, options: argparse.Namespace) -> bool:
     try:
         SCENARIOS[name](trial)
         passed, text = trial.outcome.kept(), trial.outcome.text(broken_only=True)
-    except AssertionError as failure:
+    except (AssertionError, subprocess.TimeoutExpired) as failure:
         passed, text = False, str(failure)
     finally:
         trial.recorder.stopping.set()
         cluster.close()
-    if passed:
+    if passed and not options.keep:
         shutil.rmtree(folder)
     else:
         text += f"\nThe load began at {trial.began:.1f}. The logs and the record are in {folder}"
@@ -165,6 +176,10 @@ def parser() -> argparse.ArgumentParser:
         help="the longest time window of your own rules, in seconds (%(default)s)",
     )
 
+    command = commands.add_parser("show", help="print a record's course and its gaps")
+    command.set_defaults(action=show)
+    command.add_argument("record", type=Path)
+
     command = commands.add_parser("schedule", help="print random faults for separate machines")
     command.set_defaults(action=print_schedule)
     command.add_argument("seed", type=int)
@@ -174,6 +189,7 @@ def parser() -> argparse.ArgumentParser:
     command.set_defaults(action=suite)
     command.add_argument("names", nargs="*", help=f"default: all of {', '.join(SCENARIOS)}")
     command.add_argument("--causeline", type=Path, default=Path(__file__).parents[3] / "causeline")
+    command.add_argument("--keep", action="store_true", help="keep a passed scenario's folder too")
     command.add_argument("--port", type=int, default=7400, help="the first of 28 (%(default)s)")
     return root
 

@@ -61,7 +61,7 @@ def flood(trial: Trial) -> None:
     trial.load(40, "--rules", str(rules))
     trial.fault(-math.inf, math.inf)
     trial.judge()
-    gaps = [sightings[-1].item for sightings in trial.history.gaps.values()]
+    gaps = trial.history.last_gaps()
     others = {gap["reason"] for gap in gaps if gap["rules"] != ["flood"]} - {CLOSE_CALL}
     trial.outcome.breaches["other-rules-are-checked"] = sorted(others)
 
@@ -87,7 +87,7 @@ def slow_readers(trial: Trial) -> None:
     with ExitStack() as readers:
         for address in trial.cluster.addresses[:5] * 50:
             reader = readers.enter_context(connect(trial.cluster, address, 3, "reader"))
-            reader.sendall(b"GET /api/v1/stream?after=0 HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n")
+            reader.sendall(b"GET /api/v1/stream?after=0 HTTP/1.1\r\nHost: localhost\r\n\r\n")
         trial.judge()
     trial.expect_no_gap()
 

@@ -60,6 +60,11 @@ def check(timing: Timing, verdict: Json) -> Outcome:
         "cluster-time-is-steady": timing.cluster_time_is_steady(),
     }
     figures = {name: verdict[name] for name in FIGURES} | {
+        "unreported": {
+            rule["name"]: rule["violations"] - rule["reported"]
+            for rule in verdict.get("rules", [])
+            if rule["violations"] > rule["reported"]
+        },
         "gaps": len(history.gaps),
         "calls": sum("code" in call for calls in history.calls.values() for call in calls),
     }

@@ -3,6 +3,7 @@
 import http.client
 import json
 import ssl
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -34,10 +35,15 @@ class Client:
                 {"Content-Type": "application/json"},
             )
             response = self.connection.getresponse()
-            return response.status, json.loads(response.read() or "{}")
+            return response.status, json.loads(response.read() or "{}", parse_float=exact)
         except (OSError, http.client.HTTPException) as failure:
             self.connection.close()
             return NO_ANSWER, {"error": repr(failure)}
+
+
+def exact(number: str) -> float | str:
+    """A decimal with more digits than a float holds stays text."""
+    return float(number) if Decimal(repr(float(number))) == Decimal(number) else number
 
 
 def tls_context(credentials: Path) -> ssl.SSLContext:

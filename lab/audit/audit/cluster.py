@@ -6,11 +6,13 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 
 from .client import Client, Json
 from .memory import GIB, Memory
 
+HOST = "localhost"
 VOTERS = 5
 PLACES = 7
 """The voters, and spare addresses for monitors that join."""
@@ -22,7 +24,8 @@ class Cluster:
     def __init__(self, causeline: Path, folder: Path, port: int) -> None:
         self.causeline = causeline
         self.folder = folder
-        self.addresses = [f"127.0.0.1:{port + PORTS_EACH * i}" for i in range(PLACES)]
+        self.port = port
+        self.addresses = [f"{HOST}:{port + PORTS_EACH * i}" for i in range(PLACES)]
         self.members = list(range(VOTERS))
         self.admin = folder / "credentials" / "admin"
         self.monitors: dict[int, subprocess.Popen[bytes]] = {}
@@ -32,7 +35,9 @@ class Cluster:
         """Words to put before a monitor's command, such as `taskset`."""
         self.options: list[str] = []
         """Words to put after it."""
-        self.run("credentials", str(self.admin.parent), "--host", "127.0.0.1")
+        self.jvm_options = ""
+        self.resources = ExitStack()
+        self.run("credentials", str(self.admin.parent), "--host", HOST)
 
     def spawn(self, log: str, command: list[str], jvm: str = "") -> subprocess.Popen[bytes]:
         environment = os.environ | {
@@ -45,9 +50,15 @@ class Cluster:
         self.processes.append(process)
         return process
 
-    def run(self, *words: str) -> None:
+    def run(self, *words: str) -> str:
+        """Returns the last line that the command printed."""
         if self.spawn("commands.log", [str(self.causeline), *words]).wait() != 0:
             raise AssertionError(f"causeline {' '.join(words)} failed: see commands.log")
+        return (self.folder / "commands.log").read_text().rstrip().rpartition("\n")[2]
+
+    def pin(self, process: subprocess.Popen[bytes], cores: list[int]) -> None:
+        command = ["taskset", "-a", "-p", "-c", ",".join(map(str, cores)), str(process.pid)]
+        self.spawn("commands.log", command).wait()
 
     def data(self, monitor: int) -> Path:
         return self.folder / f"monitor-{monitor}"
@@ -59,7 +70,7 @@ class Cluster:
             command += ["--credentials", str(self.admin.with_name("monitor")), "--threads", "2"]
             command += self.options
             self.monitors[i] = self.spawn(
-                f"monitor-{i}.log", self.launcher + command, f"-Xmx{HEAP}"
+                f"monitor-{i}.log", self.launcher + command, f"-Xmx{HEAP} {self.jvm_options}"
             )
             self.memory.watch_monitor(self.monitors[i], HEAP)
 
@@ -113,6 +124,7 @@ class Cluster:
         for process in self.processes:
             process.kill()
             process.wait()
+        self.resources.close()
 
 
 def wait_until(condition: Callable[[], bool], what: str, seconds: float = 60) -> None:

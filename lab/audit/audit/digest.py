@@ -32,10 +32,11 @@ def of_gap(gap: Json) -> Json:
 def of_status(status: Json) -> Json:
     """Keeps the figures of the monitor that answered, and only the names of the others."""
     monitors = status.get("monitors", [])
-    own = [each.get("figures") for each in monitors if each["name"] == status.get("monitor")]
+    own = [each for each in monitors if each["name"] == status.get("monitor")]
     kept = ("now", "checkedThrough", "problem", "warning", "reports", "gaps", "openGaps", "error")
     return {name: status[name] for name in kept if name in status} | {
         "leader": [each["name"] for each in monitors if each.get("leader")],
-        "figures": own[0] if own else None,
+        "state": own[0].get("state") if own else None,
+        "figures": own[0].get("figures") if own else None,
         "triggers": sum(rule["counts"]["triggers"] for rule in status.get("rules", [])),
     }

@@ -88,10 +88,13 @@ class History:
     @classmethod
     def read(cls, path: Path) -> Self:
         with path.open() as lines:
-            return cls([json.loads(line) for line in lines])
+            return cls([json.loads(line) for line in lines if line.endswith("\n")])
 
     def answered(self, *ops: str) -> list[Json]:
         return [call for op in ops for call in self.calls[op] if call["code"] == 200]
+
+    def last_gaps(self) -> list[Json]:
+        return [sightings[-1].item for sightings in self.gaps.values()]
 
     def time(self, cluster_time: str) -> float:
         return unix(cluster_time) - self.cluster_ahead

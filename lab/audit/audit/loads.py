@@ -1,6 +1,11 @@
 """Loads and rules that are harder than the reference's."""
 
+import math
+
+from . import bystander
 from .abuse import REFERENCE_RULES
+from .cluster import wait_until
+from .odd_values import RULE, VALUES, wrong_values
 from .trial import Trial
 from .upkeep import LIGHT
 
@@ -39,3 +44,23 @@ def hashed(trial: Trial) -> None:
     trucks = [str(each["t"]) for each in bindings if "t" in each]
     hidden = bool(trucks) and all(truck.startswith("#") for truck in trucks)
     trial.expect("only-hashes-leave", hidden, f"the trucks are {trucks[:5]}")
+
+
+def odd_values(trial: Trial) -> None:
+    """Reports with odd values are stored. Later all five monitors die, and two lose their disks."""
+    cluster = trial.cluster
+    cluster.start(*cluster.members)
+    cluster.await_members()
+    rules = cluster.folder / "odd.rules"
+    rules.write_text(RULE)
+    cluster.run("rules", "apply", str(rules))
+    flag = cluster.run("agent-flag", "--name", bystander.NAME)
+    cluster.spawn("bystander.log", bystander.command(flag, "odd")).wait(timeout=60)
+    wait_until(lambda: cluster.status().get("reports") == len(VALUES), "each value has a report")
+    cluster.run("rules", "apply", str(REFERENCE_RULES))
+    cluster.kill(*cluster.members)
+    cluster.wipe(0, 1)
+    trial.load(60, *LIGHT)
+    trial.fault(-math.inf, 0)
+    trial.judge()
+    trial.outcome.breaches["odd-values-stay"] = list(wrong_values(trial.history))

@@ -1,11 +1,9 @@
-"""Faults of monitors and application nodes. Seconds count from the start of the load."""
+"""Faults of monitors. Seconds count from the start of the load."""
 
 import shutil
 import signal
 
 from .trial import Trial
-
-DEAD_NODE_LIMITS = 4
 
 
 def healthy(trial: Trial) -> None:
@@ -130,29 +128,3 @@ def more_monitors(trial: Trial) -> None:
     cluster.kill(6)
     trial.judge()
     trial.expect_no_gap()
-
-
-def node_killed(trial: Trial) -> None:
-    """One application node in 40 dies for good, halfway through a minute."""
-    trial.load(60, "--kill", "7=30")
-    trial.fault(30, 30)
-    trial.judge("--killed", "sim-7")
-    lines = (trial.cluster.folder / "verify.log").read_text().splitlines()
-    limits = [line for line in lines if line.startswith(("Kept: ", "BROKEN: "))]
-    kept = [line.startswith("Kept: ") for line in limits] == [True] * DEAD_NODE_LIMITS
-    trial.expect("loss-is-confined", kept, "; ".join(limits))
-
-
-def node_paused(trial: Trial) -> None:
-    """One application node is frozen for 15 s."""
-    trial.load(60, "--pause", "7=20", "--pause-seconds", "15")
-    trial.fault(20, 35)
-    trial.judge_after_late_checking()
-    trial.expect_gaps_end_by(45)
-
-
-def long_pause(trial: Trial) -> None:
-    """One application node is frozen for 70 s."""
-    trial.load(110, "--pause", "7=20", "--pause-seconds", "70")
-    trial.fault(20, 90)
-    trial.judge_after_late_checking()

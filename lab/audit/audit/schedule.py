@@ -12,6 +12,7 @@ MONITORS = [f"m{i}" for i in range(5)]
 APPLICATION = ["a0", "a1"]
 SPARE = "m5"
 STEPPED_SHARE = 0.3
+COMMAND_SECONDS = 12
 
 
 @dataclass
@@ -21,6 +22,8 @@ class Fault:
     seconds: int
     calm: int
     """The seconds until the next fault, unless the two are meant to overlap."""
+    after: list[str] = field(default_factory=list)
+    """Steps that must wait for a command of `end`, and so come a little later."""
 
     def as_outage(self) -> "Fault":
         """The notes lie inside the outage, so that they excuse no more than it."""
@@ -109,11 +112,23 @@ class Dealer:
         lost = self.victims(2)
         begin = [step("power-off", MONITORS), "note outage-begins", step("wipe-disk", lost)]
         begin.append(step("start", without(MONITORS, lost)))
-        end = ["note outage-ends", step("recover-without", lost), step("start", lost)]
-        return Fault(begin, end, self.dice.randint(20, 25), 50)
+        end = ["note outage-ends", step("recover-without", lost)]
+        return Fault(begin, end, self.dice.randint(20, 25), 50, after=[step("start", lost)])
 
     def extra_monitor(self) -> Fault:
-        return Fault([f"add {SPARE}"], [f"remove {SPARE}"], self.dice.randint(25, 35), 15)
+        begin, end = [f"start {SPARE}", f"add {SPARE}"], [f"remove {SPARE}"]
+        return Fault(begin, end, self.dice.randint(25, 35), 20, after=retire(SPARE))
+
+    def replace_voter(self) -> Fault:
+        """A dead voter gives its place to the spare, and takes it back with an empty disk."""
+        (dead,) = self.victims(1)
+        begin = [*retire(dead), f"start {SPARE}", f"replace {dead} {SPARE}"]
+        end = [f"start {dead}", f"replace {SPARE} {dead}"]
+        return Fault(begin, end, self.dice.randint(35, 45), 30, after=retire(SPARE))
+
+    def starve(self) -> Fault:
+        begin, end = [step("starve 10", MONITORS)], [step("feed", MONITORS)]
+        return Fault(begin, end, self.dice.randint(20, 30), 0).as_loss()
 
     def deck(self) -> list[list[Card]]:
         """The episodes of about half an hour. The faults of one overlap."""
@@ -138,6 +153,9 @@ class Dealer:
             [pause(3)],
             [self.split],
             [self.recover],
+            [self.replace_voter],
+            [self.starve],
+            [self.starve, power(1, "wipe")],
             [self.extra_monitor, power(1, "wipe")],
             [cut(1), power(1, "wipe")],
             [power(1, "restore"), cut(1, "out")],
@@ -161,6 +179,7 @@ class Dealer:
         for fault in (card() for card in hand):
             end = start + fault.seconds
             steps += [(start, each) for each in fault.begin] + [(end, each) for each in fault.end]
+            steps += [(end + COMMAND_SECONDS, each) for each in fault.after]
             length = max(length, end + fault.calm + self.dice.randint(0, 10))
             start = self.dice.randint(start + 2, end - 1)
         if self.dice.random() < STEPPED_SHARE:
@@ -202,6 +221,10 @@ def noted_spans(notes: str, kind: str) -> list[tuple[float, float]]:
 
 def step(action: str, machines: list[str]) -> str:
     return " ".join([action, *machines])
+
+
+def retire(monitor: str) -> list[str]:
+    return [f"power-off {monitor}", f"wipe-disk {monitor}"]
 
 
 def partition(lone: list[str], rest: list[str], way: str) -> str:

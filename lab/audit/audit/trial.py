@@ -12,7 +12,7 @@ from .cluster import Cluster, wait_until
 from .history import History
 from .memory import GIB
 from .recorder import Recorder
-from .timing import RECOVERY_SECONDS, WINDOW_SECONDS, Timing
+from .timing import CLOSE_CALL, RECOVERY_SECONDS, WINDOW_SECONDS, Timing
 
 NODES = 40
 SIMULATOR_HEAP = 4 * GIB
@@ -32,6 +32,8 @@ class Trial:
         self.history: History
         self.outcome: Outcome
         self.began = 0.0
+        self.simulator_options = ""
+        self.figures: Json = {}
 
     def load(self, seconds: int, *options: str) -> None:
         """Starts what is not running, and returns when the simulator's nodes are live."""
@@ -41,10 +43,12 @@ class Trial:
         self.recorder.start()
         command = ["sim", "--truth", self.truth, "--seconds", str(seconds), "--json", *options]
         self.simulator = cluster.spawn(
-            "sim.log", [str(cluster.causeline), *command], f"-Xmx{SIMULATOR_HEAP}"
+            "sim.log",
+            [str(cluster.causeline), *command],
+            f"-Xmx{SIMULATOR_HEAP} {self.simulator_options}",
         )
         cluster.memory.watch_simulator(self.simulator, SIMULATOR_HEAP, NODES)
-        wait_until(lambda: len(cluster.status().get("nodes", [])) == NODES, "the nodes are live")
+        wait_until(lambda: live_nodes(cluster) == NODES, "the nodes are live")
         self.began = self.recorder.now()
 
     def at(self, second: float) -> None:
@@ -88,7 +92,8 @@ class Trial:
         ended = [i for i, process in cluster.monitors.items() if process.poll() is not None]
         self.expect("monitors-live", not ended, f"monitors {ended} ended by themselves")
         self.outcome.breaches["memory-is-bounded"] = list(cluster.memory.breaches())
-        self.outcome.figures |= cluster.memory.figures()
+        self.outcome.figures |= cluster.memory.figures() | self.figures
+        self.outcome.figures["simulatorBehindMs"] = self.last_line("sim.log")["behindMillisMax"]
 
     def expect(self, name: str, holds: bool, otherwise: str) -> None:
         self.outcome.breaches[name] = [] if holds else [otherwise]
@@ -99,8 +104,14 @@ class Trial:
     def expect_no_gap(self) -> None:
         self.outcome.breaches |= check_no_gap(self.history, self.outcome.figures)
 
+    def expect_one_incident(self) -> None:
+        """Stored gaps that name the same `incident` are one gap to the reader."""
+        gaps = [gap for gap in self.history.last_gaps() if gap["reason"] != CLOSE_CALL]
+        count = len({gap.get("incident", gap["id"]) for gap in gaps})
+        self.expect("one-incident-one-gap", count <= 1, f"the reader sees {count} gaps")
+
     def expect_gaps_end_by(self, second: float) -> None:
-        gaps = [sightings[-1].item for sightings in self.history.gaps.values()]
+        gaps = self.history.last_gaps()
         ends = [self.history.time(gap["to"]) - self.began for gap in gaps if gap.get("to")]
         last = max(ends, default=0)
         self.expect("gaps-end", last <= second, f"a gap ends at second {last:.1f}, after {second}")
@@ -110,3 +121,7 @@ class Trial:
         if not line.startswith("{"):
             raise AssertionError(f"{log} ends with: {line}")
         return dict(json.loads(line))
+
+
+def live_nodes(cluster: Cluster) -> int:
+    return sum(node["state"] == "live" for node in cluster.status().get("nodes", []))
