@@ -51,6 +51,7 @@ def odd_values(trial: Trial) -> None:
     cluster = trial.cluster
     cluster.start(*cluster.members)
     cluster.await_members()
+    trial.recorder.start()
     rules = cluster.folder / "odd.rules"
     rules.write_text(RULE)
     cluster.run("rules", "apply", str(rules))
@@ -59,7 +60,8 @@ def odd_values(trial: Trial) -> None:
     wait_until(lambda: cluster.status().get("reports") == len(VALUES), "each value has a report")
     cluster.run("rules", "apply", str(REFERENCE_RULES))
     cluster.kill(*cluster.members)
-    cluster.wipe(0, 1)
+    with trial.outage():
+        cluster.wipe(0, 1)
     trial.load(60, *LIGHT)
     trial.fault(-math.inf, 0)
     trial.judge()

@@ -40,7 +40,8 @@ class Trial:
         cluster = self.cluster
         cluster.start(*(i for i in cluster.members if i not in cluster.monitors))
         cluster.await_members()
-        self.recorder.start()
+        if not self.recorder.threads:
+            self.recorder.start()
         command = ["sim", "--truth", self.truth, "--seconds", str(seconds), "--json", *options]
         self.simulator = cluster.spawn(
             "sim.log",
