@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
@@ -42,7 +43,8 @@ final class Layout {
       String group,
       @Nullable Report report,
       @Nullable PackedReport packed,
-      long acknowledgedAt) {
+      long acknowledgedAt,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int matchesGained) {
     Report whole() {
       return packed == null
           ? requireNonNull(report)

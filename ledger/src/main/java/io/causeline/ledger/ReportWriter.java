@@ -25,15 +25,16 @@ final class ReportWriter {
       StoredGroup group = writing.get(key, StoredGroup.class);
       writing.put(key, (group == null ? emptyGroup(report.unpack()) : group).plus(1));
       head.reports++;
-      store(report.group(), report, head.time);
+      store(report.group(), report, head.time, 0);
       gaps.dropSuspect(report.id());
     } else if (old.packed() == null || !Arrays.equals(old.packed().deflated(), report.deflated())) {
       Report known = old.whole();
-      Report grown = known.grownBy(report.unpack());
+      Report grown = known.grownBy(report.unpack(), old.matchesGained());
       if (!grown.equals(known)) {
         writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
         head.reportBytes -= old.diskBytes();
-        store(old.group(), PackedReport.of(grown), old.acknowledgedMicros());
+        int gained = old.matchesGained() + grown.matches().size() - known.matches().size();
+        store(old.group(), PackedReport.of(grown), old.acknowledgedMicros(), gained);
       }
     }
   }
@@ -62,8 +63,9 @@ final class ReportWriter {
     return new StoredGroup(example.rule(), example.clause(), ChainShape.of(example), 0);
   }
 
-  private void store(String group, PackedReport report, long acknowledgedAt) {
-    StoredReport stored = new StoredReport(++head.sequence, group, null, report, acknowledgedAt);
+  private void store(String group, PackedReport report, long acknowledgedAt, int matchesGained) {
+    StoredReport stored =
+        new StoredReport(++head.sequence, group, null, report, acknowledgedAt, matchesGained);
     writing.put(Layout.report(report.id()), stored);
     writing.put(Layout.REPORT_CHANGES + Layout.sortable(stored.sequence()), report.id());
     Layout.indexKeys(stored).forEach(writing::mark);

@@ -302,4 +302,17 @@ class LedgerTest {
     } while (next != null);
     return keys;
   }
+
+  @Test
+  void aReportGainsThreeMatchesAtMostHoweverManyItsCopiesName() throws Exception {
+    Report chain = Samples.report(0, 12);
+    for (int last = 1; last <= 9; last += 2) {
+      List<String> matches = List.of("0-" + last, "0-" + (last + 1));
+      Report copy = chain.withChain(true, matches, chain.events(), chain.links());
+      ledger.submit(Samples.findings(List.of(copy), List.of())).get();
+    }
+
+    assertThat(ledger.archive().report(Samples.id(0)).orElseThrow().matches())
+        .containsExactly("0-1", "0-2", "0-3", "0-4", "0-5");
+  }
 }

@@ -2,11 +2,15 @@ package io.causeline.report;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +54,10 @@ public record Report(
   /** Nothing that is not recorded, such as a database, put the two events in order. */
   public static final String NO_OUTSIDE_ORDER = "no outside order";
 
-  public Report {
-    // A stored report of release 0.1.0 has only assumes.
+  /** The most matches that a report gains after it is acknowledged. */
+  public static final int MATCHES_GAINED_MAX = 3;
+
+  public Report { // A stored report of release 0.1.0 has only assumes.
     if (assumptions == null || assumptions.isEmpty()) {
       assumptions = assumes == null ? List.of() : List.of(assumes);
     }
@@ -110,6 +116,36 @@ public record Report(
         union(matches, later.matches).stream().filter(match -> !match.equals(trigger)).toList();
     return withChain(
         complete, allMatches, List.copyOf(allEvents.values()), union(links, later.links));
+  }
+
+  /**
+   * As {@link #grownBy}, for a report that has been acknowledged. It takes new matches only until
+   * it has gained {@link #MATCHES_GAINED_MAX}, and leaves out the others with their causes.
+   */
+  public Report grownBy(Report later, int gainedSoFar) {
+    List<String> fresh =
+        later.matches.stream()
+            .filter(match -> !matches.contains(match) && !match.equals(trigger))
+            .toList();
+    int room = MATCHES_GAINED_MAX - gainedSoFar;
+    return grownBy(fresh.size() <= room ? later : later.leadingTo(fresh.subList(0, room)));
+  }
+
+  /** This report with only some of its matches, and the events that lead to them. */
+  private Report leadingTo(List<String> kept) {
+    Map<String, List<Link>> byEnd = links.stream().collect(Collectors.groupingBy(Link::to));
+    Set<String> ids = new HashSet<>(kept);
+    for (Deque<String> open = new ArrayDeque<>(kept); !open.isEmpty(); ) {
+      byEnd.getOrDefault(open.pop(), List.of()).stream()
+          .map(Link::from)
+          .filter(ids::add)
+          .forEach(open::push);
+    }
+    return withChain(
+        complete,
+        kept,
+        events.stream().filter(event -> ids.contains(event.id())).toList(),
+        links.stream().filter(link -> ids.contains(link.to())).toList());
   }
 
   public Report withChain(
