@@ -90,7 +90,12 @@ final class Scene {
     apply(rules, START - 1);
     east = new Node(1, "east");
     west = new Node(2, "west");
-    nodes = List.of(east, west);
+    nodes = new ArrayList<>(List.of(east, west));
+  }
+
+  Node join(String name) {
+    nodes.add(new Node(nodes.size() + 1, name));
+    return nodes.get(nodes.size() - 1);
   }
 
   /** Installs a new file. A node records under it only after {@link Node#takePlan}. */
@@ -291,7 +296,7 @@ final class Scene {
 
     private Node(int id, String name) {
       agent = new MemoryNode(id, plan, 1 << 16, () -> now * 1_000, unsent::add);
-      state = new NodeState(id, name, START, Status.LIVE, 0);
+      state = new NodeState(id, name, now, Status.LIVE, 0);
     }
 
     /** What it has recorded since the last round never arrives. */
@@ -322,12 +327,12 @@ final class Scene {
 
     /** A node that is not live keeps its batches until it is again. */
     void becomes(Status status) {
-      state = new NodeState(state.id(), state.name(), START, status, now);
+      state = new NodeState(state.id(), state.name(), state.joinedAt(), status, now);
     }
 
     /** As a ledger says it: silent since the watermark of its last batch. */
     void fallsSilent() {
-      state = new NodeState(state.id(), state.name(), START, Status.SILENT, watermark);
+      state = new NodeState(state.id(), state.name(), state.joinedAt(), Status.SILENT, watermark);
     }
 
     /** Begins a new strand of a thread. */

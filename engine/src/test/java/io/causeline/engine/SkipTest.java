@@ -111,4 +111,22 @@ class SkipTest {
 
     assertThat(shipments(scene.reports())).containsExactly(7L);
   }
+
+  /** A node's first batch says how long it ran unheard, and late checking may never read that. */
+  @Test
+  void theTimeBeforeANodeThatJoinedInASkipIsUnderAGap() throws RuleException {
+    Scene scene = new Scene(PAID);
+    Instant unheard = scene.now();
+    scene.pass(ofSeconds(20));
+
+    Scene.Node north = scene.join("north");
+    north.delayed = true;
+    scene.pass(ofMillis(200));
+    north.delayed = false;
+    scene.skip(ofSeconds(1));
+    scene.pass(ofMillis(200));
+
+    assertThat(scene.isUnderGap(north, "paid", 7, unheard)).isTrue();
+    assertThat(scene.isUnderGap(scene.east, "paid", 7, unheard)).isFalse();
+  }
 }

@@ -110,4 +110,35 @@ class TakeoverTest {
         .singleElement()
         .satisfies(gap -> assertThat(gap.to()).isAfterOrEqualTo(silent));
   }
+
+  /** The checkpoint has the triggers' states before the ledger has their counts. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 200, 300, 400, 1_000})
+  void countsAreExactHoweverSoonAfterACheckpointTheOwnerDies(int millis) {
+    Entity dock = scene.east.start("Dock", 1);
+    for (int round = 0; round < 20 + millis / 100; round++) {
+      scene
+          .west
+          .start("Truck", round)
+          .receives(dock.wakes().sends(new Release(round)))
+          .sends(new Confirm(round));
+      dock.wakes().sends(new Unreadable.Release());
+      scene.pass(ofMillis(100));
+      if (round == 19) {
+        scene.checkpoint(true);
+      }
+    }
+
+    scene.restartMonitors();
+    scene.pass(ofSeconds(3));
+
+    long each = 20L + millis / 100;
+    assertThat(scene.counts("confirmed"))
+        .extracting(RuleCounts::triggers, RuleCounts::held, RuleCounts::unchecked)
+        .containsExactly(2 * each, each, each);
+  }
+
+  private static final class Unreadable {
+    record Release() {}
+  }
 }

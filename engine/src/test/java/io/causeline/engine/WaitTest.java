@@ -114,4 +114,19 @@ class WaitTest {
     assertThat(verdict(scene.counts("preceded"))).isEqualTo("held");
     assertThat(verdict(scene.counts("caused"))).isEqualTo("unchecked");
   }
+
+  @Test
+  void aChainLeavesOutWhatItsThreadWaitedForLongBefore() {
+    Strand main = scene.east.thread("main");
+    for (int reply = 0; reply < 100; reply++) {
+      main.joins(scene.fromOutside("at start-up"));
+    }
+    scene.pass(ofSeconds(11));
+    main.joins(scene.fromOutside(1)).joins(scene.fromOutside(2)).sends(new Release(7));
+
+    assertVerdicts("violated", "violated", "violated");
+    assertThat(scene.reports())
+        .allMatch(report -> !report.complete())
+        .allSatisfy(report -> assertThat(Freight.chain(report)).hasSize(5));
+  }
 }

@@ -205,11 +205,6 @@ public final class BatchReader {
     return identity;
   }
 
-  /** Whether {@link #step} is the same whatever it is given. */
-  public boolean givesStep() {
-    return step >= 0;
-  }
-
   /** The actor's step, given the step of {@link #sameActorAs}. */
   public long step(long stepOfActorsLast) {
     return step >= 0 ? step : stepOfActorsLast + (kind() == RecordKind.STEP ? 1 : 0);
@@ -239,9 +234,5 @@ public final class BatchReader {
   /** Where in the batch the record's values lie. */
   public int valuesOffset() {
     return valuesOffset;
-  }
-
-  public int valuesLength() {
-    return in.position() - valuesOffset;
   }
 }

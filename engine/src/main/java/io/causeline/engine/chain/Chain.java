@@ -132,17 +132,17 @@ public final class Chain {
       }
       Event effect = event(at.id);
       if (at.kind() == RecordKind.JOIN) {
-        addHead(at.previous, effect, queue);
+        addHead(at.previous, effect, queue, true);
       }
       if (!at.receivesMessage()) {
-        addHead(at.cause, effect, queue);
+        addHead(at.cause, effect, queue, false);
       } else if (at.causeIndex == 0) {
         link(event(at.cause), effect, Link.Kind.MESSAGE);
         queue.enqueue(at.cause);
       } else {
         Event send = plainSend(at);
         link(send, effect, Link.Kind.MESSAGE);
-        addHead(at.cause, send, queue);
+        addHead(at.cause, send, queue, false);
       }
     }
   }
@@ -194,11 +194,12 @@ public final class Chain {
   }
 
   /** Links an event to the receive that began its step or strand, if it has one. */
-  private void addHead(long within, @Nullable Event effect, LongArrayFIFOQueue queue) {
+  private void addHead(
+      long within, @Nullable Event effect, LongArrayFIFOQueue queue, boolean ofWait) {
     long record = within;
     while (record != Stamp.NONE) {
       Vertex at = find(record);
-      if (at == null || at.type.hidesCauses()) {
+      if (at == null || at.type.hidesCauses() || (ofWait && Causes.isOldWait(at, clock))) {
         complete = false;
         return;
       }

@@ -2,6 +2,7 @@ package io.causeline.engine.gap;
 
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.plan.Check;
@@ -10,6 +11,7 @@ import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Values;
@@ -76,6 +78,38 @@ public final class GapBook {
           };
       if (isLoss && (!whole || remark.from() < Slices.firstMicro(outline.extent().slice()))) {
         nodeGaps.add(remark);
+      }
+    }
+  }
+
+  /**
+   * A node's first batch says how long it ran before it reached a monitor. If that batch may have
+   * been put aside, all the time since the last node of that name is in doubt.
+   */
+  public void addUnreadJoins(long from, long to) {
+    for (NodeState node : roster.all()) {
+      if (node.joinedAt() >= from - Timing.NODE_SILENT && node.joinedAt() <= to) {
+        long namesakeEnded =
+            roster.all().stream()
+                .filter(other -> other.name().equals(node.name()))
+                .mapToLong(other -> roster.endedAt(other.id()))
+                .filter(ended -> ended <= node.joinedAt())
+                .max()
+                .orElse(0);
+        for (InstalledRule rule : plan.edition().rules()) {
+          long since = Math.max(namesakeEnded, rule.installedAt());
+          if (since + 1 < node.joinedAt()) {
+            gaps.state(
+                Ids.of("joined", node.id()),
+                List.of(rule.rule().name()),
+                since,
+                node.joinedAt(),
+                node.name()
+                    + " joined while checking was put aside, and may have run unheard before",
+                Gaps.Extent.ofNodes(List.of(node.name())),
+                List.of());
+          }
+        }
       }
     }
   }

@@ -45,6 +45,9 @@ final class TriggerLifecycle {
   private final Evidence evidence;
   private final Ruling ruling = new Ruling();
 
+  /** When the run settled what is being said of the trigger. Its count goes under this time. */
+  private long settledAt;
+
   TriggerLifecycle(Key key, Limits limits) {
     this.key = key;
     this.limits = limits;
@@ -80,16 +83,20 @@ final class TriggerLifecycle {
     long due = DONE;
     boolean unmatched = true;
     boolean watches = false;
+    long lastSettledAt = clock;
     for (int at = 0; at < all.size(); at++) {
       Trial trial = all.get(at);
       trial.watched = !woken && row.useIs(use, Use.WATCHING);
       judge.judge(trial, ruling);
+      settledAt = ruling.closed ? Math.max(clock, Math.min(frontier, ruling.settledAt)) : frontier;
+      lastSettledAt = Math.max(lastSettledAt, settledAt);
       long next = act(trial);
       due = next == DONE ? due : due == DONE ? next : Math.min(due, next);
       // A pair that has been reported, or left in doubt, need not be looked at again.
       unmatched &= ruling.unmatched || check.relation == Relation.CONCURRENT_WITH;
       watches |= ruling.steps != null;
     }
+    settledAt = lastSettledAt;
     // An open trigger is passed over until there is news, so no question may interrupt after this.
     if (!all.isEmpty()) {
       change(check, use, TriggerState.Change.CONFIRMED);
@@ -111,6 +118,7 @@ final class TriggerLifecycle {
   /** Gives up on a trigger, under a gap. */
   long abandon(Check check, int use, Doubt doubt) {
     if (!isReportedInFull(check, use)) {
+      settledAt = key.moment.frontier();
       flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
     }
     return DONE;
@@ -131,6 +139,7 @@ final class TriggerLifecycle {
             ? null
             : judge.exposure(check, row.cellOf(use));
     if (doubt != null) {
+      settledAt = key.moment.frontier();
       flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
     }
   }
@@ -174,7 +183,7 @@ final class TriggerLifecycle {
 
   private void conclude(Check check, int use) {
     if (TriggerState.of(row.use(use)) == TriggerState.OPEN) {
-      key.scope.output.count(key.moment.frontier(), check, Output.Count.HELD);
+      count(settledAt, check, Counts.Kind.HELD);
       String suspect =
           key.scope.suspects.isEmpty() ? null : key.scope.suspects.remove(suspectCode(check, use));
       if (suspect != null) {
@@ -192,18 +201,22 @@ final class TriggerLifecycle {
     TriggerState before = TriggerState.of(row.use(use));
     TriggerState after = before.after(change);
     row.setUse(use, Use.withState(row.use(use), after.ordinal()));
-    Output output = key.scope.output;
+
     if (before == TriggerState.NEW) {
-      output.count(key.moment.frontier(), check, Output.Count.TRIGGERS);
+      count(row.clock(row.cellOf(use)), check, Counts.Kind.TRIGGERS);
     }
     boolean first = after.hasVerdict() && !before.hasVerdict();
     if (first) {
-      output.count(
-          key.moment.frontier(),
+      count(
+          settledAt,
           check,
-          after == TriggerState.UNCHECKED ? Output.Count.UNCHECKED : Output.Count.VIOLATED);
+          after == TriggerState.UNCHECKED ? Counts.Kind.UNCHECKED : Counts.Kind.VIOLATED);
     }
     return first;
+  }
+
+  private void count(long time, Check check, Counts.Kind kind) {
+    key.scope.output.counts.add(time, check, kind, 1);
   }
 
   /**
@@ -223,7 +236,7 @@ final class TriggerLifecycle {
     long said = row.notes.get(code);
     if (said != digest) {
       Budget budget = limits.of(check).chainEvents();
-      long settledAt = pair ? Math.max(trial.clock, row.clock(partner)) : ruling.settledAt;
+      settledAt = pair ? Math.max(trial.clock, row.clock(partner)) : ruling.settledAt;
       boolean flood = said == Notes.ABSENT && budget.isSpent(key.moment.frontier());
       Report report = flood ? null : evidence.report(id, trial, ruling, matches, settledAt);
       if (report == null && said == Notes.ABSENT) {
@@ -240,7 +253,7 @@ final class TriggerLifecycle {
       if (change(check, trial.use, TriggerState.Change.BROKEN)
           && report != null
           && !report.assumptions().isEmpty()) {
-        key.scope.output.count(key.moment.frontier(), check, Output.Count.ASSUMED);
+        count(settledAt, check, Counts.Kind.ASSUMED);
       }
     }
     change(check, trial.use, TriggerState.Change.BROKEN);

@@ -10,10 +10,13 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
 import io.causeline.rules.Clause;
+import io.causeline.wire.Keys;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
@@ -109,6 +112,21 @@ public final class Visit {
           && slot.check != null
           && !TriggerState.of(row.use(use)).isUnderGap()) {
         oldest[slot.check.index] = Math.min(oldest[slot.check.index], row.clock(row.cellOf(use)));
+      }
+    }
+  }
+
+  /** Every partition hears of a trigger whose key is unreadable, so one counts it for all. */
+  public void countKeyless(Scope scope, Outline outline) {
+    for (Remark remark : outline.remarks()) {
+      Slot slot =
+          remark.kind() == Remark.Kind.UNREADABLE_KEY ? key.plan.named(remark.subject()) : null;
+      if (slot != null
+          && slot.part == Slot.Part.TRIGGER
+          && slot.check != null
+          && Keys.partition(slot.emptyKeyHash) == scope.partition) {
+        scope.output.counts.add(remark.to(), slot.check, Counts.Kind.TRIGGERS, remark.number());
+        scope.output.counts.add(remark.to(), slot.check, Counts.Kind.UNCHECKED, remark.number());
       }
     }
   }

@@ -26,6 +26,19 @@ public final class ClockErrors {
     return time > fallsThrough ? 0 : skewSince(time);
   }
 
+  /**
+   * Whether a clock at this time may differ by more than a bound from that of an earlier event at
+   * the same moment. An error that was stated long before is too small to reach that far.
+   */
+  public boolean mayDifferByMore(long bound, long time) {
+    boolean may = bound < 0;
+    for (int at = 0; at < times.size() && !may; at++) {
+      long skew = 2 * errors.getLong(at);
+      may = skew > bound && times.getLong(at) + skew >= time;
+    }
+    return may;
+  }
+
   public void add(long time, long error) {
     long latest = times.isEmpty() ? time : Math.max(time, times.topLong());
     while (!errors.isEmpty() && errors.topLong() <= error) {

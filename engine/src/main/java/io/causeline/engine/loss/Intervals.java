@@ -44,11 +44,6 @@ public final class Intervals {
     return span != null && span.getValue() >= from;
   }
 
-  /** The start of the last span, or 0. */
-  public long latestStart() {
-    return endByStart.isEmpty() ? 0 : endByStart.lastKey();
-  }
-
   public void write(ByteWriter out) {
     out.varint(endByStart.size());
     endByStart.forEach((from, to) -> out.varint(from).varint(to));

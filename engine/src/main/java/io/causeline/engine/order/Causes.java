@@ -1,9 +1,11 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -50,6 +52,16 @@ public final class Causes {
     causes.expandAll();
     causes.followOverruns();
     return causes.walk.inOrder.stream().map(visit -> visit.record).toList();
+  }
+
+  /**
+   * Whether a thread read this result long before an event. A thread lives for as long as its
+   * process, and all that it ever waited for causes its later sends, so a chain stops there.
+   */
+  public static boolean isOldWait(Vertex record, long eventClock) {
+    return record.type.readsResult()
+        && record.type.role.nature() == Role.Nature.THREAD
+        && record.clock < eventClock - Timing.PROMISE;
   }
 
   private Order decide(Vertex a) {
@@ -99,7 +111,9 @@ public final class Causes {
         follow(record.cause, record.receivesMessage() && record.causeIndex == 0, visit);
       }
       // What came before a read causes what is sent after it, but not the read itself.
-      if (record.type.readsResult() && expanded != 0) {
+      if (record.type.readsResult()
+          && expanded != 0
+          && (from != null || !isOldWait(record, lastClock))) {
         follow(record.previous, false, visit);
       }
     }

@@ -2,6 +2,7 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.host.Situation;
+import io.causeline.engine.judge.Counts;
 import io.causeline.engine.judge.Output;
 import io.causeline.engine.judge.Visit;
 import io.causeline.engine.plan.Plan;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 
 /** Takes from the passes what a turn has given: reports, gaps, counts, progress and questions. */
 final class Collector {
@@ -53,19 +53,17 @@ final class Collector {
       long through = partition.pass.vouchesThrough();
       Partition.Copy copy = partition.copy;
       // Counts go with the time that they are for, so that a replay knows which have been stored.
-      NavigableMap<Long, long[]> counts = partition.pass.scope.output.takeCounts(through);
-      counts.headMap(partition.countedThrough, true).clear();
-      long[] counted = LateChecking.sum(counts);
+      long[] counted = partition.pass.scope.output.counts.take(partition.countedThrough, through);
       tally.add(counted, 1);
       if (copy != null) {
-        copy.surplus = Tally.plus(copy.surplus, counted, 1);
+        copy.surplus = Counts.plus(copy.surplus, counted, 1);
       }
       if (copy != null && partition.latePass != null) {
         collect(partition, partition.latePass, situation, reports, cleared);
         copy.lateCounts =
-            Tally.plus(
+            Counts.plus(
                 copy.lateCounts,
-                LateChecking.sum(partition.latePass.scope.output.takeCounts(Long.MAX_VALUE)),
+                partition.latePass.scope.output.counts.take(partition.countedThrough, through),
                 1);
       }
       if (through > partition.covered) {

@@ -16,7 +16,6 @@ import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
-import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Messages;
@@ -25,7 +24,6 @@ import io.causeline.engine.protocol.VertexReader;
 import io.causeline.report.Findings;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Definitions;
-import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -201,6 +199,7 @@ public final class KeyOwner {
         all.stream().filter(partition -> partition.pass.nextSlice < slice).toList();
     for (Partition partition : behind) {
       lateChecking.beforeSkipping(partition, slice, all);
+      gaps.addUnreadJoins(Slices.firstMicro(partition.pass.nextSlice), Slices.firstMicro(slice));
       partition.pass.skipTo(slice, SKIPPED);
     }
     skips += behind.isEmpty() ? 0 : 1;
@@ -249,7 +248,7 @@ public final class KeyOwner {
         if (!next.noted) {
           next.noted = true;
           gaps.add(next.outline);
-          tally.add(next.outline, slot -> counts(slot, next));
+          tally.add(next.outline);
         }
       }
       if (next != null || !partition.pass.answered.isEmpty()) {
@@ -272,14 +271,6 @@ public final class KeyOwner {
     // A key that stops waiting may let its pass take a slice that has already come.
     hasWork = !due.isEmpty();
     return due;
-  }
-
-  /** Every monitor hears of a trigger with no key, so one partition's owner counts it for all. */
-  private boolean counts(Slot slot, Delivery delivery) {
-    Partition partition = partitions.get(Keys.partition(slot.emptyKeyHash));
-    return partition != null
-        && delivery.has(partition.number)
-        && Slices.firstMicro(delivery.slice()) > partition.countedThrough;
   }
 
   /** A slice is taken only once this monitor too knows all its nodes and rules. */

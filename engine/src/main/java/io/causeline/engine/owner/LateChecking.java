@@ -8,7 +8,6 @@ import io.causeline.engine.protocol.Remark;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Slices;
 import java.util.List;
-import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, follows and ends the {@link Partition}s' late passes. */
@@ -69,18 +68,9 @@ final class LateChecking {
         return null;
       }
       partition.copy = new Partition.Copy(passes.copyOf(partition.pass), partition.pass.nextSlice);
-      partition.copy.surplus = Tally.plus(new long[0], sum(partition.pass.scope.output.counts), -1);
     }
     partition.copy.lastLackAt = until;
     return partition.copy;
-  }
-
-  static long[] sum(NavigableMap<Long, long[]> counts) {
-    long[] sum = new long[0];
-    for (long[] more : counts.values()) {
-      sum = Tally.plus(sum, more, 1);
-    }
-    return sum;
   }
 
   /** Late passes ask the same monitors as the present does, so they pause while that is behind. */

@@ -63,7 +63,7 @@ final class LossNotes {
     long end = Math.max(Slices.lastMicro(extent.lastSlice()), extent.latest());
     Coverage coverage = scope.coverage;
     if (!extent.whole()
-        || delivery.noFallWithin < coverage.clocks.skewSince(from)
+        || coverage.clocks.mayDifferByMore(delivery.noFallWithin, Slices.firstMicro(extent.slice()))
         || coverage.lacksLinks(from, end)) {
       coverage.clocks.noteFall(Math.max(end, extent.latestEarlier()));
     }

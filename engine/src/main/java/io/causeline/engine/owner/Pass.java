@@ -197,6 +197,7 @@ final class Pass {
   void take(Delivery delivery, Worker worker) {
     Outline outline = delivery.outline;
     losses.take(delivery);
+    worker.visit.countKeyless(scope, outline);
     long end = Slices.lastMicro(outline.extent().lastSlice());
     long frontier =
         Math.max(moment.frontier(), end - scope.coverage.clocks.skewSince(moment.frontier()));

@@ -63,6 +63,7 @@ final class Snapshots {
     pass.writePosition(out);
     pass.scope.coverage.write(out);
     Legend.write(out, types.all(), plan);
+    pass.scope.output.counts.write(out, plan);
     pass.rows.write(out, whole, saves, scratch);
     pass.residences.write(out, whole, saves);
     return out.toArray();
@@ -90,6 +91,7 @@ final class Snapshots {
     boolean fits = true;
     for (ByteReader in : readers) {
       Legend legend = Legend.read(in, typeReader, plan);
+      pass.scope.output.counts.read(in, plan);
       fits &= pass.rows.read(in, scratch, row -> row.translate(legend, removed));
       pass.residences.read(in);
     }

@@ -1,7 +1,7 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.host.InstalledRule;
-import io.causeline.engine.judge.Output;
+import io.causeline.engine.judge.Counts;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
@@ -17,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /** Adds up the counts that a monitor has yet to say, by rule. */
 final class Tally {
@@ -31,17 +30,8 @@ final class Tally {
     this.plan = plan;
   }
 
-  /** Returns the sum, which may be the first array. */
-  static long[] plus(long[] counts, long[] more, int sign) {
-    long[] sum = counts.length < more.length ? Arrays.copyOf(counts, more.length) : counts;
-    for (int at = 0; at < more.length; at++) {
-      sum[at] += sign * more[at];
-    }
-    return sum;
-  }
-
   void add(long[] counts, int sign) {
-    byCheck = plus(byCheck, counts, sign);
+    byCheck = Counts.plus(byCheck, counts, sign);
   }
 
   void rulesChanged() {
@@ -63,8 +53,8 @@ final class Tally {
     }
   }
 
-  /** {@code counts} says whether this monitor is the one to count a slot's triggers with no key. */
-  void add(Outline outline, Predicate<Slot> counts) {
+  /** Notes the patterns that have matched, and the values that could not be read. */
+  void add(Outline outline) {
     for (Remark remark : outline.remarks()) {
       Slot slot = plan.named(remark.subject());
       if (slot == null || slot.retired) {
@@ -77,18 +67,9 @@ final class Tally {
         }
       } else if (remark.kind() == Remark.Kind.UNREADABLE_KEY
           || remark.kind() == Remark.Kind.UNREADABLE_VALUE) {
-        boolean keyless =
-            remark.kind() == Remark.Kind.UNREADABLE_KEY
-                && slot.part == Slot.Part.TRIGGER
-                && counts.test(slot);
-        long triggers = keyless ? remark.number() : 0;
-        if (said.add(slot.name + remark.reason()) || keyless) {
-          slot.rules.forEach(
-              rule ->
-                  add(
-                      rule,
-                      new RuleCounts(
-                          triggers, 0, 0, triggers, List.of(), List.of(remark.reason()))));
+        if (said.add(slot.name + remark.reason())) {
+          var error = new RuleCounts(0, 0, 0, 0, List.of(), List.of(remark.reason()));
+          slot.rules.forEach(rule -> add(rule, error));
         }
       }
     }
@@ -120,7 +101,7 @@ final class Tally {
 
   Map<String, RuleCounts> take() {
     for (Check check : plan.checks()) {
-      int at = check.index * Output.COUNTS;
+      int at = check.index * Counts.KINDS;
       if (at < byCheck.length) {
         var counts =
             new RuleCounts(

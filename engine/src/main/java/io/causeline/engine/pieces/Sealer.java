@@ -57,6 +57,11 @@ public final class Sealer {
           latestEarlier = Math.max(latestEarlier, latestOfNode(span.header()));
         } else if (!hasEnded(node) || node.since() + 1 >= Slices.firstMicro(slice)) {
           missing.add(node);
+          // A pass that skipped the node's last piece must hear how far its records reach.
+          BatchHeader newest = index.newest(node.id());
+          if (newest != null && newest.slice() < slice) {
+            latestEarlier = Math.max(latestEarlier, latestOfNode(newest));
+          }
           lastSlice = isSilentIn(node, slice) ? lastSlice : slice;
         }
       }

@@ -16,7 +16,7 @@ public final class Messages {
     QUESTION,
     /** From one slice's owner to another, alone: a slice, and the witnesses that may lie in it. */
     WITNESSES_WANTED,
-    /** The reply to that, alone. */
+    /** The reply to that, alone. One with nothing but the request's code asks for more time. */
     WITNESSES,
     /** To a key's owner: a {@link Reply}. */
     REPLY,

@@ -58,11 +58,13 @@ final class CellWriter {
   }
 
   void addIncarnationEdge(Records records, int position) {
-    long actor = records.actor(position);
-    LongArrayList edges = incarnations[Keys.partition(actor)];
-    edges.add(actor);
-    edges.add(records.id(position));
-    edges.add(Stamp.tick(records.clock(position), records.kind(position).ordinal()));
+    Edges.add(incarnations[Keys.partition(records.actor(position))], records, position);
+  }
+
+  long[] incarnationEdges() {
+    LongArrayList all = new LongArrayList();
+    Stream.of(incarnations).forEach(all::addAll);
+    return all.toLongArray();
   }
 
   /** {@code receives} are the records that receive a send which has a record of its own. */

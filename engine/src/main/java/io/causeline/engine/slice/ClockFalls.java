@@ -1,17 +1,15 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.pieces.Sealed;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
-import io.causeline.wire.RecordKind;
 import io.causeline.wire.Slices;
-import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +27,13 @@ final class ClockFalls {
     NONE_HERE_OR_EARLIER
   }
 
-  private static final int EDGE_WORDS = 3;
-
   /** The slices' own errors vary, so the search allows for half as much again. */
   private static final int ERRORS_ALLOWED = 3;
 
-  /** All the slice's starts and stops of entities: actor, record and tick. */
+  /** Small errors vary manyfold. This much reaches no further back than the slice before. */
+  private static final long SKEW_ALLOWED_MIN = Slices.MICROS / 2;
+
+  /** All the slice's starts and stops of entities, as {@link Edges}. */
   private final long[] edges;
 
   private final RecordIndex byActor;
@@ -48,29 +47,21 @@ final class ClockFalls {
   private final long from;
   private Finding finding;
 
-  ClockFalls(Extent extent, boolean whole, int clockError, Records records, IntList positions) {
-    this.extent = extent;
-    edges = new long[EDGE_WORDS * positions.size()];
-    long[] actors = new long[positions.size()];
-    for (int at = 0; at < actors.length; at++) {
-      int position = positions.getInt(at);
-      actors[at] = records.actor(position);
-      edges[EDGE_WORDS * at] = actors[at];
-      edges[EDGE_WORDS * at + 1] = records.id(position);
-      edges[EDGE_WORDS * at + 2] =
-          Stamp.tick(records.clock(position), records.kind(position).ordinal());
-    }
+  ClockFalls(Sealed sealed, boolean whole, int clockError, long[] edges) {
+    extent = sealed.extent();
+    this.edges = edges;
+    long[] actors = new long[edges.length / Edges.WORDS];
+    Arrays.setAll(actors, at -> edges[at * Edges.WORDS]);
     byActor =
         new RecordIndex(
             actors, IntStream.range(0, actors.length).toArray(), actors.length, actors.length);
     // The entities of a node that exits may end with no record of it.
-    showsAllStops =
-        whole && Stream.of(records.table.pieces).noneMatch(piece -> piece.header().last());
-    skewAllowed = ERRORS_ALLOWED * (long) clockError + 1_000;
+    showsAllStops = whole && sealed.pieces().stream().noneMatch(piece -> piece.header().last());
+    skewAllowed = Math.max(SKEW_ALLOWED_MIN, ERRORS_ALLOWED * (long) clockError);
     from = Slices.firstMicro(extent.slice()) - skewAllowed;
-    for (int at = 0; at < edges.length && extent.latestEarlier() >= from; at += EDGE_WORDS) {
-      if (Stamp.clock(edges[at + 2]) <= extent.latestEarlier() + skewAllowed) {
-        early.addElements(early.size(), edges, at, EDGE_WORDS);
+    for (int at = 0; at < edges.length && extent.latestEarlier() >= from; at += Edges.WORDS) {
+      if (Edges.clock(edges, at) <= extent.latestEarlier() + skewAllowed) {
+        early.addElements(early.size(), edges, at, Edges.WORDS);
       }
     }
     finding =
@@ -85,12 +76,12 @@ final class ClockFalls {
 
   private boolean pairsWithAny(long[] others) {
     IntArrayList found = new IntArrayList();
-    for (int other = 0; other + EDGE_WORDS <= others.length; other += EDGE_WORDS) {
+    for (int other = 0; other + Edges.WORDS <= others.length; other += Edges.WORDS) {
       found.clear();
       byActor.find(others[other], found);
       for (int at = 0; at < found.size(); at++) {
-        int own = EDGE_WORDS * found.getInt(at);
-        if (falls(edges, own, others, other) || falls(others, other, edges, own)) {
+        int own = Edges.WORDS * found.getInt(at);
+        if (Edges.falls(edges, own, others, other) || Edges.falls(others, other, edges, own)) {
           return true;
         }
       }
@@ -98,27 +89,25 @@ final class ClockFalls {
     return false;
   }
 
-  private static boolean falls(long[] stops, int stop, long[] starts, int start) {
-    return stops[stop] == starts[start]
-        && Stamp.index(stops[stop + 2]) == RecordKind.STOP.ordinal()
-        && Stamp.index(starts[start + 2]) == RecordKind.START.ordinal()
-        && Stamp.clock(starts[start + 2]) < Stamp.clock(stops[stop + 2])
-        && (Stamp.node(stops[stop + 1]) != Stamp.node(starts[start + 1])
-            || stops[stop + 1] < starts[start + 1]);
-  }
-
   /** How many starts and stops must still be put to an earlier slice. */
   int size() {
-    return finding == Finding.NONE_HERE ? early.size() / EDGE_WORDS : 0;
+    return finding == Finding.NONE_HERE ? early.size() / Edges.WORDS : 0;
   }
 
-  /** No clock falls, unless two clocks can be further apart than this. It is -1 if one may. */
+  /**
+   * No clock falls, unless two clocks can be further apart than this. It is negative if one may.
+   */
   long noneWithin() {
-    return finding == Finding.NONE_HERE_OR_EARLIER ? skewAllowed : -1;
+    long within = finding == Finding.POSSIBLE ? -1 : skewAllowed;
+    // With no word from the earlier slices, each start or stop may pair with their latest record.
+    for (int at = 0; at < size() * Edges.WORDS; at += Edges.WORDS) {
+      within = Math.min(within, Edges.clock(early.elements(), at) - extent.latestEarlier() - 1);
+    }
+    return within;
   }
 
   void writeRequest(ByteWriter out) {
-    int words = size() * EDGE_WORDS;
+    int words = size() * Edges.WORDS;
     out.signed(from).varint(words).words(early.elements(), 0, words);
   }
 

@@ -35,7 +35,7 @@ final class Linker {
   private final LongArrayList indexKeys = new LongArrayList();
   private final IntArrayList indexPositions = new IntArrayList();
   private final IntArrayList receives = new IntArrayList();
-  private final IntArrayList edges = new IntArrayList();
+
   private final IntArrayList stepped = new IntArrayList();
   private final List<RecordType> typesSeen = new ArrayList<>();
 
@@ -113,7 +113,7 @@ final class Linker {
         new RecordIndex(
             indexKeys.elements(), indexPositions.elements(), indexKeys.size(), table.size());
     byte[] outline = outline(sealed.extent(), whole, plan, source.retentionMicros());
-    var falls = new ClockFalls(sealed.extent(), whole, remarks.clockError(), records, edges);
+    var falls = new ClockFalls(sealed, whole, remarks.clockError(), cells.incarnationEdges());
     return new Linked(
         records,
         index,
@@ -133,7 +133,7 @@ final class Linker {
     indexKeys.clear();
     indexPositions.clear();
     receives.clear();
-    edges.clear();
+
     stepped.clear();
     typesSeen.clear();
     lastStepSeen.clear();
@@ -173,7 +173,6 @@ final class Linker {
         handling.noteClock(records.clock(position));
         index(records.actor(position), position);
         cells.addIncarnationEdge(records, position);
-        edges.add(position);
       }
       if (handling.routes.length > 0) {
         events.match(records, position, handling.type, handling.routes, remarks);

@@ -23,6 +23,10 @@ import java.util.zip.CRC32C;
  */
 final class WitnessExchange {
   private static final long WAIT_MICROS = Timing.RETRY / 2;
+
+  /** A monitor that has just started may take this long over a slice. */
+  private static final long LINKING_MICROS = Timing.AGENT_RESENDS;
+
   private static final int SLICES_BACK_MAX = 6;
 
   /** A slice whose cells are held back. */
@@ -30,7 +34,7 @@ final class WitnessExchange {
     final KeptSlice slice;
     final OpenWitnesses open;
     final ClockFalls falls;
-    final long since;
+    long since;
     int slicesBack;
     long code;
 
@@ -42,13 +46,25 @@ final class WitnessExchange {
     }
   }
 
-  private record Pending(
-      String by,
-      long slice,
-      long code,
-      OpenWitnesses.Asked witnesses,
-      ClockFalls.Asked falls,
-      long at) {}
+  private static final class Pending {
+    final String by;
+    final long code;
+    final long slice;
+    final OpenWitnesses.Asked witnesses;
+    final ClockFalls.Asked falls;
+    final long at;
+    long toldAt;
+
+    Pending(String by, ByteReader in, long now) {
+      this.by = by;
+      code = codeOf(in.bytes(), in.bytes().length);
+      slice = in.varint();
+      witnesses = new OpenWitnesses.Asked(in);
+      falls = new ClockFalls.Asked(in);
+      at = now;
+      toldAt = now;
+    }
+  }
 
   private final KeptSlices kept;
   private final Post post;
@@ -84,10 +100,7 @@ final class WitnessExchange {
   }
 
   void asked(String by, ByteReader in, long now) {
-    long code = codeOf(in.bytes(), in.bytes().length);
-    pending.add(
-        new Pending(
-            by, in.varint(), code, new OpenWitnesses.Asked(in), new ClockFalls.Asked(in), now));
+    pending.add(new Pending(by, in, now));
   }
 
   private static long codeOf(byte[] request, int length) {
@@ -105,6 +118,10 @@ final class WitnessExchange {
       in.skip(in.remaining());
       return;
     }
+    asking.since = situation.now();
+    if (in.remaining() == 0) {
+      return;
+    }
     int found = asking.open.takeReply(in, asking.slice.cells);
     asking.falls.take(in.oneOf(ClockFalls.Finding.values()));
     // Some causes are timers of long ago, and they alone are no reason to go on.
@@ -120,13 +137,24 @@ final class WitnessExchange {
 
   /** {@code willBeLinked} says whether a slice is worth waiting for. None is linked for this. */
   void tick(long now, LongPredicate willBeLinked) {
-    pending.removeIf(request -> now - request.at > WAIT_MICROS || answer(request, willBeLinked));
+    pending.removeIf(request -> now - request.at > LINKING_MICROS || answer(request, willBeLinked));
+    pending.forEach(request -> askToWait(request, now));
     for (Iterator<Held> all = held.iterator(); all.hasNext(); ) {
       Held each = all.next();
       if (now - each.since > WAIT_MICROS) {
         all.remove();
         release(each);
       }
+    }
+  }
+
+  /** Slices are taken in order, so the asker's cells are of no use before this one is linked. */
+  private void askToWait(Pending request, long now) {
+    KeptSlice slice = kept.get(request.slice);
+    if (slice != null && now - request.toldAt >= WAIT_MICROS / 4) {
+      request.toldAt = now;
+      ByteWriter out = Messages.begin(new ByteWriter(), Messages.Part.WITNESSES);
+      post.toSliceOwner(request.by, out.int64(request.code).toArray());
     }
   }
 
