@@ -15,8 +15,8 @@ from .trial import Trial
 
 WARM_UP_SECONDS = 25
 """For so long the monitors have every core, as five cold compilers would fill the one."""
-RAMP_SECONDS = 150
-RAMP_TOP = 1_200_000
+RAMP_SECONDS = 180
+RAMP_TOP = 600_000
 STRETCH_SECONDS = 10
 PLATEAU_SECONDS = 30
 BURST_START, BURST_END, LOAD_END = 50, 80, 120
