@@ -24,6 +24,7 @@ import io.causeline.monitor.store.Fetch;
 import io.causeline.monitor.store.FetchServer;
 import io.causeline.monitor.store.Fetcher;
 import io.causeline.monitor.store.PieceStore;
+import io.causeline.monitor.store.Refill;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Slices;
 import java.util.Map;
@@ -50,6 +51,7 @@ public final class Stages {
   private final Exchange exchange;
   private final Fetcher fetcher;
   private final FetchServer fetchServer;
+  private final Refill refill;
   private final Machine.Loop sliceLoop;
   private final Machine.Loop keyLoop;
   private final Machine.Loop keeperLoop;
@@ -89,6 +91,7 @@ public final class Stages {
     relay = new Relay(around, assigned, marks, this::hold, bytes);
     intake = new Intake(around, machine.exchangeThread(), rulebook, relay, marks);
     fetcher = new Fetcher(around, store, marks, assigned);
+    refill = new Refill(around, store, fetcher, assigned);
     fetchServer = new FetchServer(around, store, intake, machine.readerThread());
     keeper = new Keeper(around, machine.chainFiles(), assigned, keeperLoop::wake, bytes);
     Post post = new EnginePost();
@@ -215,7 +218,8 @@ public final class Stages {
     // An overloaded monitor reads little of what it writes, and needs the processor.
     machine.segmentFiles().cache(view.rosterTime() - judging().skippedAt() > Timing.PROMISE);
     boolean more = store.upkeep(view.clusterId(), view.rosterTime(), needed - searchMicros);
-    return more ? 0 : STORE_TICK_MICROS;
+    boolean refilling = refill.tick(view, needed - searchMicros);
+    return more ? 0 : refilling ? STORE_TICK_MICROS / 10 : STORE_TICK_MICROS;
   }
 
   private static long earlier(long time, Standing.Judging judging) {

@@ -100,14 +100,33 @@ public final class Fetcher implements PieceSource {
         || mark.watermark() >= Slices.lastMicro(slice);
   }
 
-  private boolean hunt(long slice, List<NodeState> missing) {
+  /** Asks the other monitors alone, and returns whether none of them has more to send. */
+  synchronized boolean fetchCopies(long slice, List<NodeState> nodes) {
+    if (store.hasExpired(slice) || store.isLoading(slice)) {
+      return store.hasExpired(slice);
+    }
     long now = around.monotonic().getAsLong();
+    Hunt hunt = huntFor(slice, nodes, now);
+    List<String> others = assignment.get().holders(slice);
+    others.remove(around.peers().self());
+    others.removeAll(hunt.haveNothing);
+    askMonitors(slice, nodes, hunt, others, now);
+    return others.isEmpty();
+  }
+
+  private Hunt huntFor(long slice, List<NodeState> missing, long now) {
     hunts.values().removeIf(old -> now - old.calledAt > Timing.AGENT_RESENDS);
     Hunt hunt = hunts.computeIfAbsent(slice, unused -> new Hunt(now));
     hunt.calledAt = now;
     if (hunt.nodes.addAll(missing.stream().map(NodeState::id).toList())) {
       hunt.haveNothing.clear();
     }
+    return hunt;
+  }
+
+  private boolean hunt(long slice, List<NodeState> missing) {
+    long now = around.monotonic().getAsLong();
+    Hunt hunt = huntFor(slice, missing, now);
     List<String> others = assignment.get().holders(slice);
     others.remove(around.peers().self());
     // A monitor that has just started may have pieces on its disk, though it takes none yet.
@@ -158,7 +177,7 @@ public final class Fetcher implements PieceSource {
   private void askMonitors(
       long slice, List<NodeState> missing, Hunt hunt, List<String> others, long now) {
     hunt.awaited.removeIf(peer -> !isAwaited(hunt, peer, now));
-    if (!hunt.awaited.isEmpty() || awaitedInAll(now) >= AWAITED_MAX) {
+    if (others.isEmpty() || !hunt.awaited.isEmpty() || awaitedInAll(now) >= AWAITED_MAX) {
       return;
     }
     others.sort(Comparator.comparing(peer -> hunt.askedAt.getOrDefault(peer, Long.MIN_VALUE)));

@@ -37,6 +37,11 @@ final class Faults {
     }
   }
 
+  void wipe(List<SimMonitor> victims, long lasting) {
+    victims.forEach(
+        it -> during(it, "is killed and wiped", lasting, Faults::wipe, SimMonitor::start));
+  }
+
   void losePower(long lasting) {
     tell("all monitors lose power", lasting);
     for (SimMonitor monitor : world.monitors) {

@@ -41,6 +41,8 @@ final class Simulation {
     FULL_DISKS,
     /** All monitors restart, two of them wiped or very slow: no gap. */
     RESTART,
+    /** A monitor returns with an empty disk, and soon two others lose theirs: no gap. */
+    WIPED_IN_TURN,
     /** The store refuses the writes that hold reports: a gap in time. */
     REFUSED_WRITES
   }
@@ -164,6 +166,12 @@ final class Simulation {
         lasting = Math.min(lasting, 6 * SECOND);
         faults.restartAll(lasting, PROMISE);
       }
+      case WIPED_IN_TURN -> {
+        pass(CHECKPOINT_ROUND);
+        faults.wipe(world.monitors.subList(0, 1), SECOND);
+        pass(PROMISE);
+        faults.wipe(world.monitors.subList(1, 3), lasting);
+      }
       case REFUSED_WRITES -> faults.spoilWrites(lasting);
       case BURST -> burst();
       case BACKLOG -> faults.backlog(lasting);
@@ -208,6 +216,7 @@ final class Simulation {
     }
     if (scenario == Scenario.TWO_MONITORS
         || scenario == Scenario.FULL_DISKS
+        || scenario == Scenario.WIPED_IN_TURN
         || scenario == Scenario.RESTART) {
       assertThat(world.ledger.gaps.keySet()).as("gaps").isEmpty();
     }

@@ -22,7 +22,8 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"BURST", "BACKLOG", "FULL_DISKS", "RESTART", "REFUSED_WRITES"})
+  @EnumSource(
+      names = {"BURST", "BACKLOG", "FULL_DISKS", "RESTART", "WIPED_IN_TURN", "REFUSED_WRITES"})
   void degradesGracefully(Scenario scenario) {
     assertPasses(Math.max(1, SEEDS / 20), seed -> Simulation.run(seed, scenario));
   }
