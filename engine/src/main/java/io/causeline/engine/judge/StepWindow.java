@@ -104,9 +104,10 @@ final class StepWindow {
       return Order.NO;
     }
     Order after = Search.before(key.graph(), key.vertex(trial.cell), found.steps().get(0).id, null);
-    return after.answer() == Answer.UNKNOWN
-        ? after
-        : after.answer() == Answer.YES ? Order.NO : Order.YES;
+    if (after.answer() != Answer.NO) {
+      return after.answer() == Answer.YES ? Order.NO : after;
+    }
+    return found.doubt() == null ? Order.YES : Order.unknown(found.doubt());
   }
 
   /** Counts on to a time, unless the window has closed or cannot be counted. */

@@ -129,7 +129,7 @@ public final class Steps {
         doubt =
             at == null && graph.isLost(id, from) && (mayMatter || graph.isAnswerMissing(id))
                 ? Doubt.LOSS
-                : null;
+                : doubt;
         break;
       }
       reached = at.clock;
@@ -145,6 +145,13 @@ public final class Steps {
         if (id == Stamp.UNKNOWN || (id == Stamp.NONE && mayHide)) {
           doubt = id == Stamp.UNKNOWN ? Doubt.HAND_OFF : Doubt.LOSS;
           break;
+        }
+        // Whole incarnations may be lost between the stop that was found and this start.
+        Vertex stop = graph.peek(id);
+        if (stop != null
+            && (graph.coverage.lacksLinks(stop.clock, at.clock)
+                || graph.handOffs.isPartial(at.actor, from, at.clock + graph.skewSince(from)))) {
+          doubt = Doubt.LOSS;
         }
       }
     }

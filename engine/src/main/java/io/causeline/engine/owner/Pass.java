@@ -268,7 +268,10 @@ final class Pass {
       for (int cell = worker.firsts[group]; cell != 0; cell = worker.nexts[cell]) {
         row.append(worker.words, cell);
       }
-      judge(worker, moment, !woken.isEmpty() && woken.remove(key) ? Visit.STEPS : 0);
+      // After a restore no key is watched yet, and one that waits would take this slice for quiet.
+      boolean mayHaveStepped =
+          (!woken.isEmpty() && woken.remove(key)) || (sweepReasons & Visit.STEPS) != 0;
+      judge(worker, moment, mayHaveStepped ? Visit.STEPS : 0);
     }
   }
 
