@@ -1,11 +1,14 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.order.Directory;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
+import io.causeline.engine.order.Roster;
 
 /** Gives a key an empty graph when it first has a question. */
-@FunctionalInterface
-public interface GraphMaker {
-  Graph make(Coverage coverage, Moment moment);
+public record GraphMaker(Directory directory, Roster roster, int searchBudget) {
+  Graph make(Coverage coverage, Moment moment) {
+    return new Graph(directory, roster, coverage, moment, searchBudget);
+  }
 }

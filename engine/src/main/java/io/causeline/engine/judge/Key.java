@@ -99,6 +99,11 @@ final class Key {
     return graph;
   }
 
+  /** Whether the slices alone show that a record, and all before it on its node, are earlier. */
+  boolean allUpToAreBefore(long record, long clock) {
+    return graphs.directory().latestUpTo(record) < clock;
+  }
+
   Slot slot(int use) {
     return plan.slot(row.slot(use));
   }

@@ -65,14 +65,24 @@ final class StepWindow {
     long lastOlderStep = row.id(cell) - Use.recordsBack(row.use(use));
     if (clock - Use.microsBack(row.use(use)) < earliest
         || (lastOlderStep <= trial.record && Stamp.node(row.id(cell)) == Stamp.node(trial.record))
+        || olderStepsAreNotAfter(trial, use)
         || (!row.is(cell, Cell.ON_STRAND)
             && !key.notesEverything
-            && key.graph().allUpToAreBefore(lastOlderStep, earliest))) {
+            && key.allUpToAreBefore(lastOlderStep, earliest))) {
       return Answer.YES;
     }
     long code =
         trial.code(Trial.NoteKind.IN_STEP_WINDOW, Keys.combine(trial.address(), row.id(cell)));
     return orders.noted(trial, code, () -> findWhetherInWindow(trial, cell));
+  }
+
+  /** A busy actor takes many steps while the trigger's message is on its way to it. */
+  private boolean olderStepsAreNotAfter(Trial trial, int use) {
+    int cell = row.cellOf(use);
+    return row.useIs(use, Use.OLDER_STEPS_NOT_AFTER_PARENT)
+        && row.words[cell + Cell.PARENT] == trial.record
+        && key.fallSince(trial.clock) == 0
+        && !key.coverage.lacksLinks(trial.clock, row.clock(cell));
   }
 
   /** No step with a lower clock can have begun after the trigger. */

@@ -121,7 +121,7 @@ public final class Directory {
   }
 
   /** A clock that neither a record nor any earlier one of its node is later than. */
-  long latestUpTo(long record) {
+  public long latestUpTo(long record) {
     Entry entry = entries.get(sliceOf(record));
     return entry == null
         ? latestOfUnknown(record)
@@ -177,8 +177,13 @@ public final class Directory {
 
   /** The place of the first run that begins after a record. */
   private static int after(LongArrayList runs, long record) {
-    int low = 0;
     int high = runs.size() / RUN_WORDS;
+    // Most records that are sought are recent, so the search begins at the end.
+    int low = high;
+    for (int step = 1; low > 0 && runs.getLong((low - 1) * RUN_WORDS) > record; step *= 2) {
+      high = low - 1;
+      low = Math.max(0, low - step);
+    }
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (runs.getLong(middle * RUN_WORDS) <= record) {

@@ -134,11 +134,6 @@ public final class Graph {
     return (T) work;
   }
 
-  /** Whether the slices alone show that a record, and all before it on its node, are earlier. */
-  public boolean allUpToAreBefore(long record, long clock) {
-    return directory.latestUpTo(record) < clock;
-  }
-
   @Nullable Vertex peek(long id) {
     return known.get(id);
   }

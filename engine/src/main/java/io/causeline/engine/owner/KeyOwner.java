@@ -9,7 +9,6 @@ import io.causeline.engine.judge.GraphMaker;
 import io.causeline.engine.judge.Limits;
 import io.causeline.engine.judge.Visit;
 import io.causeline.engine.order.Directory;
-import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.owner.Jobs.Job;
 import io.causeline.engine.plan.Check;
@@ -81,8 +80,7 @@ public final class KeyOwner {
     supply = new Supply(Request.Purpose.CHECKING, config);
     lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config);
     limits = new Limits(config);
-    GraphMaker graphs =
-        (coverage, moment) -> new Graph(directory, roster, coverage, moment, config.searchBudget);
+    var graphs = new GraphMaker(directory, roster, config.searchBudget);
     Supplier<Visit> visits = () -> new Visit(plan, types, graphs, limits);
     jobs = new Jobs(config, visits);
     collector = new Collector(plan, gaps, tally, questions, lateChecking, visits.get());

@@ -78,6 +78,10 @@ public final class Check {
     if (unless != null) {
       claim(unless);
     }
+    if (closesWithHistory && historyUntil != null) {
+      // The awaited event often comes within the clocks' error of the end, and must be shown first.
+      historyUntil.needsSenders = true;
+    }
   }
 
   /** Works out what a slot's events must travel with, for the orders that this clause asks. */

@@ -6,7 +6,7 @@ import io.causeline.engine.plan.Slot;
  * The word that files an event under one slot.
  *
  * <pre>
- * slot (20 bits) | a trigger's state (3) | flags (3) | records back (14) | microseconds back (24)
+ * slot (20 bits) | a trigger's state (3) | flags (4) | records back (13) | microseconds back (24)
  * </pre>
  *
  * The two distances are for the event of a window of N steps. All of its actor's steps before the
@@ -22,10 +22,15 @@ public final class Use {
   /** The trigger is woken by its actor's next step. */
   public static final long WATCHING = 1L << 25;
 
+  /**
+   * No recorded path leads from the cell's parent to any of its actor's steps before the last N.
+   */
+  public static final long OLDER_STEPS_NOT_AFTER_PARENT = 1L << 26;
+
   private static final long SLOT_MASK = (1L << Slot.BITS) - 1;
   private static final int STATE_MASK = 7;
-  private static final int RECORDS_SHIFT = 26;
-  private static final long RECORDS_MAX = (1 << 14) - 1;
+  private static final int RECORDS_SHIFT = 27;
+  private static final long RECORDS_MAX = (1 << 13) - 1;
   private static final int MICROS_SHIFT = 40;
   private static final long MICROS_MAX = (1 << 24) - 1;
 

@@ -22,6 +22,9 @@ final class CauseWalk {
   long parent;
   long flags;
 
+  /** The parent's position, if the walk has ended at it in this slice. */
+  int parentAt;
+
   /** Whether {@link #parent} is merely the first cause that lies in another slice. */
   boolean unfinished;
 
@@ -52,6 +55,7 @@ final class CauseWalk {
     senderRoom = room;
     senderCount = 0;
     parent = Stamp.NONE;
+    parentAt = PieceTable.ELSEWHERE;
     unfinished = false;
   }
 
@@ -88,6 +92,7 @@ final class CauseWalk {
     RecordType type = records.type(position);
     flags &= type.hidesCauses() ? ~Cell.SHARES_PARENTS_CAUSES : -1L;
     if (Events.seemsOfKey(records, position, key)) {
+      parentAt = position;
       setCaused((flags & Cell.CAUSED_BY_PARENT) != 0 || type.causesWhatFollows());
       return true;
     } else if (!sameActor && senderCount < senderRoom) {

@@ -10,7 +10,6 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
-import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -23,15 +22,13 @@ import java.util.stream.Stream;
 final class CellWriter {
   private static final int CAUSES_WARMED = 8;
 
-  /** A window's steps are sought among this many of the actor's records. */
-  private static final int RECORDS_WALKED_BACK = 256;
-
   private final long[][] cells = new long[Keys.PARTITIONS][256];
   private final int[] ends = new int[Keys.PARTITIONS];
   private final LongArrayList[] incarnations = new LongArrayList[Keys.PARTITIONS];
   private final ByteReader in = new ByteReader(new byte[0]);
   private final ByteWriter values = new ByteWriter();
   private final CauseWalk walk = new CauseWalk();
+  private final StepsBack stepsBack = new StepsBack();
   private final Events events;
 
   /** By position, good only for a marked record: one more than that of its first receive, or 0. */
@@ -67,8 +64,12 @@ final class CellWriter {
     return all.toLongArray();
   }
 
-  /** {@code receives} are the records that receive a send which has a record of its own. */
-  void addEvents(Records records, Plan plan, IntArrayList receives) {
+  /**
+   * @param receives the records that receive a send which has a record of its own
+   * @param earlierThrough no record of an earlier slice has a later clock
+   */
+  void addEvents(Records records, Plan plan, IntArrayList receives, long earlierThrough) {
+    stepsBack.earlierThrough = earlierThrough;
     findFirstReceives(records, receives);
     for (int event = 0; event < events.size(); event++) {
       if (event % warmed.length == 0) {
@@ -137,25 +138,30 @@ final class CellWriter {
     long[] uses = events.uses.elements();
     int firstUse = event == 0 ? 0 : events.useEnds.getInt(event - 1);
     int endUse = events.useEnds.getInt(event);
-    boolean needsOrder = false;
+    boolean needsParent = false;
+    boolean countsSteps = false;
     boolean needsValues = false;
     boolean needsSenders = false;
     boolean needsFirstReceive = false;
     for (int use = firstUse; use < endUse; use++) {
       Slot slot = plan.slot(Use.slot(uses[use]));
-      needsOrder |= slot.needsOrder();
+      needsParent |= slot.needsOrder() || slot.needsSenders;
       needsValues |= slot.needsValues || (uses[use] & Use.UNSURE) != 0;
       needsSenders |= slot.needsSenders;
       needsFirstReceive |= slot.needsFirstReceive;
-      if (slot.steps != Clause.NONE && !records.onStrand(position)) {
-        uses[use] = withStepsBack(records, position, slot.steps, uses[use]);
-      }
+      countsSteps |= slot.steps != Clause.NONE;
     }
     int senderRoom = needsSenders ? Cell.SENDERS_MAX : 0;
-    if (needsOrder) {
+    if (needsParent) {
       walk.begin(records, position, key, senderRoom);
     } else {
       walk.reset(key, 0, 0);
+    }
+    for (int use = firstUse; countsSteps && use < endUse && !records.onStrand(position); use++) {
+      int steps = plan.slot(Use.slot(uses[use])).steps;
+      if (steps != Clause.NONE) {
+        uses[use] = stepsBack.addTo(uses[use], records, position, steps, walk.parentAt);
+      }
     }
     int senderCount = walk.unfinished ? senderRoom : walk.senderCount;
     int receive = needsFirstReceive ? firstReceives[position] - 1 : -1;
@@ -208,27 +214,5 @@ final class CellWriter {
           sender < walk.senderCount ? walk.senders[2 * sender + 1] : records.actor(position);
     }
     Cell.pack(values.int64(0).bytes(), out, at, valueWords);
-  }
-
-  private static long withStepsBack(Records records, int position, int steps, long use) {
-    int at = position;
-    int stepsLeft = steps;
-    long clock = records.clock(at);
-    long id = records.id(at);
-    for (int left = RECORDS_WALKED_BACK; left > 0; left--) {
-      clock = records.clock(at);
-      long previous = records.previous(at);
-      if ((records.kind(at) == RecordKind.STEP && stepsLeft-- == 0) || !Stamp.isRecord(previous)) {
-        break;
-      }
-      id = previous;
-      int before = records.table.position(previous);
-      if (before == PieceTable.ELSEWHERE || !records.has(before)) {
-        clock = Math.min(clock, records.table.pieces[records.piece(at)].header().latestEarlier());
-        break;
-      }
-      at = before;
-    }
-    return Use.withStepsBack(use, records.id(position) - id, records.clock(position) - clock);
   }
 }

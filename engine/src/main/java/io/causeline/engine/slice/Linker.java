@@ -108,7 +108,8 @@ final class Linker {
     if (planVersionNeeded > plan.edition().version()) {
       return null;
     }
-    cells.addEvents(records, plan, receives);
+    long earlierThrough = whole ? sealed.extent().latestEarlier() : Long.MAX_VALUE;
+    cells.addEvents(records, plan, receives, earlierThrough);
     var index =
         new RecordIndex(
             indexKeys.elements(), indexPositions.elements(), indexKeys.size(), table.size());

@@ -1,0 +1,91 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.protocol.Use;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+
+/**
+ * Finds the witnesses which show that an event lies within a window of N steps: how far back its
+ * actor's older steps are, and whether they can have come after the event's parent.
+ */
+final class StepsBack {
+  /** A window's steps are sought among this many of the actor's records. */
+  private static final int RECORDS_WALKED_BACK = 256;
+
+  /** A past with more records than this is left to a question. */
+  private static final int RECORDS_SEARCHED = 128;
+
+  private final IntArrayList open = new IntArrayList();
+  private final IntSet seen = new IntOpenHashSet(RECORDS_SEARCHED + 2);
+
+  /** No record of an earlier slice has a later clock than this. */
+  long earlierThrough;
+
+  /** Returns the use with its witnesses. {@code parent} is a position, or is elsewhere. */
+  long addTo(long use, Records records, int position, int steps, int parent) {
+    int at = position;
+    int stepsLeft = steps;
+    long clock = records.clock(at);
+    long id = records.id(at);
+    boolean clearOfParent = false;
+    for (int left = RECORDS_WALKED_BACK; left > 0; left--) {
+      clock = records.clock(at);
+      long previous = records.previous(at);
+      if (records.kind(at) == RecordKind.STEP && stepsLeft-- == 0) {
+        clearOfParent = parent != PieceTable.ELSEWHERE && isSurelyNotAfter(records, at, parent);
+        break;
+      } else if (!Stamp.isRecord(previous)) {
+        break;
+      }
+      id = previous;
+      int before = records.table.position(previous);
+      if (before == PieceTable.ELSEWHERE || !records.has(before)) {
+        clock = Math.min(clock, records.table.pieces[records.piece(at)].header().latestEarlier());
+        break;
+      }
+      at = before;
+    }
+    return Use.withStepsBack(use, records.id(position) - id, records.clock(position) - clock)
+        | (clearOfParent ? Use.OLDER_STEPS_NOT_AFTER_PARENT : 0);
+  }
+
+  /** Goes through all of a step's past that is no earlier than the other record. */
+  private boolean isSurelyNotAfter(Records records, int step, int other) {
+    long since = records.clock(other);
+    if (records.clock(step) < since) {
+      return true;
+    }
+    open.clear();
+    seen.clear();
+    open.add(step);
+    while (!open.isEmpty()) {
+      int at = open.popInt();
+      if (at == other || !records.has(at) || seen.size() > RECORDS_SEARCHED) {
+        return false;
+      } else if (records.clock(at) >= since
+          && (records.type(at).boundsIncarnation()
+              || !follow(records, records.previous(at), since)
+              || !follow(records, records.cause(at), since))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns false if the link may lead to something of that time which this slice lacks. */
+  private boolean follow(Records records, long link, long since) {
+    if (!Stamp.isRecord(link)) {
+      return link == Stamp.NONE;
+    }
+    int position = records.table.position(link);
+    if (position == PieceTable.ELSEWHERE) {
+      return earlierThrough < since && records.table.isEarlier(link);
+    } else if (seen.add(position)) {
+      open.add(position);
+    }
+    return true;
+  }
+}
