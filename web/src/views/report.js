@@ -7,6 +7,8 @@ import { duration, millis, reportsAddress, utc, value, what, who } from "../form
 const ASSUMPTIONS = {
   history: "the rule's history statement",
   "no outside order": "no outside order: nothing unseen, such as a database, ordered the events",
+  "single incarnation":
+    "a single incarnation: the entity did not also run on a node whose records are missing",
 };
 
 /** @param {string} id @returns {View} */

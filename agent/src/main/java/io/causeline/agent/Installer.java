@@ -33,6 +33,7 @@ public final class Installer {
     Modules.openWith(instrumentation);
     // This must load none of the JDK's futures, which gain a field only when they are loaded.
     Node.use(ShipperKeeper.prepare(options, ownJar()));
+    Node.recorder().watchesPeers();
     installed = true;
     try {
       new Weaver(AllHooks.list()).install(instrumentation);

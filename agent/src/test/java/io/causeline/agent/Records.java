@@ -28,7 +28,7 @@ final class Records {
   Records(List<Transcript> nodes) {
     for (Transcript node : nodes) {
       node.entries().forEach(entry -> byId.put(entry.id(), entry));
-      notices.addAll(node.notices());
+      node.notices().stream().filter(it -> !(it instanceof Notice.Ties)).forEach(notices::add);
     }
   }
 

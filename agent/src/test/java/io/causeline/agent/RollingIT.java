@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -185,6 +186,14 @@ class RollingIT {
           .filteredOn(Notice.Gone.class::isInstance)
           .singleElement()
           .matches(gone -> ((Notice.Gone) gone).clock() > oneLeft);
+      for (String name : List.of("a", "b")) {
+        int other = monitor.node(name.equals("a") ? "b" : "a");
+        assertThat(monitor.transcript(name).notices())
+            .anyMatch(
+                notice ->
+                    notice instanceof Notice.Ties ties
+                        && IntStream.of(ties.peers()).anyMatch(peer -> peer == other));
+      }
     }
   }
 

@@ -53,6 +53,8 @@ final class ReportText {
       case Report.HISTORY -> "the rule's history statement";
       case Report.NO_OUTSIDE_ORDER ->
           "no outside order: nothing unseen, such as a database, ordered the events";
+      case Report.SINGLE_INCARNATION ->
+          "a single incarnation: the entity did not also run on a node whose records are missing";
       default -> assumption;
     };
   }

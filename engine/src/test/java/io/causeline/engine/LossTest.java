@@ -158,6 +158,7 @@ class LossTest {
   void anOpenMatchIsFlaggedThoughItsKeyWaitsWhenALossIsFound() throws RuleException {
     Scene both =
         new Scene(PAID + CONFIRMED.replace("must be", "must not be").replace("5 steps or ", ""));
+    both.east.associatesWith(both.west);
     Entity gate = both.east.start("Dock", 1);
     gate.wakes().sends(new Release(7));
     Instant released = both.now();

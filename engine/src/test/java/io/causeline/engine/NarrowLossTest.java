@@ -97,6 +97,7 @@ class NarrowLossTest {
   @Test
   void aGapNamesTheLossThatLiesInItsWindow() throws RuleException {
     Scene scene = new Scene(PAID.replace("48h", "10s"));
+    scene.east.associatesWith(scene.west);
     scene.west.isSwitched(true);
     scene.pass(ofSeconds(1));
     scene.west.isSwitched(false);

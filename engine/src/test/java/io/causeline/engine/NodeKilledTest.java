@@ -190,6 +190,7 @@ class NodeKilledTest {
   }
 
   private static void killWest(Scene scene, int secondsUntilRemoval) {
+    scene.east.associatesWith(scene.west);
     scene.pass(ofSeconds(1));
     scene.west.fallsSilent();
     scene.pass(ofSeconds(secondsUntilRemoval));

@@ -27,6 +27,7 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Stamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -125,6 +126,14 @@ final class Scene {
     now++;
     east.agent.recorder().root(context, "gateway", message);
     return new Sent(message, context.stampId(), context.stampBits());
+  }
+
+  /** A handshake comes before the first message between two nodes. */
+  private void associate(Recorder receiver, Sent sent) {
+    if (Stamp.isRecord(sent.id()) && Stamp.node(sent.id()) != receiver.nodeId()) {
+      receiver.associated(Stamp.node(sent.id()));
+      nodes.get(Stamp.node(sent.id()) - 1).agent.recorder().associated(receiver.nodeId());
+    }
   }
 
   /** Lets time pass, in rounds that grow so that a day costs few of them. */
@@ -296,6 +305,7 @@ final class Scene {
 
     private Node(int id, String name) {
       agent = new MemoryNode(id, plan, 1 << 16, () -> now * 1_000, unsent::add);
+      agent.recorder().watchesPeers();
       state = new NodeState(id, name, now, Status.LIVE, 0);
     }
 
@@ -303,6 +313,19 @@ final class Scene {
     void losesItsBatch() {
       agent.flush();
       unsent.clear();
+    }
+
+    void associatesWith(Node other) {
+      agent.recorder().associated(other.state.id());
+      other.agent.recorder().associated(state.id());
+    }
+
+    void declaresLoss(String reason) {
+      agent.recorder().loss(reason);
+    }
+
+    void exits() {
+      agent.recorder().close();
     }
 
     void losesItsHashKey() {
@@ -431,6 +454,7 @@ final class Scene {
     }
 
     Entity receives(Sent sent) {
+      associate(agent.recorder(), sent);
       now++;
       agent.recorder().step(context, actor, sent.message(), sent.id(), sent.bits());
       return this;

@@ -20,6 +20,7 @@ final class Application implements Assignment.Follower {
     this.segment = segment;
     clock = segment.clock(localNanos);
     scribe.losses.moveTo(segment.memory);
+    scribe.ties.moveTo(segment.memory);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.causeline.recorder;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Notice;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -25,6 +26,7 @@ final class Encoder {
   private final Consumer<byte[]> sink;
   private final RingReader ring;
   private final Losses losses;
+  private final Ties ties;
   private final BatchWriter writer;
   private final RecordCopier copier;
   private final long wantedSince;
@@ -81,6 +83,7 @@ final class Encoder {
     this.sink = sink;
     ring = new RingReader(segment);
     losses = new Losses(segment.memory);
+    ties = new Ties(segment.memory);
     writer = new BatchWriter(identity.node());
     copier = new RecordCopier(identity.node(), segment.ringRecords, ring, writer, losses, clock);
     clock.start(segment);
@@ -226,6 +229,7 @@ final class Encoder {
               declaredThrough + 1, clock.now(), Notice.Scope.ALL, "it was switched off"));
     }
     losses.take(declaredThrough + 1, clock).forEach(writer::notice);
+    Optional.ofNullable(ties.take(watermark)).ifPresent(writer::notice);
     byte[] batch = writer.finish(watermark, takeClockError(), oldestPlanInBatch, last);
     declaredThrough = watermark;
     offInBatch = assignedOff || (offInBatch && awaitsApplication);

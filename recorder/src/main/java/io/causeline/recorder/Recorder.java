@@ -45,6 +45,9 @@ public final class Recorder implements AutoCloseable {
    * 0 where nothing caused the start, and {@link Stamp#UNKNOWN} where the cause is not known.
    */
   public void start(Context context, ActorState actor, long id, long bits) {
+    if (actor.entityType != null || actor.identity != 0) {
+      scribe.ties.hostEntity();
+    }
     long cause = actor.entityType == null ? id : Stamp.NONE;
     scribe.record(context, enter(context, actor), RecordKind.START, null, cause, bits);
   }
@@ -54,6 +57,7 @@ public final class Recorder implements AutoCloseable {
    * sees this start. Does not change what the thread is doing.
    */
   public void startAgain(Context context, ActorState actor) {
+    scribe.ties.hostEntity();
     context.push();
     try {
       Activity activity = enter(context, actor);
@@ -203,6 +207,16 @@ public final class Recorder implements AutoCloseable {
   public long now() {
     Registration registration = scribe.registration();
     return registration == null ? 0 : registration.clock().now();
+  }
+
+  /** Promises to call {@link #associated} for every peer. Without it, any node may be one. */
+  public void watchesPeers() {
+    scribe.ties.watch();
+  }
+
+  /** Names a monitored peer, before any message passes between the two in either direction. */
+  public void associated(int nodeId) {
+    scribe.ties.associate(nodeId);
   }
 
   /** Says that a peer with no agent is present, or is no longer. */

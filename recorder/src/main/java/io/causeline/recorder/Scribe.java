@@ -16,6 +16,7 @@ final class Scribe {
   private static final long ROOT_FRESH_MICROS = 1_000;
 
   final Losses losses = new Losses();
+  final Ties ties = new Ties(Memory.onHeap(Segment.LOSSES));
 
   /** Null while the node is not registered, is switched off, or has closed. */
   private volatile @Nullable Recording recording;

@@ -25,6 +25,7 @@ import io.causeline.wire.Notice;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -250,6 +251,27 @@ class RecorderTest {
     assertThat(transcript.headers()).map(it -> it.notices().size()).containsExactly(1, 1, 2, 0);
     assertThat(losses()).extracting(Notice.Loss::scope).containsOnly(Notice.Scope.PEER);
     assertThat(transcript.notices()).contains(new Notice.Gone(8, 1_020));
+  }
+
+  @Test
+  void tiesAreSaidAtFirstAndWhenTheyChangeAndEveryFewSeconds() {
+    recorder.watchesPeers();
+    tickAndFlush();
+    tickAndFlush();
+    recorder.associated(900);
+    recorder.associated(8);
+    tickAndFlush();
+    recorder.associated(8);
+    tickAndFlush();
+    recorder.start(context, new ActorState("Dock", "1", null, () -> ""), 0, 0);
+    tickAndFlush();
+    nanos.addAndGet(Notice.Ties.REPEAT_MICROS * 1_000);
+    tickAndFlush();
+
+    assertThat(transcript.notices())
+        .map(Notice.Ties.class::cast)
+        .map(ties -> Arrays.toString(ties.peers()) + " " + ties.hostsEntities())
+        .containsExactly("[] false", "[8, 900] false", "[8, 900] true", "[8, 900] true");
   }
 
   @Test

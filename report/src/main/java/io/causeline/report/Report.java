@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param complete false if the chain, as first stored, stops short of a root
  * @param assumes the first of {@code assumptions}
  * @param acknowledgedAt null until the ledger has stored the report
- * @param assumptions what the verdict takes on trust: {@link #HISTORY}, {@link #NO_OUTSIDE_ORDER}
+ * @param assumptions what the verdict takes on trust: {@link #HISTORY}, {@link #NO_OUTSIDE_ORDER},
+ *     {@link #SINGLE_INCARNATION}
  * @param neverMatched true if no event has matched {@code missing} since the rule was installed
  * @param ruleText the rule as it was written then; null in a report of release 0.1.0
  */
@@ -54,10 +55,14 @@ public record Report(
   /** Nothing that is not recorded, such as a database, put the two events in order. */
   public static final String NO_OUTSIDE_ORDER = "no outside order";
 
+  /** The entity that owes the event did not also run on a node whose records are missing. */
+  public static final String SINGLE_INCARNATION = "single incarnation";
+
   /** The most matches that a report gains after it is acknowledged. */
   public static final int MATCHES_GAINED_MAX = 3;
 
-  public Report { // A stored report of release 0.1.0 has only assumes.
+  public Report {
+    // A stored report of release 0.1.0 has only assumes.
     if (assumptions == null || assumptions.isEmpty()) {
       assumptions = assumes == null ? List.of() : List.of(assumes);
     }

@@ -13,6 +13,41 @@ public sealed interface Notice {
   /** Another node had left its cluster for good by this time. */
   record Gone(int node, long clock) implements Notice {}
 
+  /**
+   * All that could carry an order between this node and others. A node says it in its first batch,
+   * in any batch whose watermark passes a change, and in any whose watermark passes a multiple of
+   * {@link #REPEAT_MICROS}. A node that never says it counts as tied to every other.
+   *
+   * @param peers the nodes that it has ever been associated with, in rising order
+   * @param hostsEntities it has run an entity or a persistent actor, which could be handed off
+   */
+  record Ties(int[] peers, boolean hostsEntities) implements Notice {
+    public static final long REPEAT_MICROS = 5_000_000;
+
+    private void write(ByteWriter out) {
+      out.int8(hostsEntities ? 1 : 0).varint(peers.length);
+      for (int at = 0; at < peers.length; at++) {
+        out.varint(peers[at] - (at == 0 ? 0 : peers[at - 1]));
+      }
+    }
+
+    private static Ties read(ByteReader in) {
+      boolean hostsEntities = in.int8() != 0;
+      int count = in.count();
+      if (count > in.remaining()) {
+        throw new WireException("a node names more peers than its batch can hold");
+      }
+      int[] peers = new int[count];
+      for (int at = 0; at < count; at++) {
+        peers[at] = in.count() + (at == 0 ? 0 : peers[at - 1]);
+        if (peers[at] < 1 || peers[at] > Stamp.NODE_MAX) {
+          throw new WireException("a peer's id is out of range");
+        }
+      }
+      return new Ties(peers, hostsEntities);
+    }
+  }
+
   /** What a loss may have hidden. The order is part of the wire format. */
   enum Scope {
     /** Only records that no rule names, on this node. */
@@ -29,6 +64,8 @@ public sealed interface Notice {
       out.varint(loss.scope().ordinal()).text(loss.reason());
     } else if (notice instanceof Gone gone) {
       out.int8(1).varint(gone.node()).varint(gone.clock());
+    } else if (notice instanceof Ties ties) {
+      ties.write(out.int8(2));
     }
   }
 
@@ -36,6 +73,7 @@ public sealed interface Notice {
     return switch (in.int8()) {
       case 0 -> new Loss(in.varint(), in.varint(), in.oneOf(Scope.values()), in.text());
       case 1 -> new Gone(in.count(), in.varint());
+      case 2 -> Ties.read(in);
       default -> throw new WireException("unknown notice");
     };
   }

@@ -47,6 +47,9 @@ public final class Peer {
             ? held
             : BY_UID.computeIfAbsent(uid, Peer::new);
     if (peer.node != node) {
+      if (node != StampEntry.NO_NODE) {
+        Node.recorder().associated(node);
+      }
       peer.node = node;
       peer.report();
     }

@@ -226,6 +226,9 @@ final class Evidence {
         && mayBeOrderedOutside(trial, ruling, matches)) {
       assumptions.add(Report.NO_OUTSIDE_ORDER);
     }
+    if (ruling.assumesOneIncarnation) {
+      assumptions.add(Report.SINGLE_INCARNATION);
+    }
     return assumptions;
   }
 

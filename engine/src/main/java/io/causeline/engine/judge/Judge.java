@@ -8,6 +8,7 @@ import io.causeline.engine.plan.Slot;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
 import io.causeline.rules.Clause;
+import io.causeline.rules.Relation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +22,10 @@ final class Judge {
   private final Orders orders;
   private final RelationCounter counter;
   private final StepWindow stepWindow;
+  private final Absence absence;
 
-  Judge(Key key, Orders orders, RelationCounter counter, StepWindow stepWindow) {
+  Judge(Key key, Orders orders, RelationCounter counter, StepWindow stepWindow, Absence absence) {
+    this.absence = absence;
     this.key = key;
     this.orders = orders;
     this.counter = counter;
@@ -98,6 +101,9 @@ final class Judge {
         check.hasSteps ? key.coverage.uncountable(check.steppedKind(), clock, to) : null;
     if (uncountable != null) {
       return uncountable;
+    } else if (check.relation == Relation.CAUSED_BY) {
+      // Its causes may decide it, and its verdict is due within the clocks' error.
+      return null;
     } else if (check.clause.negated()) {
       long lookBack = clock - Math.min(clock, check.target.lookBack) - skew;
       long from =
@@ -160,9 +166,12 @@ final class Judge {
             : Math.max(trial.from, key.earliest(check, check.target, trial.skew));
     // Losses are widened by the clocks' error already.
     long end = check.relation.backward() ? trial.clock : to;
-    ruling.doubt(key.unseen(check, trial.cell, check.target, from, end));
-    if (!check.relation.forward()) {
-      ruling.doubt(key.pastInDoubt(check, trial.clock));
+    Doubt unseen = key.unseen(check, trial.cell, check.target, from, end);
+    Doubt past = check.relation.forward() ? null : key.pastInDoubt(check, trial.clock);
+    if (unseen != null && ruling.doubt == null && past == null && trial.closingDoubt == null) {
+      unseen = absence.despite(unseen, trial, from, end, ruling);
     }
+    ruling.doubt(unseen);
+    ruling.doubt(past);
   }
 }

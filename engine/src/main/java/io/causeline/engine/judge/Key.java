@@ -18,6 +18,7 @@ import io.causeline.engine.protocol.VertexReader;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
 import io.causeline.wire.Definitions;
+import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -83,13 +84,28 @@ final class Key {
   /** Call it once the row has been loaded. */
   void begin(Scope in, Moment at, @Nullable Graph fetched) {
     scope = in;
-    coverage = in.coverage;
     moment = at;
     graph = fetched;
     notesEverything = false;
     watched.clear();
     visit++;
     row.parse();
+    coverage = in.coverage.hasLossOfNode() ? seenFromRow(in.coverage) : in.coverage;
+  }
+
+  /** No path between a key's events leaves their group of nodes, if they have only one. */
+  private Coverage seenFromRow(Coverage all) {
+    int first = row.cellCount == 0 ? Coverage.EVERYWHERE : node(row.cellAt(0));
+    for (int number = 1; number < row.cellCount; number++) {
+      if (!all.areTied(first, node(row.cellAt(number)))) {
+        return all;
+      }
+    }
+    return all.seenFrom(first);
+  }
+
+  int node(int cell) {
+    return Stamp.node(row.id(cell));
   }
 
   Graph graph() {
@@ -200,7 +216,12 @@ final class Key {
 
   /** Why an event of the slot could lie in this time unseen, or null if none can. */
   @Nullable Doubt unseen(Check check, int trigger, Slot slot, long from, long to) {
-    return coverage.unseen(check, slot, from, to, () -> keyValues(check, trigger));
+    return coverage.unseen(check, node(trigger), slot, from, to, () -> keyValues(check, trigger));
+  }
+
+  /** The same for an event that its node has not lost. */
+  @Nullable Doubt unreadOrDropped(Check check, int trigger, Slot slot, long from, long to) {
+    return coverage.unreadOrDropped(slot, from, to, () -> keyValues(check, trigger));
   }
 
   private @Nullable List<@Nullable Object> keyValues(Check check, int trigger) {

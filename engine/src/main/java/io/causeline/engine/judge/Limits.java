@@ -25,8 +25,9 @@ public final class Limits {
    * @param chainEvents a rule that is broken all the time must not crowd out the others
    * @param suspects in a flood of suspects the first few say it all
    * @param alikeKeys triggers whose keys are listed although {@link Check#losesAllKeysAlike}
+   * @param absences proofs that a loss cannot have held an event
    */
-  record OfClause(Budget chainEvents, Budget suspects, Budget alikeKeys) {}
+  record OfClause(Budget chainEvents, Budget suspects, Budget alikeKeys, Budget absences) {}
 
   /** How many monitors with as many partitions as this one would hold them all. */
   private volatile double shares = 1;
@@ -57,6 +58,9 @@ public final class Limits {
         check,
         unused ->
             new OfClause(
-                new Budget(chainEventsPerSecond, 3), new Budget(2, 10), new Budget(25, 4)));
+                new Budget(chainEventsPerSecond, 3),
+                new Budget(2, 10),
+                new Budget(25, 4),
+                new Budget(500, 10)));
   }
 }

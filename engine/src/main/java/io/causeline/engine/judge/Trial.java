@@ -69,6 +69,8 @@ final class Trial {
     STEPS_COUNTED,
     LAST_STEP,
     STEPPING_ACTOR,
+    ALL_CAUSES_KNOWN,
+    LIVED_ELSEWHERE,
     SUSPECT_SHOWN
   }
 }

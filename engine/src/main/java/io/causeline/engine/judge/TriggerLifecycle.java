@@ -56,7 +56,7 @@ final class TriggerLifecycle {
     StepWindow stepWindow = new StepWindow(key, orders);
     trials = new Trials(key, orders);
     counter = new RelationCounter(key, orders, stepWindow);
-    judge = new Judge(key, orders, counter, stepWindow);
+    judge = new Judge(key, orders, counter, stepWindow, new Absence(key, orders, trials, limits));
     Ways ways = new Ways(key, orders);
     evidence = new Evidence(key, orders, ways);
     excerpts = new Excerpts(key, ways, limits);

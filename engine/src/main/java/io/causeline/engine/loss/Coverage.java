@@ -3,67 +3,71 @@ package io.causeline.engine.loss;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.rules.Relation;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Notice;
+import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.ints.IntPredicate;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The losses that one partition has met. Each is widened by the clocks' error. */
+/**
+ * The losses that one partition has met. Each is widened by the clocks' error. A view of them
+ * {@link #seenFrom} one node leaves out those of nodes that no order can have joined to it.
+ */
 public final class Coverage {
-  public final ClockErrors clocks = new ClockErrors();
+  /** In place of a node: every loss counts. */
+  public static final int EVERYWHERE = -1;
 
-  /** Where an event that a rule names may be missing. */
-  private final Intervals lostEvents = new Intervals();
+  /** So long after a loss, what it hid of a node's ties has been said again. */
+  private static final long TIES_HEAL = Notice.Ties.REPEAT_MICROS + Slices.MICROS;
 
-  private final Intervals lostSteps = new Intervals();
-  private final Intervals unknownCauses = new Intervals();
-  private final Intervals abandonedEntities = new Intervals();
-  private final Intervals entitiesWithoutId = new Intervals();
+  public final ClockErrors clocks;
 
-  /** The slices that this partition did not take, and of which it knows nothing at all. */
-  private final Intervals skipped = new Intervals();
+  private final KnownLosses known;
+  private final int viewer;
 
-  /** Events that this partition had, and dropped for lack of room. */
-  private final Intervals forgotten = new Intervals();
+  public Coverage() {
+    this(new KnownLosses(), EVERYWHERE);
+  }
 
-  private final Map<String, Intervals> forgottenBySlot = new TreeMap<>();
-  private final Map<String, Intervals> stepsWithoutIdByKind = new TreeMap<>();
-  private final Map<String, UnreadableKeys> unreadableBySlot = new TreeMap<>();
-
-  /** The first and last time at which entities started or stopped, by the form of their ids. */
-  private final Map<Long, long[]> idSchemes = new TreeMap<>();
-
-  /** By version, the latest time at which an event may have been read under that plan. */
-  private final NavigableMap<Integer, Long> planUsedThrough = new TreeMap<>();
-
-  private long earliestNewLoss = Long.MAX_VALUE;
-  private long latestLossStart;
+  private Coverage(KnownLosses known, int viewer) {
+    this.known = known;
+    this.viewer = viewer;
+    clocks = known.clocks;
+  }
 
   /** Takes what a slice's outline says. */
   public void add(Remark remark) {
     long from = remark.from();
     long to = remark.to();
     switch (remark.kind()) {
-      case MISSING_PIECES, LOST_EVENTS, UNMONITORED_PEER -> addLoss(lostEvents, from, to);
-      case LOST_STEPS -> addLoss(lostSteps, from, to);
-      case UNKNOWN_CAUSE -> widen(unknownCauses, from, to);
+      case MISSING_PIECES, LOST_EVENTS -> addLoss(known.lostEvents, remark.node(), from, to);
+      case UNMONITORED_PEER -> addLoss(known.lostEvents, NodeLosses.PEER, from, to);
+      case LOST_STEPS -> addLoss(known.lostSteps, remark.node(), from, to);
+      case TIES_SAID -> known.ties.noteSpoken(remark.node());
+      case TIED -> tie(remark.node(), (int) remark.number(), from);
+      case UNKNOWN_CAUSE -> widen(known.unknownCauses, from, to);
       case HIDDEN_HAND_OFF ->
-          widen(remark.node() == 0 ? entitiesWithoutId : abandonedEntities, from, to);
-      case STEPS_WITHOUT_ID -> addLoss(of(stepsWithoutIdByKind, remark.subject()), from, to);
+          widen(remark.node() == 0 ? known.entitiesWithoutId : known.abandonedEntities, from, to);
+      case STEPS_WITHOUT_ID ->
+          addLoss(KnownLosses.of(known.stepsWithoutIdByKind, remark.subject()), from, to);
       case ID_SCHEME -> {
-        long[] span = idSchemes.computeIfAbsent(remark.number(), unused -> new long[] {from, to});
+        long[] span =
+            known.idSchemes.computeIfAbsent(remark.number(), unused -> new long[] {from, to});
         span[0] = Math.min(span[0], from);
         span[1] = Math.max(span[1], to);
       }
-      case PLAN_USED -> planUsedThrough.merge((int) remark.number(), to, Math::max);
+      case PLAN_USED -> known.planUsedThrough.merge((int) remark.number(), to, Math::max);
       case UNREADABLE_KEY -> {
         long skew = clocks.skewSince(from);
-        unreadableBySlot
+        known
+            .unreadableBySlot
             .computeIfAbsent(remark.subject(), unused -> new UnreadableKeys())
             .add(remark.key(), Math.max(0, from - skew), to + skew);
         noteNewLoss(from);
@@ -72,59 +76,147 @@ public final class Coverage {
     }
   }
 
+  /** A loss that open matches have ignored may touch them from now on. */
+  private void tie(int one, int other, long time) {
+    if (known.ties.tie(one, other) && hasLossOfNode()) {
+      noteNewLoss(time);
+    }
+  }
+
+  /** Forgets the ties of nodes that have long been gone, unless a loss of theirs is kept. */
+  public void dropTies(IntPredicate gone) {
+    known.ties.drop(node -> gone.test(node) && !hasLost(node, 0, Long.MAX_VALUE));
+  }
+
+  /** The nodes of which the last slice lacked a piece. The caller keeps it up. */
+  public IntSet lacking() {
+    return known.lacking;
+  }
+
+  public Coverage seenFrom(int node) {
+    return new Coverage(known, node);
+  }
+
+  /** Whether a view can differ from the whole. */
+  public boolean hasLossOfNode() {
+    return !known.lostEvents.isEmpty() || !known.lostSteps.isEmpty();
+  }
+
+  public boolean areTied(int one, int other) {
+    return known.ties.groupOf(one) == known.ties.groupOf(other);
+  }
+
+  /** Whether anything that a node did since a time could be ordered with the viewer's events. */
+  public boolean counts(int node, long from) {
+    return counts(viewer, node, from);
+  }
+
+  /** The lost node's own word may be out of date, so that of the viewer's group must not be. */
+  private boolean counts(int seer, int node, long from) {
+    long since = from - TIES_HEAL;
+    return !known.ties.areApart(seer, node)
+        || lacksState(since, Long.MAX_VALUE)
+        || known.lostEvents.overlaps(
+            since,
+            Long.MAX_VALUE,
+            other -> other == NodeLosses.ANY || (other != NodeLosses.PEER && areTied(seer, other)));
+  }
+
+  private boolean touches(NodeLosses losses, int seer, long from, long to) {
+    return losses.overlaps(from, to)
+        && (seer == EVERYWHERE || losses.overlaps(from, to, node -> counts(seer, node, from)));
+  }
+
+  /** Whether one node may have lost a record of any kind. */
+  public boolean hasLost(int node, long from, long to) {
+    IntPredicate own = other -> other == node || other == NodeLosses.ANY;
+    return known.lostEvents.overlaps(from, to, own) || known.lostSteps.overlaps(from, to, own);
+  }
+
+  /** The losses of events that reach into a time, and could be ordered with a node's events. */
+  public List<Loss> lossesFor(int seer, long from, long to) {
+    return known.lostEvents.within(from, to, node -> counts(seer, node, from));
+  }
+
   public void skip(long from, long to) {
-    addLoss(skipped, from, to);
+    // A node may have begun to host entities meanwhile. One that was silent could not have said so.
+    known.ties.doubt(node -> !known.lacking.contains(node));
+    addLoss(known.skipped, from, to);
   }
 
   public void forget(long from, long to) {
-    addLoss(forgotten, from, to);
+    addLoss(known.forgotten, from, to);
   }
 
   public void forget(String slot, long from, long to) {
-    addLoss(of(forgottenBySlot, slot), from, to);
+    addLoss(KnownLosses.of(known.forgottenBySlot, slot), from, to);
   }
 
-  /** Why an event of a slot could lie in this time unseen, or null if none can. */
+  /** Why an event of a slot could lie in this time unseen, for a trigger on a node, or null. */
   public @Nullable Doubt unseen(
-      Check check, Slot slot, long from, long to, Supplier<@Nullable List<@Nullable Object>> key) {
-    if (from <= blindThrough(check.installed.since())) {
+      Check check,
+      int node,
+      Slot slot,
+      long from,
+      long to,
+      Supplier<@Nullable List<@Nullable Object>> key) {
+    if (wasBlind(check, from)) {
       return Doubt.BEFORE_RULE;
-    } else if (lostEvents.overlaps(from, to)) {
+    } else if (touches(known.lostEvents, viewerFor(check, node), from, to)) {
       return Doubt.LOSS;
     }
-    UnreadableKeys unreadable = unreadableBySlot.isEmpty() ? null : unreadableBySlot.get(slot.name);
+    return unreadOrDropped(slot, from, to, key);
+  }
+
+  /** Concurrency and the end of a history need no order, so any node's event could settle them. */
+  public static int viewerFor(Check check, int triggersNode) {
+    return check.closesWithHistory || check.relation == Relation.CONCURRENT_WITH
+        ? EVERYWHERE
+        : triggersNode;
+  }
+
+  /** Whether some node may have read events of this time or later without a clause's rule. */
+  public boolean wasBlind(Check check, long from) {
+    return from <= blindThrough(check.installed.since());
+  }
+
+  /** Why an event that was recorded may not be under its key, or null. */
+  public @Nullable Doubt unreadOrDropped(
+      Slot slot, long from, long to, Supplier<@Nullable List<@Nullable Object>> key) {
+    UnreadableKeys unreadable =
+        known.unreadableBySlot.isEmpty() ? null : known.unreadableBySlot.get(slot.name);
     if (unreadable != null && unreadable.mayMatch(from, to, key)) {
       return Doubt.UNREADABLE;
     }
     boolean dropped =
-        skipped.overlaps(from, to)
-            || forgotten.overlaps(from, to)
-            || overlaps(forgottenBySlot, slot.name, from, to);
+        known.skipped.overlaps(from, to)
+            || known.forgotten.overlaps(from, to)
+            || overlaps(known.forgottenBySlot, slot.name, from, to);
     return dropped ? Doubt.FORGOTTEN : null;
   }
 
   /** The last time at which some node ran a plan from before this version. */
   private long blindThrough(int since) {
-    if (planUsedThrough.isEmpty() || planUsedThrough.firstKey() >= since) {
+    if (known.planUsedThrough.isEmpty() || known.planUsedThrough.firstKey() >= since) {
       return Long.MIN_VALUE;
     }
-    return Collections.max(planUsedThrough.headMap(since).values());
+    return Collections.max(known.planUsedThrough.headMap(since).values());
   }
 
   public boolean wasSkipped(long from, long to) {
-    return skipped.overlaps(from, to);
+    return known.skipped.overlaps(from, to);
   }
 
-  /** Whether the partition never took some of this time, or has forgotten it. */
+  /** Whether the partition never took some of this time, or has known.forgotten it. */
   public boolean lacksState(long from, long to) {
-    return skipped.overlaps(from, to) || forgotten.overlaps(from, to);
+    return known.skipped.overlaps(from, to) || known.forgotten.overlaps(from, to);
   }
 
   /** Whether a record of any kind may be missing. */
   public boolean lacksRecords(long from, long to) {
-    return lostEvents.overlaps(from, to)
-        || lostSteps.overlaps(from, to)
-        || skipped.overlaps(from, to);
+    return touches(known.lostEvents, viewer, from, to)
+        || touches(known.lostSteps, viewer, from, to)
+        || known.skipped.overlaps(from, to);
   }
 
   /** As {@link ClockErrors#fallSince}, but a loss can be declared after the slices it lies in. */
@@ -136,17 +228,17 @@ public final class Coverage {
   /** Whether a path in this time may have a link that was not seen. */
   public boolean lacksLinks(long from, long to) {
     return lacksRecords(from, to)
-        || unknownCauses.overlaps(from, to)
-        || abandonedEntities.overlaps(from, to - 1)
+        || known.unknownCauses.overlaps(from, to)
+        || known.abandonedEntities.overlaps(from, to - 1)
         || idsHideHandOff(from, to);
   }
 
   /** Whether an entity may have moved in this time with no id, or under another form of it. */
   public boolean idsHideHandOff(long from, long to) {
     long skew = clocks.skewSince(Math.min(from, to));
-    return entitiesWithoutId.overlaps(from - skew, to + skew)
-        || (idSchemes.size() > 1
-            && idSchemes.values().stream()
+    return known.entitiesWithoutId.overlaps(from - skew, to + skew)
+        || (known.idSchemes.size() > 1
+            && known.idSchemes.values().stream()
                     .filter(span -> span[0] <= to + skew && span[1] >= from - skew)
                     .count()
                 > 1);
@@ -159,25 +251,32 @@ public final class Coverage {
 
   /** Whether an actor of a kind took a step in this time that no window can tell for its own. */
   public boolean lacksStepIds(String kind, long from, long to) {
-    return overlaps(stepsWithoutIdByKind, kind, from, to);
+    return overlaps(known.stepsWithoutIdByKind, kind, from, to);
   }
 
   /**
    * The start of the earliest loss since the last call, which open matches must be held against.
    */
   public long takeEarliestNewLoss() {
-    long earliest = earliestNewLoss;
-    earliestNewLoss = Long.MAX_VALUE;
+    long earliest = known.earliestNewLoss;
+    known.earliestNewLoss = Long.MAX_VALUE;
     return earliest;
   }
 
   /** It may lie ahead of what has been judged. */
   public long latestLossStart() {
-    return latestLossStart;
+    return known.latestLossStart;
   }
 
   private void addLoss(Intervals losses, long from, long to) {
     if (widen(losses, from, to)) {
+      noteNewLoss(from);
+    }
+  }
+
+  private void addLoss(NodeLosses losses, int node, long from, long to) {
+    long skew = clocks.skewSince(from);
+    if (losses.add(node, Math.max(0, from - skew), Math.min(to, Long.MAX_VALUE - skew) + skew)) {
       noteNewLoss(from);
     }
   }
@@ -188,12 +287,8 @@ public final class Coverage {
   }
 
   private void noteNewLoss(long from) {
-    earliestNewLoss = Math.min(earliestNewLoss, from);
-    latestLossStart = Math.max(latestLossStart, from);
-  }
-
-  private static Intervals of(Map<String, Intervals> losses, String name) {
-    return losses.computeIfAbsent(name, unused -> new Intervals());
+    known.earliestNewLoss = Math.min(known.earliestNewLoss, from);
+    known.latestLossStart = Math.max(known.latestLossStart, from);
   }
 
   private static boolean overlaps(Map<String, Intervals> losses, String name, long from, long to) {
@@ -201,51 +296,13 @@ public final class Coverage {
     return own != null && own.overlaps(from, to);
   }
 
-  private List<Intervals> fleetWide() {
-    return List.of(
-        lostEvents,
-        lostSteps,
-        unknownCauses,
-        abandonedEntities,
-        entitiesWithoutId,
-        skipped,
-        forgotten);
-  }
-
   public void write(ByteWriter out) {
-    clocks.write(out.varint(latestLossStart));
-    fleetWide().forEach(losses -> losses.write(out));
-    for (Map<String, Intervals> named : List.of(forgottenBySlot, stepsWithoutIdByKind)) {
-      out.varint(named.size());
-      named.forEach((name, losses) -> losses.write(out.text(name)));
-    }
-    out.varint(unreadableBySlot.size());
-    unreadableBySlot.forEach((slot, keys) -> keys.write(out.text(slot)));
-    out.varint(idSchemes.size());
-    idSchemes.forEach((scheme, span) -> out.int64(scheme).varint(span[0]).varint(span[1]));
-    out.varint(planUsedThrough.size());
-    planUsedThrough.forEach((version, through) -> out.varint(version).varint(through));
+    known.write(out);
   }
 
   public static Coverage read(ByteReader in) {
     Coverage coverage = new Coverage();
-    coverage.latestLossStart = in.varint();
-    coverage.clocks.read(in);
-    coverage.fleetWide().forEach(losses -> losses.read(in));
-    for (var named : List.of(coverage.forgottenBySlot, coverage.stepsWithoutIdByKind)) {
-      for (int left = in.count(); left > 0; left--) {
-        of(named, in.text()).read(in);
-      }
-    }
-    for (int left = in.count(); left > 0; left--) {
-      coverage.unreadableBySlot.computeIfAbsent(in.text(), unused -> new UnreadableKeys()).read(in);
-    }
-    for (int left = in.count(); left > 0; left--) {
-      coverage.idSchemes.put(in.int64(), new long[] {in.varint(), in.varint()});
-    }
-    for (int left = in.count(); left > 0; left--) {
-      coverage.planUsedThrough.put(in.count(), in.varint());
-    }
+    coverage.known.read(in);
     return coverage;
   }
 }

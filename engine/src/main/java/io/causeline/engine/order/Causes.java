@@ -64,6 +64,15 @@ public final class Causes {
         && record.clock < eventClock - Timing.PROMISE;
   }
 
+  /** A record and all that may cause it from a time on. Null unless every one is known. */
+  public static @Nullable List<Vertex> allSince(Graph graph, Vertex record, long from, int limit) {
+    Vertex neverMet = new Vertex(Stamp.NONE, from, record.type, record.onStrand, record.actor);
+    Causes causes = new Causes(graph, neverMet, record, null, limit);
+    causes.expandAll();
+    causes.followOverruns();
+    return causes.whole ? causes.walk.inOrder.stream().map(visit -> visit.record).toList() : null;
+  }
+
   private Order decide(Vertex a) {
     expandAll();
     if (found != null) {

@@ -5,6 +5,8 @@ import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntPredicate;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -20,7 +22,16 @@ public final class Directory {
   private static final int RUN_WORDS = 3;
 
   private record Entry(
-      long slice, long lastSlice, boolean whole, long latest, long latestEarlier, String monitor) {}
+      long slice,
+      long lastSlice,
+      IntList lacking,
+      long latest,
+      long latestEarlier,
+      String monitor) {
+    boolean whole() {
+      return lacking.isEmpty();
+    }
+  }
 
   /**
    * The slices that may hold records of some time.
@@ -36,12 +47,12 @@ public final class Directory {
 
   public void add(Extent extent, String monitor) {
     Entry known = entries.get(extent.slice());
-    if (known != null && known.whole && (!extent.whole() || known.monitor.equals(monitor))) {
+    if (known != null && known.whole() && (!extent.whole() || known.monitor.equals(monitor))) {
       return;
     }
     Entry around = covering(extent.slice());
     if (around != null
-        && around.whole
+        && around.whole()
         && around.slice != extent.slice()
         && around.lastSlice >= extent.lastSlice()) {
       return;
@@ -55,7 +66,7 @@ public final class Directory {
         new Entry(
             extent.slice(),
             extent.lastSlice(),
-            extent.whole(),
+            extent.lacking(),
             extent.latest(),
             extent.latestEarlier(),
             monitor));
@@ -125,7 +136,9 @@ public final class Directory {
     Entry entry = entries.get(sliceOf(record));
     return entry == null
         ? latestOfUnknown(record)
-        : entry.whole ? Math.max(entry.latest, entry.latestEarlier) : Long.MAX_VALUE;
+        : entry.lacking.contains(Stamp.node(record))
+            ? Long.MAX_VALUE
+            : Math.max(entry.latest, entry.latestEarlier);
   }
 
   /** A clock that a record which is in no known slice cannot be later than. */
@@ -135,7 +148,9 @@ public final class Directory {
       return Long.MAX_VALUE;
     }
     Entry first = entries.get(runs.getLong(2));
-    return first == null || !first.whole ? Long.MAX_VALUE : first.latestEarlier;
+    return first == null || first.lacking.contains(Stamp.node(record))
+        ? Long.MAX_VALUE
+        : first.latestEarlier;
   }
 
   /** The first slice that may hold a record with this clock or a later one, as far as is known. */
@@ -149,8 +164,12 @@ public final class Directory {
     return Math.max(slice, notBefore);
   }
 
-  /** Of the slices in {@code first..last}, those with a record at or after a clock. */
-  Cover cover(long first, long last, long clock) {
+  /**
+   * Of the slices in {@code first..last}, those with a record at or after a clock.
+   *
+   * @param counts the nodes whose missing pieces make the cover less than whole
+   */
+  Cover cover(long first, long last, long clock, IntPredicate counts) {
     LongArrayList slices = new LongArrayList();
     LongArrayList unknown = new LongArrayList();
     boolean whole = true;
@@ -160,7 +179,9 @@ public final class Directory {
         unknown.add(slice++);
         continue;
       }
-      whole &= entry.whole;
+      for (int at = 0; whole && at < entry.lacking.size(); at++) {
+        whole = !counts.test(entry.lacking.getInt(at));
+      }
       if (entry.latest >= clock && entry.latest != 0) {
         slices.add(entry.slice);
       }

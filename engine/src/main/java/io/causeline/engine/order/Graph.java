@@ -82,7 +82,7 @@ public final class Graph {
     rounds++;
     for (Lookup lookup : open) {
       lookup.done = true;
-      lookup.reply.partial |= !all;
+      lookup.reply.partial |= !all || lacksWhatCounts(lookup);
       lookup.reply.records.forEach(record -> known.putIfAbsent(record.id, record));
       if (lookup.question != null && lookup.question.kind() == Question.Kind.PAST) {
         LongStream.of(lookup.question.subjects())
@@ -92,6 +92,17 @@ public final class Graph {
     }
     open.clear();
     asked.clear();
+  }
+
+  private boolean lacksWhatCounts(Lookup lookup) {
+    Question question = lookup.question;
+    return question != null
+        && !lookup.reply.lacking.isEmpty()
+        && lookup
+            .reply
+            .lacking
+            .intStream()
+            .anyMatch(node -> coverage.counts(node, question.from()));
   }
 
   /** Adds records that a key has kept from slices which may be gone. */
@@ -226,8 +237,7 @@ public final class Graph {
   Lookup ask(Question question) {
     Lookup lookup = new Lookup(question, new long[0]);
     lookup.reply.partial = unanswered;
-    lookup.done =
-        unanswered || (question.slices().length == 0 && question.kind() != Question.Kind.OVERLAP);
+    lookup.done = unanswered || (question.slices().length == 0 && !question.kind().isForKeyOwner());
     if (!lookup.done) {
       open.add(lookup);
     }
@@ -263,7 +273,9 @@ public final class Graph {
   }
 
   private Directory.Cover cover(long first, long last, long clock) {
-    Directory.Cover cover = directory.cover(Math.max(first, firstSlice()), last, clock);
+    long from = Math.max(first, firstSlice());
+    Directory.Cover cover =
+        directory.cover(from, last, clock, node -> coverage.counts(node, Slices.firstMicro(from)));
     if (cover.unknown().isEmpty()) {
       return cover;
     }

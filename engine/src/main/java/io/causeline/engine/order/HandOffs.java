@@ -120,7 +120,7 @@ public final class HandOffs {
   }
 
   /** A slice also gives edges outside the time that was asked for, but those need not be all. */
-  private List<Vertex> of(long actor, long from, long to) {
+  List<Vertex> of(long actor, long from, long to) {
     want(LongArrayList.of(actor), from, to);
     return Objects.requireNonNull(asked(actor, from, to)).edgesOf(actor).stream()
         .filter(edge -> edge.clock >= from && edge.clock <= to)

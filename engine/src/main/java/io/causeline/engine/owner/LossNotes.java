@@ -10,20 +10,20 @@ import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Slices;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Tells one pass's coverage what each slice lacks. */
 final class LossNotes {
+  private static final long TIDY_TIES_EVERY = 60_000_000;
+
   private final Scope scope;
   private final Roster roster;
 
-  /** The nodes that were silent in the last slice. */
-  private final IntSet silent = new IntOpenHashSet(0);
+  /** Nothing is known of the slice before the next. */
+  private boolean beginsBlind;
 
-  private boolean hadHole;
+  private long tiesTidiedAt;
   private @Nullable String skipReason;
 
   LossNotes(Scope scope, Roster roster) {
@@ -47,13 +47,13 @@ final class LossNotes {
     return skipReason != null;
   }
 
-  /** Whether some piece of the last slice was not read. */
+  /** Whether the last slice was not read at all. */
   boolean lacksLastSlice() {
-    return hadHole || skipReason != null || !silent.isEmpty();
+    return beginsBlind || skipReason != null;
   }
 
   void restore(boolean lackedLastSlice) {
-    hadHole = lackedLastSlice;
+    beginsBlind = lackedLastSlice;
   }
 
   /** A loss may hide the stop or the start at which a clock fell. */
@@ -77,48 +77,53 @@ final class LossNotes {
         outline.clockError());
     // A piece that was not read may have held records that are later than its slice.
     long latestEarlier = outline.extent().latestEarlier();
-    if (latestEarlier >= start && (hadHole || skipReason != null || anyIsBack(outline, start))) {
-      coverage.forget(start, latestEarlier);
-      coverage.add(Remark.of(Remark.Kind.LOST_STEPS, 0, start, latestEarlier, ""));
-      String reason =
-          skipReason != null ? skipReason : "records of a node are missing: they did not arrive";
-      scope.output.unjudged.add(new Unjudged(start, latestEarlier, List.of(), reason));
+    if (latestEarlier >= start) {
+      noteOverhang(outline, start, latestEarlier);
     }
     skipReason = null;
-    hadHole = false;
-    silent.clear();
+    beginsBlind = false;
+    coverage.lacking().clear();
     for (Remark remark : outline.remarks()) {
       coverage.add(remark);
-      if (remark.kind() == Remark.Kind.MISSING_PIECES && isSilence(remark)) {
-        silent.add(remark.node());
-      } else if (remark.kind() == Remark.Kind.MISSING_PIECES) {
-        hadHole = true;
+      if (remark.kind() == Remark.Kind.MISSING_PIECES) {
+        coverage.lacking().add(remark.node());
       }
+    }
+    if (start - tiesTidiedAt > TIDY_TIES_EVERY) {
+      tiesTidiedAt = start;
+      // A node with a higher id than the roster knows has only just joined.
+      int newest = roster.all().stream().mapToInt(NodeState::id).max().orElse(0);
+      coverage.dropTies(node -> node < newest && roster.get(node) == null);
     }
   }
 
-  /** Whether a node's silence ends here. Its gap may not reach as far as its unread pieces do. */
-  private boolean anyIsBack(Outline outline, long start) {
-    return !silent.isEmpty()
-        && silent
-            .intStream()
-            .anyMatch(
-                node ->
-                    roster.endedAt(node) >= start
-                        && outline.remarks().stream()
-                            .noneMatch(
-                                remark ->
-                                    remark.kind() == Remark.Kind.MISSING_PIECES
-                                        && remark.node() == node
-                                        && remark.from() <= start));
+  private void noteOverhang(Outline outline, long start, long end) {
+    boolean lost = beginsBlind || skipReason != null;
+    if (lost) {
+      scope.coverage.forget(start, end);
+      scope.coverage.add(Remark.of(Remark.Kind.LOST_STEPS, 0, start, end, ""));
+    }
+    for (int node : scope.coverage.lacking()) {
+      if (isBack(node, outline, start)) {
+        scope.coverage.add(Remark.of(Remark.Kind.LOST_EVENTS, node, start, end, ""));
+        lost = true;
+      }
+    }
+    if (lost) {
+      String reason =
+          skipReason != null ? skipReason : "records of a node are missing: they did not arrive";
+      scope.output.unjudged.add(new Unjudged(start, end, List.of(), reason));
+    }
   }
 
-  /** A node that is silent or gone has a gap until it is back, or for all the rest of its life. */
-  private boolean isSilence(Remark hole) {
-    NodeState node = roster.get(hole.node());
-    return node != null
-        && (node.status() == NodeState.Status.SILENT
-            ? node.since() < hole.from()
-            : hole.to() >= roster.endedAt(node.id()));
+  /** Whether a node's hole ends here. Its gap may not reach as far as its unread pieces do. */
+  private boolean isBack(int node, Outline outline, long start) {
+    return roster.endedAt(node) >= start
+        && outline.remarks().stream()
+            .noneMatch(
+                remark ->
+                    remark.kind() == Remark.Kind.MISSING_PIECES
+                        && remark.node() == node
+                        && remark.from() <= start);
   }
 }

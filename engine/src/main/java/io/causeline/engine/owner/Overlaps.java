@@ -1,16 +1,19 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
+import io.causeline.engine.state.Residences;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
-/** Answers other owners' questions about whether an entity may have lived twice at once. */
+/** Answers other owners' questions about where an entity has lived. */
 final class Overlaps {
   private record Asked(String by, long ticket, Question question, long at) {}
 
@@ -36,21 +39,43 @@ final class Overlaps {
   private boolean answer(Asked question) {
     long actor = question.question.subjects()[0];
     Partition partition = partitions.get(Keys.partition(actor));
-    if (partition == null
-        || partition.pass.moment.frontier() + Timing.CLOCK_ERROR_MAX * 2 < question.question.to()) {
+    boolean isStay = question.question.kind() == Question.Kind.STAY;
+    long needed = question.question.to() - (isStay ? 0 : Timing.CLOCK_ERROR_MAX * 2);
+    if (partition == null || partition.pass.moment.frontier() < needed) {
       return false;
     }
     Reply reply = new Reply();
-    Pass pass = partition.pass;
-    long from = question.question.from();
-    long to = question.question.to();
-    // A lost stop shows as an overlap once the next start is seen, but a lost start shows nothing.
     reply.partial =
-        pass.residences.hasOverlapped(actor)
-            || pass.scope.coverage.lacksState(from, to)
-            || (pass.scope.coverage.lacksRecords(from, to)
-                && !pass.residences.livesOn(actor, (int) question.question.subjects()[1]));
+        isStay
+            ? !hasStayed(partition.pass, question.question)
+            : mayHaveOverlapped(partition.pass, question.question);
     toKeys.reply(question.by, question.ticket, reply);
     return true;
+  }
+
+  /**
+   * A lost stop shows as an overlap once the next start is seen, but a lost start shows nothing.
+   */
+  private static boolean mayHaveOverlapped(Pass pass, Question question) {
+    long actor = question.subjects()[0];
+    int node = (int) question.subjects()[1];
+    Coverage coverage = pass.scope.coverage.seenFrom(node);
+    return pass.residences.hasOverlapped(actor)
+        || coverage.lacksState(question.from(), question.to())
+        || (coverage.lacksRecords(question.from(), question.to())
+            && !pass.residences.livesOn(actor, node));
+  }
+
+  /** A stay is known only as far as its stop could not have been missed. */
+  private static boolean hasStayed(Pass pass, Question question) {
+    long[] subjects = question.subjects();
+    Residences.Stay stay = pass.residences.stay(subjects[0], question.from(), question.to());
+    Coverage coverage = pass.scope.coverage;
+    return stay != null
+        && LongStream.of(subjects).skip(1).noneMatch(lost -> lost == stay.node())
+        && pass.roster.endedAt(stay.node()) >= question.to()
+        && !coverage.hasLost(stay.node(), stay.from(), question.to())
+        && !coverage.lacksState(stay.from(), question.to())
+        && !coverage.idsHideHandOff(stay.from(), question.to());
   }
 }

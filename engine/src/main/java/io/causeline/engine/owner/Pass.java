@@ -36,6 +36,7 @@ final class Pass {
 
   final Scope scope;
   final Rows rows;
+  final Roster roster;
   final Residences residences = new Residences();
 
   /** The keys that have new questions, and those whose answers have come. */
@@ -56,7 +57,6 @@ final class Pass {
   long answersOverdueBefore;
 
   private final EngineConfig config;
-  private final Roster roster;
   private final LossNotes losses;
   private final Long2ObjectLinkedOpenHashMap<Waiting> waiting =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -225,7 +225,7 @@ final class Pass {
     worker.group(in, delivery.legend());
     addNews(worker, woken);
     int edgeWords = worker.read(in);
-    residences.add(worker.words, edgeWords, roster::endedAt);
+    residences.add(worker.words, edgeWords, roster::endedAt, scope.coverage::lacksRecords);
     sweep(worker, woken);
     visitAll(worker, woken.toLongArray(), Visit.STEPS, false);
     for (LongArrayList due = rows.pollDue(); due != null; due = rows.pollDue()) {

@@ -98,7 +98,7 @@ final class Questions {
       String monitor = linker != null && owners.isLive(linker) ? linker : owners.ofSlice(slice);
       byMonitor.computeIfAbsent(monitor, unused -> new LongArrayList()).add(slice);
     }
-    boolean ofKeys = question.kind() == Question.Kind.OVERLAP;
+    boolean ofKeys = question.kind().isForKeyOwner();
     if (ofKeys) {
       byMonitor.put(
           owners.ofPartition(Keys.partition(question.subjects()[0])), new LongArrayList());
@@ -114,7 +114,7 @@ final class Questions {
   }
 
   private void write(Part part, long ticket) {
-    Letters letters = part.question.kind() == Question.Kind.OVERLAP ? toKeys : toSlices;
+    Letters letters = part.question.kind().isForKeyOwner() ? toKeys : toSlices;
     part.question.write(letters.begin(part.monitor, Messages.Part.QUESTION).varint(ticket));
   }
 

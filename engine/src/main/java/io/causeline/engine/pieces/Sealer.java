@@ -10,6 +10,8 @@ import io.causeline.wire.Notice;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -80,8 +82,9 @@ public final class Sealer {
       to = hasEnded(node) ? Math.max(from, Math.min(to, node.since())) : to;
       holes.add(Remark.of(Remark.Kind.MISSING_PIECES, node.id(), from, to, "they did not arrive"));
     }
+    IntList lacking = IntImmutableList.toList(holes.stream().mapToInt(Remark::node));
     return new Sealed(
-        extent(slice, lastSlice, holes.isEmpty(), latestEarlier, pieces), pieces, holes, changes);
+        extent(slice, lastSlice, lacking, latestEarlier, pieces), pieces, holes, changes);
   }
 
   /** The ledger may know of a later piece than is here, and one before the silence may be lost. */
@@ -166,7 +169,7 @@ public final class Sealer {
   }
 
   private static Extent extent(
-      long slice, long lastSlice, boolean whole, long latestOfSpans, List<Piece> pieces) {
+      long slice, long lastSlice, IntList lacking, long latestOfSpans, List<Piece> pieces) {
     LongArrayList runs = new LongArrayList();
     long latest = 0;
     long latestEarlier = latestOfSpans;
@@ -183,6 +186,6 @@ public final class Sealer {
         runs.add(header.records());
       }
     }
-    return new Extent(slice, lastSlice, whole, latest, latestEarlier, runs.toLongArray());
+    return new Extent(slice, lastSlice, lacking, latest, latestEarlier, runs.toLongArray());
   }
 }

@@ -3,6 +3,9 @@ package io.causeline.engine.protocol;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.WireException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.ints.IntList;
 
 /** A message is a series of parts. Each is its {@link Part}, and then what that names. */
 public final class Messages {
@@ -53,5 +56,19 @@ public final class Messages {
     long[] words = new long[count];
     in.words(words, 0, count);
     return words;
+  }
+
+  static void writeNodes(ByteWriter out, IntCollection nodes) {
+    out.varint(nodes.size());
+    nodes.forEach((int node) -> out.varint(node));
+  }
+
+  static IntList nodes(ByteReader in) {
+    int count = in.count();
+    IntList nodes = count == 0 ? IntList.of() : new IntArrayList();
+    for (int left = count; left > 0; left--) {
+      nodes.add(in.count());
+    }
+    return nodes;
   }
 }

@@ -25,7 +25,13 @@ public record Question(
     /**
      * Put to a partition's owner: whether an entity, now on a node, may have lived twice at once.
      */
-    OVERLAP
+    OVERLAP,
+    /** Put to a partition's owner: whether an entity lived on one node, and none of these. */
+    STAY;
+
+    public boolean isForKeyOwner() {
+      return this == OVERLAP || this == STAY;
+    }
   }
 
   private static final Kind[] KINDS = Kind.values();

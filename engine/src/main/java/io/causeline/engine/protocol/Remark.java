@@ -49,7 +49,11 @@ public record Remark(
     /** So many events may have been of the subject's slot, under any key that fits. */
     UNREADABLE_KEY,
     /** The numbered alternative of the subject's slot has matched an event. */
-    MATCHED
+    MATCHED,
+    /** An order could pass between the node and the numbered one. */
+    TIED,
+    /** The node has said what all its ties are, and this slice's remarks hold them. */
+    TIES_SAID
   }
 
   public static Remark of(Kind kind, int node, long from, long to, String reason) {

@@ -2,6 +2,8 @@ package io.causeline.engine.protocol;
 
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,19 +11,24 @@ import java.util.List;
 public final class Reply {
   public final List<Vertex> records = new ArrayList<>();
 
-  /** Some slice lacks pieces or gave no answer, so the absence of a record shows nothing. */
+  /** Some slice lacks what matters or gave no answer, so the absence of a record shows nothing. */
   public boolean partial;
+
+  /** The nodes of which some slice lacks a piece. The asker knows whether they matter. */
+  public final IntSet lacking = new IntArraySet(0);
 
   /** The limit has left out records with this clock or later ones. */
   public long cutAt = Long.MAX_VALUE;
 
   public void write(ByteWriter out, VertexWriter vertices) {
+    Messages.writeNodes(out, lacking);
     out.int8(partial ? 1 : 0).varint(cutAt == Long.MAX_VALUE ? 0 : cutAt).varint(records.size());
     records.forEach(record -> vertices.write(out, record));
   }
 
   /** Adds one owner's part. */
   public void read(ByteReader in, VertexReader vertices) {
+    lacking.addAll(Messages.nodes(in));
     partial |= in.int8() != 0;
     long cut = in.varint();
     cutAt = cut == 0 ? cutAt : Math.min(cutAt, cut);

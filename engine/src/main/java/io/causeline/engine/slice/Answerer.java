@@ -209,14 +209,15 @@ final class Answerer {
   }
 
   void answer(Question question, KeptSlice slice, Reply reply) {
-    reply.partial |= !slice.whole;
+    reply.lacking.addAll(slice.lacking);
     Inquiry inquiry = new Inquiry(slice, question, reply);
     switch (question.kind()) {
       case PAST -> inquiry.past();
       case FUTURE -> inquiry.future(Objects.requireNonNull(slice.index));
       case INCARNATIONS -> inquiry.incarnations(Objects.requireNonNull(slice.index));
       case STEPS -> inquiry.steps(Objects.requireNonNull(slice.index));
-      case OVERLAP -> throw new WireException("a slice cannot tell whether an entity overlapped");
+      case OVERLAP, STAY ->
+          throw new WireException("a slice cannot tell whether an entity overlapped");
     }
   }
 

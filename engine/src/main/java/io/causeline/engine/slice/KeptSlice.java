@@ -7,6 +7,7 @@ import io.causeline.engine.protocol.Request;
 import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -22,7 +23,7 @@ final class KeptSlice {
 
   final Sealed sealed;
   final PieceTable table;
-  boolean whole;
+  IntList lacking;
 
   /** A piece that a question has found to be gone from this monitor. Another may have it. */
   @Nullable Piece lostPiece;
@@ -64,7 +65,7 @@ final class KeptSlice {
   KeptSlice(Sealed sealed) {
     this.sealed = sealed;
     table = new PieceTable(sealed.pieces());
-    whole = sealed.extent().whole();
+    lacking = sealed.extent().lacking();
   }
 
   long number() {
@@ -72,7 +73,7 @@ final class KeptSlice {
   }
 
   void take(Linked linked, long now) {
-    whole = linked.whole();
+    lacking = linked.lacking();
     index = linked.index();
     records = linked.records();
     outline = linked.outline();

@@ -3,6 +3,7 @@ package io.causeline.engine.slice;
 import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Outline;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.stream.Stream;
 
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
  * @param outline an {@link Outline} and its {@link Legend}, as {@link Messages.Part#CELLS} has them
  * @param cells by partition
  * @param keysOfUnreceived by record, the key of each send whose first receive is yet to be found
- * @param whole every piece was there, and could be read
+ * @param lacking the nodes of which a piece was missing, or could not be read
  */
 record Linked(
     Records records,
@@ -22,7 +23,7 @@ record Linked(
     OpenWitnesses open,
     ClockFalls falls,
     Long2LongMap keysOfUnreceived,
-    boolean whole,
+    IntList lacking,
     long messages) {
 
   long cellBytes() {

@@ -18,6 +18,7 @@ import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,7 +86,7 @@ final class Linker {
   @Nullable Linked link(
       Sealed sealed, PieceTable table, Records records, Plan plan, PieceSource source) {
     begin(table, records);
-    boolean whole = sealed.extent().whole();
+    IntList lacking = new IntArrayList(sealed.extent().lacking());
     sealed.holes().forEach(remarks::add);
     sealed.pieces().forEach(piece -> remarks.addHeader(piece.header(), plan.edition().version()));
     for (int piece = 0; piece < table.pieces.length; piece++) {
@@ -99,7 +100,7 @@ final class Linker {
       if (problem == null) {
         read(records, table.starts[piece], table.starts[piece + 1], plan);
       } else {
-        whole = false;
+        lacking.add(header.node());
         long to = Math.max(header.since(), Math.max(header.watermark(), header.latest()));
         String reason = "its records could not be read: " + problem;
         remarks.add(Remark.of(Remark.Kind.LOST_EVENTS, header.node(), header.since(), to, reason));
@@ -113,8 +114,9 @@ final class Linker {
     var index =
         new RecordIndex(
             indexKeys.elements(), indexPositions.elements(), indexKeys.size(), table.size());
-    byte[] outline = outline(sealed.extent(), whole, plan, source.retentionMicros());
-    var falls = new ClockFalls(sealed, whole, remarks.clockError(), cells.incarnationEdges());
+    byte[] outline = outline(sealed.extent(), lacking, plan, source.retentionMicros());
+    var falls =
+        new ClockFalls(sealed, lacking.isEmpty(), remarks.clockError(), cells.incarnationEdges());
     return new Linked(
         records,
         index,
@@ -123,7 +125,7 @@ final class Linker {
         cells.open,
         falls,
         cells.keysOfUnreceived,
-        whole,
+        lacking,
         messages);
   }
 
@@ -217,7 +219,7 @@ final class Linker {
     }
   }
 
-  private byte[] outline(Extent sealed, boolean whole, Plan plan, long retentionMicros) {
+  private byte[] outline(Extent sealed, IntList lacking, Plan plan, long retentionMicros) {
     events.remarkOnMatches(remarks);
     List<RecordType> routed = new ArrayList<>();
     for (RecordType type : typesSeen) {
@@ -235,7 +237,7 @@ final class Linker {
         new Extent(
             sealed.slice(),
             sealed.lastSlice(),
-            whole,
+            lacking,
             sealed.latest(),
             sealed.latestEarlier(),
             sealed.runs());

@@ -1,6 +1,7 @@
 package io.causeline.engine.slice;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.protocol.Groups;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Notice;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what a slice's outline must say, in few remarks. */
@@ -36,6 +38,8 @@ final class Remarks {
   private final List<Remark> single = new ArrayList<>();
   private final Map<Subject, Span> spans = new LinkedHashMap<>();
   private final LongArrayList unknownCauses = new LongArrayList();
+  private final Groups groups = new Groups();
+  private long tiedAt = Long.MAX_VALUE;
   private int clockError;
 
   int clockError() {
@@ -96,6 +100,13 @@ final class Remarks {
             };
         long from = Math.max(1, loss.from());
         add(Remark.of(kind, node, from, Math.max(from, loss.to()), loss.reason()));
+      } else if (notice instanceof Notice.Ties ties) {
+        tiedAt = Math.min(tiedAt, header.since());
+        add(Remark.of(Remark.Kind.TIES_SAID, node, 0, 0, ""));
+        IntStream.of(ties.peers()).forEach(peer -> groups.tie(node, peer));
+        if (ties.hostsEntities()) {
+          groups.tie(node, Groups.HOSTS);
+        }
       }
     }
     if (header.abandonsEntities()) {
@@ -111,6 +122,11 @@ final class Remarks {
 
   List<Remark> all() {
     List<Remark> all = new ArrayList<>(single);
+    // One remark for each node says as much as all its associations do.
+    for (int node : groups.followers()) {
+      all.add(
+          new Remark(Remark.Kind.TIED, node, tiedAt, tiedAt, "", "", groups.of(node), List.of()));
+    }
     spans.forEach(
         (of, span) -> {
           boolean counted =

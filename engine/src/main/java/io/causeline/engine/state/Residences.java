@@ -6,25 +6,45 @@ import io.causeline.wire.ByteWriter;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The node on which each entity of a partition lives. It finds the entities that ever lived twice
- * at once, for which a hand-off that has expired cannot be taken on trust.
+ * The node on which each entity of a partition lives, and since when. It finds the entities that
+ * ever lived twice at once, for which a hand-off that has expired cannot be taken on trust.
  */
 public final class Residences {
-  private static final int OVERLAPPED = -1;
+  private static final long OVERLAPPED = -1;
   private static final int EDGE_WORDS = 3;
 
-  private final Long2IntOpenHashMap nodes = new Long2IntOpenHashMap();
+  /** A start's time is rounded up to 8 ms, so that it fits in one word with its node. */
+  private static final int TIME_SHIFT = 13;
+
+  private static final int NODE_BITS = 24;
+  private static final int ENDED_MAX = 4_000;
+
+  /** One incarnation. {@code to} is {@code Long.MAX_VALUE} while it lives. */
+  public record Stay(int node, long from, long to) {}
+
+  /** Says whether records may be missing from a time. */
+  public interface Losses {
+    boolean overlap(long from, long to);
+  }
+
+  private final Long2LongOpenHashMap homes = new Long2LongOpenHashMap();
+
+  /** The latest stays that have ended after lasting into a loss. No checkpoint keeps them. */
+  private final Long2ObjectLinkedOpenHashMap<Stay> ended = new Long2ObjectLinkedOpenHashMap<>(0);
+
   private final LongArrayList changed = new LongArrayList();
   private boolean tracksChanges;
 
   /** Takes a slice's starts and stops: for each an actor, its record and its tick. */
-  public void add(long[] edges, int end, IntToLongFunction endedAt) {
+  public void add(long[] edges, int end, IntToLongFunction endedAt, Losses losses) {
     int[] order = new int[end / EDGE_WORDS];
     Arrays.setAll(order, edge -> edge * EDGE_WORDS);
     IntArrays.unstableSort(
@@ -36,29 +56,55 @@ public final class Residences {
     for (int at : order) {
       long actor = edges[at];
       int node = Stamp.node(edges[at + 1]);
-      int known = nodes.get(actor);
-      boolean elsewhere =
-          known != 0
-              && known != node
-              && (known == OVERLAPPED || endedAt.applyAsLong(known) > Stamp.clock(edges[at + 2]));
-      if (elsewhere || Stamp.index(edges[at + 2]) == RecordKind.START.ordinal()) {
-        nodes.put(actor, elsewhere ? OVERLAPPED : node);
-      } else {
-        nodes.remove(actor);
+      long clock = Stamp.clock(edges[at + 2]);
+      boolean starts = Stamp.index(edges[at + 2]) == RecordKind.START.ordinal();
+      long known =
+          starts
+              ? homes.put(actor, ((clock >> TIME_SHIFT) + 1) << NODE_BITS | node)
+              : homes.remove(actor);
+      if (known == OVERLAPPED
+          || (known != 0 && nodeOf(known) != node && endedAt.applyAsLong(nodeOf(known)) > clock)) {
+        homes.put(actor, OVERLAPPED);
+      } else if (!starts && nodeOf(known) == node && losses.overlap(startOf(known), clock)) {
+        ended.putAndMoveToLast(actor, new Stay(node, startOf(known), clock));
+        if (ended.size() > ENDED_MAX) {
+          ended.removeFirst();
+        }
       }
       if (tracksChanges) {
         changed.add(actor);
       }
     }
-    tracksChanges &= changed.size() < 4L * nodes.size() + 100_000;
+    tracksChanges &= changed.size() < 4L * homes.size() + 100_000;
   }
 
   public boolean hasOverlapped(long actor) {
-    return nodes.get(actor) == OVERLAPPED;
+    return homes.get(actor) == OVERLAPPED;
   }
 
   public boolean livesOn(long actor, int node) {
-    return nodes.get(actor) == node;
+    return !hasOverlapped(actor) && nodeOf(homes.get(actor)) == node;
+  }
+
+  /** The one incarnation that lived through all of a time, or null if none is known. */
+  public @Nullable Stay stay(long actor, long from, long to) {
+    long home = homes.get(actor);
+    if (home == OVERLAPPED) {
+      return null;
+    }
+    Stay stay =
+        home != 0 && startOf(home) <= from
+            ? new Stay(nodeOf(home), startOf(home), Long.MAX_VALUE)
+            : ended.get(actor);
+    return stay != null && stay.from <= from && stay.to >= to ? stay : null;
+  }
+
+  private static int nodeOf(long home) {
+    return (int) home & (1 << NODE_BITS) - 1;
+  }
+
+  private static long startOf(long home) {
+    return home >>> NODE_BITS << TIME_SHIFT;
   }
 
   public boolean tracksChanges() {
@@ -67,10 +113,10 @@ public final class Residences {
 
   /** As {@link Rows#write}. */
   public void write(ByteWriter out, boolean whole, boolean saves) {
-    long[] actors = whole ? nodes.keySet().toLongArray() : changed.toLongArray();
+    long[] actors = whole ? homes.keySet().toLongArray() : changed.toLongArray();
     out.varint(actors.length).words(actors, 0, actors.length);
     for (long actor : actors) {
-      out.signed(nodes.get(actor));
+      out.int64(homes.get(actor));
     }
     if (saves) {
       changed.clear();
@@ -80,11 +126,11 @@ public final class Residences {
 
   public void read(ByteReader in) {
     for (long actor : Messages.words(in)) {
-      int node = (int) in.signed();
-      if (node == 0) {
-        nodes.remove(actor);
+      long home = in.int64();
+      if (home == 0) {
+        homes.remove(actor);
       } else {
-        nodes.put(actor, node);
+        homes.put(actor, home);
       }
     }
   }

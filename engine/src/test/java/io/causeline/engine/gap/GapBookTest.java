@@ -14,6 +14,7 @@ import io.causeline.report.Times;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,7 @@ class GapBookTest {
   }
 
   private static Outline outline(long slice, List<Remark> remarks) {
-    var extent = new Extent(slice, slice, true, 0, 0, new long[0]);
+    var extent = new Extent(slice, slice, IntList.of(), 0, 0, new long[0]);
     return new Outline(extent, 1, 0, Long.MAX_VALUE, remarks, new long[0]);
   }
 }

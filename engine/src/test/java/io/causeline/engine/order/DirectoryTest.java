@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +16,9 @@ class DirectoryTest {
   private void add(
       long slice, boolean whole, long first, int count, long latest, long latestEarlier) {
     long[] runs = {Stamp.record(1, first), count};
-    directory.add(new Extent(slice, slice, whole, latest, latestEarlier, runs), "m" + slice);
+    directory.add(
+        new Extent(slice, slice, whole ? IntList.of() : IntList.of(1), latest, latestEarlier, runs),
+        "m" + slice);
   }
 
   private void add(long slice, long first, int count) {
@@ -23,7 +26,8 @@ class DirectoryTest {
   }
 
   private void addEmpty(long first, long last, boolean whole) {
-    directory.add(new Extent(first, last, whole, 0, 0, new long[0]), "m");
+    directory.add(
+        new Extent(first, last, whole ? IntList.of() : IntList.of(1), 0, 0, new long[0]), "m");
   }
 
   private long sliceOf(long seq) {
@@ -49,25 +53,25 @@ class DirectoryTest {
     addEmpty(11, 20, true);
     add(23, 5, 5);
 
-    Directory.Cover cover = directory.cover(10, 23, 0);
+    Directory.Cover cover = directory.cover(10, 23, 0, any -> true);
 
     assertThat(cover.slices().toLongArray()).containsExactly(10, 23);
     assertThat(cover.unknown().toLongArray()).containsExactly(21, 22);
     assertThat(cover.whole()).isTrue();
-    assertThat(directory.cover(10, 23, Slices.firstMicro(11)).slices().toLongArray())
+    assertThat(directory.cover(10, 23, Slices.firstMicro(11), any -> true).slices().toLongArray())
         .containsExactly(23);
   }
 
   @Test
   void aSliceThatLackedPiecesIsMendedAndNeverSpoiledAgain() {
     addEmpty(10, 10, false);
-    assertThat(directory.cover(10, 10, 0).whole()).isFalse();
+    assertThat(directory.cover(10, 10, 0, any -> true).whole()).isFalse();
 
     add(10, 0, 5);
     addEmpty(10, 10, false);
 
-    assertThat(directory.cover(10, 10, 0).whole()).isTrue();
-    assertThat(directory.cover(10, 10, 0).slices().toLongArray()).containsExactly(10);
+    assertThat(directory.cover(10, 10, 0, any -> true).whole()).isTrue();
+    assertThat(directory.cover(10, 10, 0, any -> true).slices().toLongArray()).containsExactly(10);
   }
 
   @Test

@@ -1,0 +1,184 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.gap.Budget;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.loss.Loss;
+import io.causeline.engine.order.Causes;
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.Order;
+import io.causeline.engine.order.Stays;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.Route;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.engine.state.Row;
+import io.causeline.rules.ActorPattern;
+import io.causeline.rules.Pattern;
+import io.causeline.rules.Relation;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Shows that a loss in a trigger's window cannot have held the event that its clause looks for. */
+final class Absence {
+  private static final int CAUSES_MAX = 1_000;
+
+  private record Admitted(long code) {}
+
+  private final Key key;
+  private final Row row;
+  private final Orders orders;
+  private final Trials trials;
+  private final Limits limits;
+
+  Absence(Key key, Orders orders, Trials trials, Limits limits) {
+    this.key = key;
+    this.orders = orders;
+    this.trials = trials;
+    this.limits = limits;
+    row = key.row;
+  }
+
+  /** What is left of a doubt about the events from {@code from} to {@code to}. */
+  @Nullable Doubt despite(Doubt unseen, Trial trial, long from, long to, Ruling ruling) {
+    Check check = trial.check;
+    if (check.relation == Relation.CAUSED_BY
+        && shown(trial, Trial.NoteKind.ALL_CAUSES_KNOWN, () -> knowsAllCauses(trial, from))) {
+      return null;
+    } else if (unseen != Doubt.LOSS
+        || check.clause.negated()
+        || key.unreadOrDropped(check, trial.cell, check.target, from, to) != null) {
+      return unseen;
+    }
+    LongSet actors = owingActors(trials.withValues(trial));
+    ruling.assumesOneIncarnation =
+        !actors.isEmpty()
+            && shown(
+                trial,
+                Trial.NoteKind.LIVED_ELSEWHERE,
+                () -> livedElsewhere(trial, actors, from, to));
+    return ruling.assumesOneIncarnation ? null : unseen;
+  }
+
+  /** Each proof takes questions, so they are rationed, and none is tried in overload. */
+  private boolean shown(Trial trial, Trial.NoteKind kind, BooleanSupplier proof) {
+    long subject = 0;
+    for (Object value : trial.bindings) {
+      subject = Keys.combine(subject, value == Route.UNBOUND ? 0 : Keys.code(value));
+    }
+    long code = trial.code(kind, subject);
+    return orders.noted(
+            trial,
+            code,
+            () ->
+                key.graph().resume(new Admitted(code), () -> admits(trial.check))
+                        && proof.getAsBoolean()
+                    ? Order.YES
+                    : Order.NO)
+        == Answer.YES;
+  }
+
+  private boolean admits(Check check) {
+    long now = key.moment.frontier();
+    Budget budget = limits.of(check).absences();
+    if (budget.isSpent(now) || key.coverage.wasSkipped(now - Timing.PROMISE, now)) {
+      return false;
+    }
+    budget.spend(1, now);
+    return true;
+  }
+
+  /**
+   * Whether every cause since a time was recorded as it should be, and each match is in the row.
+   */
+  private boolean knowsAllCauses(Trial trial, long from) {
+    Graph graph = key.graph();
+    Vertex trigger = graph.find(key.record(trial.cell), Walk.CAUSES, trial.clock);
+    List<Vertex> causes =
+        trigger == null ? null : Causes.allSince(graph, trigger, from, CAUSES_MAX);
+    if (causes == null) {
+      return false;
+    }
+    LongSet known = new LongOpenHashSet();
+    causes.forEach(cause -> known.add(cause.id));
+    for (Vertex cause : causes) {
+      // A step that began before the window may have sent within it.
+      boolean isFirst = Stamp.isRecord(cause.cause) && !known.contains(cause.cause);
+      if (mayBeMisrecorded(trial, cause.node(), cause.clock)
+          || (isFirst && mayBeMisrecorded(trial, Stamp.node(cause.cause), from))
+          || (cause.id != trial.record && mayMatch(trial, cause) && !isInRow(trial, cause))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean mayBeMisrecorded(Trial trial, int node, long from) {
+    return key.coverage.wasBlind(trial.check, from)
+        || key.coverage.hasLost(node, from, trial.clock);
+  }
+
+  private boolean mayMatch(Trial trial, Vertex record) {
+    for (Route route : key.plan.routes(record.type)) {
+      if (route.slot == trial.check.target) {
+        @Nullable Object[] known = trials.withValues(trial).bindings;
+        @Nullable Object[] bindings =
+            known == Trial.NO_VALUES ? Route.unbound(route.slot.variables) : known.clone();
+        if (route.bind(record.values(), bindings) != Answer.NO) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isInRow(Trial trial, Vertex record) {
+    for (int use = 0; use < row.useCount; use++) {
+      if (row.slot(use) == trial.check.target.id && row.id(row.cellOf(use)) == record.id) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The only actors that could give the event, or none if the trigger does not single them out. */
+  private static LongSet owingActors(Trial trial) {
+    LongSet actors = new LongLinkedOpenHashSet();
+    for (Pattern pattern : trial.check.clause.target().alternatives()) {
+      ActorPattern actor = pattern.actor();
+      Object id =
+          actor.id() == null || trial.bindings == Trial.NO_VALUES
+              ? null
+              : Route.valueOf(actor.id(), trial.bindings);
+      if (actor.kind() == null || id == null || id == Route.UNBOUND || id == Values.UNREADABLE) {
+        return LongSet.of();
+      }
+      actors.add(RecordType.address(actor.kind(), Keys.code(id)));
+    }
+    return actors;
+  }
+
+  private boolean livedElsewhere(Trial trial, LongSet actors, long from, long to) {
+    int viewer = Coverage.viewerFor(trial.check, key.node(trial.cell));
+    List<Loss> inWindow = key.coverage.lossesFor(viewer, from, to);
+    // An earlier loss of those nodes could hide an incarnation whose callbacks are still running.
+    List<Loss> losses =
+        key.coverage.lossesFor(Coverage.EVERYWHERE, from - Stays.LINGER, to).stream()
+            .filter(loss -> inWindow.stream().anyMatch(own -> own.node() == loss.node()))
+            .toList();
+    return losses.stream().noneMatch(Loss::isOfAnyNode)
+        && actors
+            .longStream()
+            .allMatch(actor -> Stays.livedElsewhere(key.graph(), actor, losses, to));
+  }
+}
