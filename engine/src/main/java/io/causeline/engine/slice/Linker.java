@@ -109,7 +109,7 @@ final class Linker {
     if (planVersionNeeded > plan.edition().version()) {
       return null;
     }
-    long earlierThrough = whole ? sealed.extent().latestEarlier() : Long.MAX_VALUE;
+    long earlierThrough = lacking.isEmpty() ? sealed.extent().latestEarlier() : Long.MAX_VALUE;
     cells.addEvents(records, plan, receives, earlierThrough);
     var index =
         new RecordIndex(
