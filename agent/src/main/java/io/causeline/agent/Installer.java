@@ -1,6 +1,7 @@
 package io.causeline.agent;
 
 import io.causeline.agent.hooks.AllHooks;
+import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.weave.Weaver;
 import io.causeline.recorder.Modules;
@@ -34,6 +35,7 @@ public final class Installer {
     // This must load none of the JDK's futures, which gain a field only when they are loaded.
     Node.use(ShipperKeeper.prepare(options, ownJar()));
     Node.recorder().watchesPeers();
+    Node.recorder().locateWith(new CallSites());
     installed = true;
     try {
       new Weaver(AllHooks.list()).install(instrumentation);

@@ -4,6 +4,7 @@ import io.causeline.recorder.Transcript;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Sighting;
 import io.causeline.wire.protocol.Frame;
 import io.causeline.wire.protocol.Frames;
 import java.io.BufferedInputStream;
@@ -48,6 +49,8 @@ final class FakeMonitor implements AutoCloseable {
   }
 
   private static final long CLUSTER = 77;
+
+  final List<Sighting> sightings = new CopyOnWriteArrayList<>();
 
   private final ServerSocket server;
   private final CapturePlan plan;
@@ -137,6 +140,8 @@ final class FakeMonitor implements AutoCloseable {
             return;
           }
           out.write(Frames.encode(new Frame.Ack(store(node, batch.bytes()))));
+        } else if (frame instanceof Frame.Seen seen) {
+          sightings.add(Sighting.decode(seen.sighting()));
         } else if (frame instanceof Frame.Goodbye) {
           socket.close();
         }

@@ -6,6 +6,7 @@ import io.causeline.ledger.Search;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
+import io.causeline.wire.Sighting;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -179,6 +180,11 @@ public final class ApiClient {
       page.changes().forEach(consumer);
       position = page.next();
     }
+  }
+
+  /** The kinds, messages and fields that agents have seen. */
+  public List<Sighting> catalog() {
+    return List.of(read("/api/v1/catalog", Sighting[].class));
   }
 
   public Stored stored() {

@@ -58,6 +58,7 @@ final class ReadRoutes {
     routes.get("/api/v1/reports/{id}", turns.inTurn(this::report));
     routes.get("/api/v1/gaps", turns.inTurn(this::gaps));
     routes.get("/api/v1/gaps/{id}", turns.inTurn(this::gap));
+    routes.get("/api/v1/catalog", turns.inTurn(http -> http.json(archive().catalog())));
     routes.get("/api/v1/rules", this::rules);
     routes.get("/api/v1/retention", this::retention);
     // Left to itself, Javalin answers HEAD with 200 and never asks the path's handler.

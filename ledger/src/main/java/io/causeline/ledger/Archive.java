@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
+import io.causeline.wire.Sighting;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,9 @@ public interface Archive {
 
   /** Every group that has a report, largest first. */
   List<Group> groups();
+
+  /** The kinds, messages and fields that agents have seen. */
+  List<Sighting> catalog();
 
   /** A report or gap as it now stands, and the number of its latest change. */
   record Change<T>(long sequence, T value) {}

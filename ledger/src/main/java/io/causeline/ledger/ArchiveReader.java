@@ -5,6 +5,7 @@ import io.causeline.ledger.Layout.StoredGroup;
 import io.causeline.ledger.Layout.StoredReport;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
+import io.causeline.wire.Sighting;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -112,6 +113,11 @@ final class ArchiveReader implements Archive {
         (id, json) -> groups.add(group(id, Codec.read(json, StoredGroup.class))));
     groups.sort(Comparator.comparingLong(Group::count).reversed());
     return groups;
+  }
+
+  @Override
+  public List<Sighting> catalog() {
+    return StoredCatalog.read(reading);
   }
 
   private Report unpack(StoredReport stored) {

@@ -50,7 +50,9 @@ final class ChainShape {
       case RECEIVE -> actor + " receives " + event.message();
       case START -> actor + " starts";
       case STOP -> actor + " stops";
-      case FAIL -> actor + " fails";
+      case FAIL -> actor + " fails" + (event.message() == null ? "" : " with " + event.message());
+      case PERSIST -> actor + " persists " + event.message();
+      case UNHANDLED -> actor + " leaves " + event.message() + " unhandled";
       case DEAD_LETTER -> "dead letter " + event.message();
     };
   }

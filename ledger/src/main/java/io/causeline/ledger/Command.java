@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
+import io.causeline.wire.Sighting;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Expire.class),
   @JsonSubTypes.Type(Command.Assign.class),
   @JsonSubTypes.Type(Command.SetRoom.class),
+  @JsonSubTypes.Type(Command.AddToCatalog.class),
   @JsonSubTypes.Type(Command.Lost.class)
 })
 sealed interface Command {
@@ -77,6 +79,8 @@ sealed interface Command {
       nodes = List.copyOf(nodes);
     }
   }
+
+  record AddToCatalog(List<Sighting> sightings) implements Command {}
 
   record Assign(List<String> workers) implements Command {}
 

@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
+import io.causeline.wire.Sighting;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -55,6 +56,11 @@ final class CurrentArchive implements Archive {
   @Override
   public List<Group> groups() {
     return query(Archive::groups);
+  }
+
+  @Override
+  public List<Sighting> catalog() {
+    return query(Archive::catalog);
   }
 
   private <T> T query(Function<Archive, T> query) {

@@ -25,6 +25,7 @@ final class Head implements Cloneable {
   long time;
   long sequence;
   long reports;
+  int sightings;
   long gaps;
   long openGaps;
   Set<String> openLosses = Set.of();

@@ -24,6 +24,7 @@ final class Layout {
 
   static final String GAP_CHANGES = "change/gap/";
   static final String GROUPS = "group/";
+  static final String CATALOG = "catalog/";
 
   /** The index that holds every report. */
   static final String BY_TIME = "by/time/";

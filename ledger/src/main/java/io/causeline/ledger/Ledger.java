@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
+import io.causeline.wire.Sighting;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -78,6 +79,9 @@ public interface Ledger extends AutoCloseable {
 
   /** Stores which monitors share the checking. The ledger does not look at the names. */
   CompletableFuture<Void> assign(List<String> workers);
+
+  /** Adds to the catalog whichever of these it lacks. */
+  CompletableFuture<Void> addToCatalog(List<Sighting> sightings);
 
   /** Sets what is kept. The leader deletes the rest, from now on. */
   CompletableFuture<Void> retain(Retention retention);

@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import io.causeline.ledger.Peers.Call;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
+import io.causeline.wire.Sighting;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
@@ -191,6 +192,11 @@ public final class RaftLedger implements Ledger {
   @Override
   public CompletableFuture<Void> assign(List<String> workers) {
     return write(new Command.Assign(workers));
+  }
+
+  @Override
+  public CompletableFuture<Void> addToCatalog(List<Sighting> sightings) {
+    return write(new Command.AddToCatalog(sightings));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
+import io.causeline.wire.Sighting;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +22,8 @@ final class RemoteArchive implements Archive {
     GAPS_AFTER,
     CHANGES_AFTER,
     SEARCH,
-    GROUPS
+    GROUPS,
+    CATALOG
   }
 
   /** {@code text} is an id, or a search's page. */
@@ -40,7 +42,15 @@ final class RemoteArchive implements Archive {
   }
 
   private record Answer(
-      List<Item> items, @Nullable Page page, List<Group> groups, @Nullable String refusal) {}
+      List<Item> items,
+      @Nullable Page page,
+      List<Group> groups,
+      @Nullable String refusal,
+      List<Sighting> catalog) {
+    Answer(List<Item> items, @Nullable Page page, List<Group> groups, @Nullable String refusal) {
+      this(items, page, groups, refusal, List.of());
+    }
+  }
 
   private final UnaryOperator<byte[]> voter;
   private final Position from;
@@ -85,6 +95,11 @@ final class RemoteArchive implements Archive {
     return ask(Kind.GROUPS, null, 0, 0, null).groups();
   }
 
+  @Override
+  public List<Sighting> catalog() {
+    return ask(Kind.CATALOG, null, 0, 0, null).catalog();
+  }
+
   /** The voter's end. */
   static byte[] answer(byte[] json, Replica replica) throws IOException {
     Question asked = Codec.read(json, Question.class);
@@ -111,6 +126,7 @@ final class RemoteArchive implements Archive {
         yield new Answer(
             List.of(), archive.search(search, asked.text(), asked.limit()), List.of(), null);
       }
+      case CATALOG -> new Answer(List.of(), null, List.of(), null, archive.catalog());
       case GROUPS -> new Answer(List.of(), null, archive.groups(), null);
     };
   }

@@ -149,6 +149,8 @@ final class State {
           .current()
           .rules()
           .forEach(rule -> gaps.add(SubstituteGaps.forUnknownFindings(rule, head.time)));
+    } else if (command instanceof Command.AddToCatalog seen) {
+      StoredCatalog.add(seen.sightings(), head, writing);
     } else if (command instanceof Command.Assign assign) {
       head.workers = List.copyOf(assign.workers());
     } else if (command instanceof Command.SetRoom room) {

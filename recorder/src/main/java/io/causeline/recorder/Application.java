@@ -39,7 +39,7 @@ final class Application implements Assignment.Follower {
             new Ring(segment, node.generation(), node.firstSlot()));
     scribe.register(registration);
     boolean off = assignment.off() || recordsNothing;
-    scribe.use(off ? null : new Recording(registration, new Catalog(assignment)));
+    scribe.use(off ? null : new Recording(registration, new Catalog(assignment, scribe.sightings)));
     segment.noteFollowed(assignment.number());
     firstOutcome.countDown();
   }

@@ -1,6 +1,7 @@
 package io.causeline.recorder;
 
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.TypeNames;
@@ -29,6 +30,7 @@ final class Catalog {
   /** The number of the assignment that this catalog belongs to. */
   final int assignment;
 
+  private final @Nullable Sightings sightings;
   private final AtomicInteger readings = new AtomicInteger();
 
   /** With no rules, nobody has said which ids are secret, and nothing needs any of them. */
@@ -68,6 +70,11 @@ final class Catalog {
   }
 
   Catalog(Assignment assigned) {
+    this(assigned, null);
+  }
+
+  Catalog(Assignment assigned, @Nullable Sightings sightings) {
+    this.sightings = sightings;
     assignment = assigned.number();
     plan = assigned.plan();
     idScheme = plan.hashedKinds().isEmpty() ? 0 : plan.idScheme(assigned.keyPrint());
@@ -78,6 +85,12 @@ final class Catalog {
             && plan.hashedKinds().isEmpty();
     for (BuiltIn builtIn : BuiltIn.values()) {
       builtIns.put(builtIn, builtIn.newShape());
+    }
+  }
+
+  void sighted(Role role, EventKind event, @Nullable Class<?> type) {
+    if (sightings != null) {
+      sightings.add(role, event, type);
     }
   }
 
@@ -119,6 +132,7 @@ final class Catalog {
 
   private RoleReader newReader(RoleKey key) {
     Role role = role(key);
+    sighted(role, EventKind.START, null);
     if (!Collections.disjoint(role.kinds(), plan.hashedKinds())) {
       return new RoleReader(this, role, IdForm.HASHED);
     }
@@ -196,12 +210,16 @@ final class Catalog {
     return new Reading(role, isWatched, shape, fields, hashed);
   }
 
-  /** Enum constants and specialized classes have classes of their own, which no source names. */
   private static String nameOf(Class<?> type) {
+    return TypeNames.simpleName(inSource(type).getName());
+  }
+
+  /** Enum constants and specialized classes have classes of their own, which no source names. */
+  static Class<?> inSource(Class<?> type) {
     Class<?> parent = type.getSuperclass();
     boolean made =
         parent != null
             && (parent.isEnum() || Constants.isEnumCase(type) || type.getName().endsWith("$sp"));
-    return TypeNames.simpleName((made && parent != null ? parent : type).getName());
+    return made && parent != null ? parent : type;
   }
 }

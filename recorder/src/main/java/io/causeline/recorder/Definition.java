@@ -30,12 +30,12 @@ final class Definition {
   byte[] encode() {
     ByteWriter out = new ByteWriter();
     role.write(out);
-    out.varint(idForm.ordinal()).int8(shape == null ? 0 : 1);
-    if (shape != null) {
-      shape.write(out);
-    }
+    out.varint(idForm.ordinal()).varint(hashed.length);
     for (boolean field : hashed) {
       out.int8(field ? 1 : 0);
+    }
+    if (shape != null) {
+      shape.write(out);
     }
     return out.toArray();
   }
@@ -49,11 +49,12 @@ final class Definition {
     }
     int roleNumber = roles.indexOf(role);
     IdForm idForm = in.oneOf(IdForm.values());
-    Shape shape = in.int8() == 0 ? null : shapes.computeIfAbsent(Shape.read(in), first -> first);
-    boolean[] hashed = new boolean[in.remaining()];
+    boolean[] hashed = new boolean[in.count()];
     for (int field = 0; field < hashed.length; field++) {
       hashed[field] = in.int8() != 0;
     }
+    Shape shape =
+        in.remaining() == 0 ? null : shapes.computeIfAbsent(Shape.read(in), first -> first);
     Definition definition = new Definition(roles.get(roleNumber), idForm, shape, hashed);
     definition.roleNumber = roleNumber;
     return definition;

@@ -344,6 +344,11 @@ final class LiveNode implements Uplink.Source {
   }
 
   /** For any thread. */
+  void sighted(byte[] sighting) {
+    uplink.sightings.add(sighting);
+  }
+
+  /** For any thread. */
   void suspend(boolean suspend) {
     suspended = suspend;
     dialer.selector().wakeup();

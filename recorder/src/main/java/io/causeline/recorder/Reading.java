@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import java.util.Objects;
@@ -19,6 +20,7 @@ final class Reading {
   private final boolean hasIdentity;
   private volatile long @Nullable [] definition;
   private volatile boolean knownToSender;
+  private @Nullable Sources sources;
 
   /**
    * Describes a reading.
@@ -46,6 +48,25 @@ final class Reading {
 
   static Reading withoutFields(RoleReader role, boolean watched, @Nullable Shape shape) {
     return new Reading(role, watched, shape, new FieldPath[0], new boolean[0]);
+  }
+
+  Reading from(Shape.Source source) {
+    return new Reading(role, watched, Objects.requireNonNull(shape).from(source), fields, hashed);
+  }
+
+  Reading standingFor(EventKind event) {
+    return new Reading(
+        role, watched, Objects.requireNonNull(shape).standingFor(event), fields, hashed);
+  }
+
+  /** Threads that race here may each make one, and all but one are dropped. */
+  Sources sources() {
+    Sources known = sources;
+    if (known == null) {
+      known = new Sources(this);
+      sources = known;
+    }
+    return known;
   }
 
   boolean watched() {

@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import static java.util.Objects.requireNonNull;
 
+import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.time.Duration;
@@ -110,6 +111,19 @@ public final class Recorder implements AutoCloseable {
       recordDeferred(context, activity);
     }
     scribe.send(context, activity, actor, message);
+  }
+
+  /** Records that the running actor has persisted this or left it unhandled, if a rule asks. */
+  public void note(Context context, EventKind event, Object message) {
+    ActorState actor = context.actor();
+    if (actor != null && scribe.watches(actor, event, message)) {
+      scribe.note(context, entered(context), actor, event, message);
+    }
+  }
+
+  /** Gives named sends and failures their source lines. Call it before anything is recorded. */
+  public void locateWith(Locator locator) {
+    scribe.locator = locator;
   }
 
   /** Leaves the stamp of a send with no past. Does not change what this thread is doing. */

@@ -17,6 +17,8 @@ final class RoleReader {
   private final ClassTable<Reading> sends = new ClassTable<>();
   private final ClassTable<Reading> receives = new ClassTable<>();
   private final ClassTable<Reading> deadLetters = new ClassTable<>();
+  private final ClassTable<Reading> persisted = new ClassTable<>();
+  private final ClassTable<Reading> unhandled = new ClassTable<>();
   private final ClassTable<Reading> failures = new ClassTable<>();
   private final Reading[] builtIns = new Reading[BuiltIn.values().length];
   private final Reading spawned;
@@ -48,6 +50,11 @@ final class RoleReader {
 
   Reading deadLetter(Object message) {
     return lookUp(deadLetters, EventKind.DEAD_LETTER, message);
+  }
+
+  /** For {@link EventKind#PERSIST} and {@link EventKind#UNHANDLED}. */
+  Reading note(EventKind event, Object message) {
+    return lookUp(event == EventKind.PERSIST ? persisted : unhandled, event, message);
   }
 
   Reading start(boolean bySpawn) {
@@ -82,7 +89,10 @@ final class RoleReader {
   }
 
   private Reading learn(ClassTable<Reading> table, EventKind event, Class<?> type) {
-    return table.put(type, catalog.reading(this, type, watches(event, type)));
+    catalog.sighted(role, event, type);
+    Reading reading = catalog.reading(this, type, watches(event, type));
+    return table.put(
+        type, table == persisted || table == unhandled ? reading.standingFor(event) : reading);
   }
 
   private boolean watches(EventKind event, @Nullable Class<?> type) {

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
@@ -17,6 +18,11 @@ final class Scribe {
 
   final Losses losses = new Losses();
   final Ties ties = new Ties(Memory.onHeap(Segment.LOSSES));
+
+  /** These two are set before anything is recorded, and only for a real application. */
+  @Nullable Sightings sightings;
+
+  @Nullable Locator locator;
 
   /** Null while the node is not registered, is switched off, or has closed. */
   private volatile @Nullable Recording recording;
@@ -64,6 +70,9 @@ final class Scribe {
       activity.clock = Math.max(activity.clock, sentAt);
     }
     Reading reading = reading(current.catalog().readerOf(actor), kind, message, cause);
+    if (kind == RecordKind.FAIL) {
+      reading = located(node, reading, (Throwable) message);
+    }
     write(node, context, activity, actor, kind, reading, message, believed, Stamp.index(bits));
     activity.head = activity.latest;
   }
@@ -85,11 +94,46 @@ final class Scribe {
     }
     if (root || reading.watched()) {
       RecordKind kind = root ? RecordKind.ROOT : RecordKind.SEND;
-      write(node, context, activity, actor, kind, reading, message, activity.head, Stamp.OWN);
+      Reading located = reading.watched() ? located(node, reading, null) : reading;
+      write(node, context, activity, actor, kind, located, message, activity.head, Stamp.OWN);
     } else {
       activity.sends++;
     }
     context.leaveStamp(activity.latest, Stamp.tick(activity.clock, activity.sends));
+  }
+
+  private Reading located(Registration node, Reading reading, @Nullable Throwable failure) {
+    return locator == null
+        ? reading
+        : reading.sources().reading(locator, failure, node.clock().notEarlierThan());
+  }
+
+  /** Whether a rule names this event. */
+  boolean watches(ActorState actor, EventKind event, Object message) {
+    Recording current = recordingOrMiss();
+    return current != null && current.catalog().readerOf(actor).note(event, message).watched();
+  }
+
+  /** Records what is persisted or left unhandled, as a send that nobody receives. */
+  void note(Context context, Activity activity, ActorState actor, EventKind event, Object message) {
+    Recording current = recordingOrMiss();
+    if (current != null) {
+      Registration node = current.registration();
+      if (isAdrift(node, activity, actor)) {
+        resume(context, activity);
+      }
+      Reading reading = current.catalog().readerOf(actor).note(event, message);
+      write(
+          node,
+          context,
+          activity,
+          actor,
+          RecordKind.SEND,
+          reading,
+          message,
+          activity.head,
+          Stamp.OWN);
+    }
   }
 
   /** Records a join or a wait, after what the activity has done so far. */

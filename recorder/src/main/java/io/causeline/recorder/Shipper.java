@@ -18,8 +18,9 @@ import java.util.zip.Deflater;
  * The process that encodes and ships one application's records, so that neither that work nor its
  * compilation happens in the application's JVM. {@link ShipperKeeper} starts it.
  *
- * <p>Its input is its {@link Setup}, and ends when the application does, however that happens. Its
- * output is lines: assignments, and anything else that the application's user should read.
+ * <p>Its input is its {@link Setup} and then {@link Sightings}, and ends when the application does,
+ * however that happens. Its output is lines: assignments, and anything else that the application's
+ * user should read.
  */
 public final class Shipper {
   static final String ASSIGN = "assign ";
@@ -104,7 +105,7 @@ public final class Shipper {
     Segment segment = SegmentFile.open(file, setup.ringRecords());
     Sender sender = Sender.start(new Deflater(Deflater.BEST_SPEED));
     LiveNode node = sender.attach(setup.config(), segment, new OverOutput(), setup.wantedSince());
-    new Thread(() -> closeAfterApplication(sender, file), "causeline-input").start();
+    new Thread(() -> closeAfterApplication(sender, node, file), "causeline-input").start();
     SegmentFile.removeAbandoned(file);
     MemoryLimit limit = MemoryLimit.find(Path.of("/"));
     while (!node.hasEnded()) {
@@ -116,9 +117,9 @@ public final class Shipper {
     return 0;
   }
 
-  private static void closeAfterApplication(Sender sender, Path file) {
+  private static void closeAfterApplication(Sender sender, LiveNode node, Path file) {
     try {
-      System.in.readAllBytes();
+      Sightings.read(new DataInputStream(System.in), node::sighted);
     } catch (IOException e) {
       Log.warn("the agent's process has lost its application: " + e);
     }

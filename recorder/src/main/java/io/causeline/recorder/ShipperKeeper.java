@@ -30,12 +30,12 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   private final RecorderConfig config;
   private final @Nullable String badOption;
   private final Scribe scribe = new Scribe();
+  private final Sightings sightings = new Sightings();
   private final CountDownLatch segmentMade = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile @Nullable Application application;
   private volatile @Nullable SegmentFile file;
-  private volatile @Nullable Process process;
   private final AtomicBoolean connected = new AtomicBoolean();
   private final Thread thread = Sender.daemon(this::run, "causeline-keeper");
 
@@ -48,6 +48,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     this.classPath = classPath;
     this.config = config;
     this.badOption = badOption;
+    scribe.sightings = sightings;
   }
 
   /**
@@ -154,10 +155,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
       new Shipper.Setup(
               options, config.name(), config.ringRecords(), config.spoolBytes(), wantedSince)
           .write(started.getOutputStream());
-      process = started;
-      if (isClosed()) {
-        endInput(started);
-      }
+      Sender.daemon(() -> sightings.feed(started, closed), "causeline-catalog").start();
       for (String line; (line = output.readLine()) != null; ) {
         if (line.startsWith(Shipper.ASSIGN)) {
           byte[] encoded = Base64.getDecoder().decode(line.substring(Shipper.ASSIGN.length()));
@@ -231,24 +229,12 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     long deadline = System.nanoTime() + LiveNode.CLOSE_LIMIT.toNanos();
     present.stop();
     closed.countDown();
-    Process running = process;
-    if (running != null) {
-      endInput(running);
-    }
     Application.await(ended, deadline);
     deleteFile();
   }
 
   private boolean isClosed() {
     return closed.getCount() == 0;
-  }
-
-  private static void endInput(Process running) {
-    try {
-      running.getOutputStream().close();
-    } catch (IOException hasEndedAlready) {
-      return;
-    }
   }
 
   private void deleteFile() {

@@ -7,6 +7,8 @@ import io.causeline.wire.protocol.Frame;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ final class Uplink {
     Frame.@Nullable Goodbye goodbye();
   }
 
+  /** What the catalog must hear of. Any thread may add to it. */
+  final List<byte[]> sightings = Collections.synchronizedList(new ArrayList<>());
+
   private final Source source;
   private final Spool spool;
   private final Dialer dialer;
@@ -53,6 +58,7 @@ final class Uplink {
   private boolean saidGoodbye;
   private boolean finished;
   private long cursor;
+  private int sightingsSent;
   private long acked = -1;
 
   /** Another monitor may need batches that are already acknowledged, and acknowledge them anew. */
@@ -185,6 +191,7 @@ final class Uplink {
     welcomed = true;
     cursor = Math.min(welcome.nextBatch(), spool.next());
     ackedHere = -1;
+    sightingsSent = 0;
     progressAt = now;
     pings.connected(now);
   }
@@ -218,8 +225,14 @@ final class Uplink {
     for (int left = 16; to.flush() && hasBacklog() && left > 0; left--) {
       to.send(new Frame.Batch(spool.get(cursor++)), dialer.deflater());
     }
+    for (int left = 256; to.flush() && sightingsSent < sightings.size() && left > 0; left--) {
+      to.send(new Frame.Seen(sightings.get(sightingsSent++)));
+    }
     Frame.Goodbye goodbye = source.goodbye();
-    if (goodbye != null && cursor == spool.next() && (acked >= goodbye.lastBatch() || isEmpty())) {
+    if (goodbye != null
+        && cursor == spool.next()
+        && sightingsSent == sightings.size()
+        && (acked >= goodbye.lastBatch() || isEmpty())) {
       to.send(goodbye);
       to.flush();
       saidGoodbye = true;

@@ -168,6 +168,13 @@ final class ScriptedRun {
     begin(RecordKind.ASIDE, lane, resumed, null);
   }
 
+  /** The actor persists a message, or leaves one unhandled. */
+  void note(Lane lane, EventKind event, Message message) {
+    if (!reader.shape(message.type(), event, lane.owner.role).types().isEmpty()) {
+      write(RecordKind.SEND, event, lane, lane.head(), message);
+    }
+  }
+
   void fail(Lane lane) {
     write(RecordKind.FAIL, lane, lane.head(), null);
   }
@@ -190,6 +197,15 @@ final class ScriptedRun {
   }
 
   private long write(RecordKind kind, Lane lane, Cause cause, @Nullable Message message) {
+    return write(kind, kind.event(), lane, cause, message);
+  }
+
+  private long write(
+      RecordKind kind,
+      @Nullable EventKind event,
+      Lane lane,
+      Cause cause,
+      @Nullable Message message) {
     Owner owner = lane.owner;
     BatchWriter writer = writers.get(owner.node - 1);
     lane.last =
@@ -199,8 +215,8 @@ final class ScriptedRun {
     if (message == null) {
       writer.message(null);
     } else {
-      Shape shape = reader.shape(message.type(), kind.event(), owner.role);
-      writer.message(shape);
+      Shape shape = reader.shape(message.type(), event, owner.role);
+      writer.message(event == null || event == kind.event() ? shape : shape.standingFor(event));
       for (String field : shape.fields()) {
         int at = message.type().fields().indexOf(field);
         writer.value(at < 0 ? Values.UNREADABLE : message.values().get(at));

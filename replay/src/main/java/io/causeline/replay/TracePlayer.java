@@ -10,6 +10,7 @@ import io.causeline.rules.Limits;
 import io.causeline.rules.Literals;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.Spelling;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.TypeNames;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -90,6 +91,12 @@ final class TracePlayer {
         InFlight next = take(line.message());
         run.deadLetter(NODE, next.send(), next.message());
       }
+      case "persists" -> run.note(lane(line.actor(0)), EventKind.PERSIST, message(line));
+      case "leaves" -> {
+        InFlight next = take(line.message());
+        run.receive(lane(line.actor(0)), next.send(), next.message());
+        run.note(lane(line.actor(0)), EventKind.UNHANDLED, next.message());
+      }
       case "takes" -> takeSteps(line);
       case "starts" -> start(line.actor(0), Cause.NONE);
       case "spawns" -> start(line.actor(1), run.send(lane(line.actor(0)), Message.SPAWN));
@@ -102,13 +109,17 @@ final class TracePlayer {
     }
   }
 
-  private void send(StatementContext line) throws RuleException {
+  private Message message(StatementContext line) throws RuleException {
     Map<String, @Nullable Object> values = file.values(line.message().fields());
     List<String> classNames = file.classNames(line.message().type().getText());
-    Message message =
-        new Message(
-            new Message.Type(classNames, List.copyOf(values.keySet())),
-            new ArrayList<>(values.values()));
+    return new Message(
+        new Message.Type(classNames, List.copyOf(values.keySet())),
+        new ArrayList<>(values.values()));
+  }
+
+  private void send(StatementContext line) throws RuleException {
+    Map<String, @Nullable Object> values = file.values(line.message().fields());
+    Message message = message(line);
     Cause send =
         line.actor().isEmpty() && line.thread == null
             ? run.rootSend(NODE, message)

@@ -3,6 +3,7 @@ package io.causeline.report;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param message the message's simple class name; built-in messages are in parentheses
  * @param time for a send that no rule names, the time of the recorded event before it in its step
  * @param causesCutShort true for a match whose causes the chain does not follow to their root
+ * @param to for a send, those who are known to have received it: actors, or else threads
+ * @param source the line of a send that a rule names, or of a failure, as "Dock.scala:41"
+ * @param usualSources without a source: the lines from which this kind of actor sent this class of
+ *     message, or failed so, at other times
+ * @param standing for a match, how it stands to the trigger
  */
 public record Event(
     String id,
@@ -29,9 +35,17 @@ public record Event(
     @Nullable String message,
     Map<String, Object> fields,
     Instant time,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean causesCutShort) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean causesCutShort,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> to,
+    @Nullable String source,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> usualSources,
+    @Nullable Standing standing) {
+  public Event {
+    to = to == null ? List.of() : to;
+    usualSources = usualSources == null ? List.of() : usualSources;
+  }
 
-  /** An event whose causes are not cut short. */
+  /** An event with none of the marks that the other methods add. */
   public Event(
       String id,
       Kind kind,
@@ -56,12 +70,101 @@ public record Event(
         message,
         fields,
         time,
-        false);
+        false,
+        List.of(),
+        null,
+        List.of(),
+        null);
   }
 
   public Event cutShort() {
     return new Event(
-        id, kind, node, actor, actorClass, thread, step, continuation, message, fields, time, true);
+        id,
+        kind,
+        node,
+        actor,
+        actorClass,
+        thread,
+        step,
+        continuation,
+        message,
+        fields,
+        time,
+        true,
+        to,
+        source,
+        usualSources,
+        standing);
+  }
+
+  public Event sentTo(List<String> recipients) {
+    return new Event(
+        id,
+        kind,
+        node,
+        actor,
+        actorClass,
+        thread,
+        step,
+        continuation,
+        message,
+        fields,
+        time,
+        causesCutShort,
+        recipients,
+        source,
+        usualSources,
+        standing);
+  }
+
+  public Event from(@Nullable String line, List<String> usualLines) {
+    return new Event(
+        id,
+        kind,
+        node,
+        actor,
+        actorClass,
+        thread,
+        step,
+        continuation,
+        message,
+        fields,
+        time,
+        causesCutShort,
+        to,
+        line,
+        usualLines,
+        standing);
+  }
+
+  public Event asMatch(Standing how) {
+    return new Event(
+        id,
+        kind,
+        node,
+        actor,
+        actorClass,
+        thread,
+        step,
+        continuation,
+        message,
+        fields,
+        time,
+        causesCutShort,
+        to,
+        source,
+        usualSources,
+        how);
+  }
+
+  /** The event's actor, or what stands in for one. */
+  public String who() {
+    if (actor != null) {
+      return actor;
+    } else if (kind == Kind.DEAD_LETTER) {
+      return "dead letters";
+    }
+    return thread == null ? "no actor" : "thread " + thread;
   }
 
   /** What happened. */
@@ -77,6 +180,10 @@ public record Event(
     @JsonProperty("fail")
     FAIL,
     @JsonProperty("dead-letter")
-    DEAD_LETTER
+    DEAD_LETTER,
+    @JsonProperty("persist")
+    PERSIST,
+    @JsonProperty("unhandled")
+    UNHANDLED
   }
 }

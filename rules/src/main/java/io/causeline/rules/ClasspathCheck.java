@@ -117,12 +117,13 @@ public final class ClasspathCheck {
   /** What the variables of {@code when} hold is known to the clauses too. */
   private void rule(RuleBlockContext rule) {
     Map<String, Holds> ofTrigger = new HashMap<>();
-    for (ParseTree pattern : Trees.findAllRuleNodes(rule.when(), RulesParser.RULE_pattern)) {
+    for (ParseTree pattern :
+        Trees.findAllRuleNodes(RuleBlockCompiler.trigger(rule), RulesParser.RULE_pattern)) {
       pattern((PatternContext) pattern, Map.of())
           .forEach((variable, holds) -> ofTrigger.merge(variable, holds, Holds::or));
     }
     for (ParseTree part : rule.children) {
-      if (part != rule.when()) {
+      if (part != RuleBlockCompiler.trigger(rule)) {
         Trees.findAllRuleNodes(part, RulesParser.RULE_pattern)
             .forEach(pattern -> pattern((PatternContext) pattern, ofTrigger));
       }
@@ -132,7 +133,8 @@ public final class ClasspathCheck {
   private Map<String, Holds> pattern(PatternContext pattern, Map<String, Holds> earlier) {
     Map<String, Holds> variables = new HashMap<>(earlier);
     if (pattern.message() != null) {
-      List<ClassInfo> instances = instances(pattern.message());
+      List<ClassInfo> instances =
+          instances(pattern.message(), pattern.verb.getText().equals("persists"));
       for (FieldContext field : pattern.message().field()) {
         Holds holds = field(field.fieldPath(), instances).holds();
         if (holds != null && field.term().name() != null) {
@@ -170,12 +172,12 @@ public final class ClasspathCheck {
     }
   }
 
-  private List<ClassInfo> instances(MessageContext message) {
+  private List<ClassInfo> instances(MessageContext message, boolean persisted) {
     String type = PatternCompiler.typeName(message.type().getText());
     requireClass(message, type);
     boolean ofJdk = ClassIndex.inJdk("java.lang." + type) != null && messages.isNotOwn(type);
     List<ClassInfo> instances = ofJdk ? List.of() : classes.instancesOf(type);
-    if (!instances.isEmpty()) {
+    if (!instances.isEmpty() && !persisted) {
       messages.obstacle(type).ifPresent(cause -> source.problem(message, cause));
       if (messages.isInternal(type)) {
         String found = PatternCompiler.typeName(instances.get(0).getName());

@@ -36,9 +36,42 @@ public record Clause(
   /** Longer than any run, and safe to add to a time. */
   public static final long FOREVER = Long.MAX_VALUE / 4;
 
+  private static final String NEVER = "never";
+
   public Clause {
     through = List.copyOf(through);
     indexKey = List.copyOf(indexKey);
+  }
+
+  /**
+   * The one clause of a rule that says {@code never}, which every trigger breaks. It has the form
+   * of a look back that is as short as can be, so that nothing is kept for it.
+   */
+  static Clause never(String text, Selector trigger, List<Integer> indexKey) {
+    return new Clause(
+        1,
+        text,
+        NEVER,
+        Relation.CAUSED_BY,
+        false,
+        trigger,
+        1,
+        NONE,
+        1,
+        NONE,
+        null,
+        List.of(),
+        indexKey);
+  }
+
+  /** If so, its relation, target and window mean nothing. */
+  public boolean isNever() {
+    return tokens.equals(NEVER);
+  }
+
+  /** Whether it is broken by a match that is missing. */
+  public boolean needsMatch() {
+    return !negated && !isNever();
   }
 
   /** How long after its trigger a violation can be settled. */

@@ -96,7 +96,7 @@ public final class Explanation {
         warnings.add("unbounded look-back: state only grows. Add 'within', or an 'until'");
       }
     }
-    if (clause.indexKey().isEmpty()) {
+    if (clause.indexKey().isEmpty() && !clause.isNever()) {
       warnings.add(
           "empty key: no variable is common to its patterns, so one monitor takes all its events");
     }
@@ -144,7 +144,9 @@ public final class Explanation {
   }
 
   private static String state(Rule rule, Clause clause) {
-    if (clause.relation().backward()) {
+    if (clause.isNever()) {
+      return "keeps nothing";
+    } else if (clause.relation().backward()) {
       return "keeps each matching event " + lifetime(rule, clause.withinMicros());
     }
     List<String> ends = new ArrayList<>();
@@ -180,6 +182,7 @@ public final class Explanation {
     String event =
         switch (capture.event()) {
           case DEAD_LETTER -> "dead letter";
+          case UNHANDLED -> actor + " leaves unhandled";
           default -> actor + " " + capture.event().name().toLowerCase(Locale.ROOT) + "s";
         };
     return capture.type() == null

@@ -123,6 +123,8 @@ final class PatternCompiler {
     return switch (verb.getText()) {
       case "sends" -> EventKind.SEND;
       case "receives" -> EventKind.RECEIVE;
+      case "persists" -> EventKind.PERSIST;
+      case "leaves" -> EventKind.UNHANDLED;
       case "starts" -> EventKind.START;
       case "stops" -> EventKind.STOP;
       case "fails" -> EventKind.FAIL;

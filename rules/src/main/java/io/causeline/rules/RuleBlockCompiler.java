@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 
 /** Compiles one {@code rule ... { ... }}. */
@@ -45,6 +46,10 @@ final class RuleBlockCompiler {
     Scope historyScope = whenScope.inner();
     History history = syntax.history() == null ? null : history(syntax.history(), historyScope);
     List<Clause> clauses = new ArrayList<>();
+    if (syntax.never() != null) {
+      List<Integer> key = history == null ? commonVariables() : history.key();
+      clauses.add(Clause.never(source.text(syntax.never()), when.get(when.size() - 1), key));
+    }
     Set<String> seen = new HashSet<>();
     for (ClauseContext clause :
         source.atMost(Limits.CLAUSES, "clauses in a rule", syntax.clause())) {
@@ -67,7 +72,7 @@ final class RuleBlockCompiler {
             whenVariableCount,
             history,
             when,
-            source.tokens(syntax.when()),
+            source.tokens(trigger(syntax)),
             clauses,
             "",
             "");
@@ -85,11 +90,25 @@ final class RuleBlockCompiler {
         source.verbatim(syntax));
   }
 
+  /** The part that holds the trigger's events. */
+  static ParserRuleContext trigger(RuleBlockContext syntax) {
+    return syntax.never() != null ? syntax.never() : syntax.when();
+  }
+
+  private List<Integer> commonVariables() {
+    Set<Integer> shared = when.get(0).alwaysBound();
+    when.forEach(selector -> shared.retainAll(selector.alwaysBound()));
+    return List.copyOf(shared);
+  }
+
   private void when(RuleBlockContext syntax) {
     PatternCompiler patterns = new PatternCompiler(source, hashing, whenScope);
     Set<Integer> bound = new TreeSet<>();
     for (SelectorContext step :
-        source.atMost(Limits.SEQUENCE, "events in a sequence", syntax.when().selector())) {
+        source.atMost(
+            Limits.SEQUENCE,
+            "events in a sequence",
+            trigger(syntax).getRuleContexts(SelectorContext.class))) {
       Selector selector = patterns.selector(step, bound);
       Set<Integer> partial = selector.everBound();
       partial.removeAll(selector.alwaysBound());

@@ -7,5 +7,9 @@ public enum EventKind {
   START,
   STOP,
   FAIL,
-  DEAD_LETTER
+  DEAD_LETTER,
+  /** A journal or state store has confirmed a write. See {@link Shape#standsFor}. */
+  PERSIST,
+  /** A step has left its message unhandled. */
+  UNHANDLED
 }

@@ -1,6 +1,7 @@
 package io.causeline.wire;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message class as one version of the plan reads it. Writers tell shapes apart by identity, so
@@ -10,8 +11,36 @@ import java.util.List;
  * @param types the plan's type names, as rules spell them, that the class matches; empty where the
  *     event is one that no rule names
  * @param fields the paths of the values that follow each record of this shape
+ * @param standsFor null, unless the records are no real sends. What is persisted or left unhandled
+ *     is recorded as a send that nobody receives, since it has the same place in the order
  */
-public record Shape(String name, List<String> types, List<String> fields, int planVersion) {
+public record Shape(
+    String name,
+    List<String> types,
+    List<String> fields,
+    int planVersion,
+    @Nullable EventKind standsFor,
+    Source source) {
+  /**
+   * Where in the application's code an event happened, as {@code File.scala:41}.
+   *
+   * @param exact false if the lines are those of earlier events of the same kind and class
+   */
+  public record Source(List<String> lines, boolean exact) {
+    public static final Source UNKNOWN = new Source(List.of(), false);
+  }
+
+  public Shape(String name, List<String> types, List<String> fields, int planVersion) {
+    this(name, types, fields, planVersion, null, Source.UNKNOWN);
+  }
+
+  public Shape standingFor(EventKind event) {
+    return new Shape(name, types, fields, planVersion, event, source);
+  }
+
+  public Shape from(Source where) {
+    return new Shape(name, types, fields, planVersion, standsFor, where);
+  }
 
   public static Shape builtIn(String name) {
     return new Shape("(" + name + ")", List.of(), List.of(), 0);
@@ -19,9 +48,21 @@ public record Shape(String name, List<String> types, List<String> fields, int pl
 
   public void write(ByteWriter out) {
     out.text(name).texts(types).texts(fields).varint(planVersion);
+    // Every batch repeats its shapes, and most have nothing more to say.
+    if (standsFor != null || !source.lines().isEmpty()) {
+      out.varint(standsFor == null ? 0 : standsFor.ordinal());
+      out.texts(source.lines()).int8(source.exact() ? 1 : 0);
+    }
   }
 
+  /** The shape must be the last thing in the input. */
   public static Shape read(ByteReader in) {
-    return new Shape(in.text(), in.texts(), in.texts(), in.count());
+    Shape shape = new Shape(in.text(), in.texts(), in.texts(), in.count());
+    if (in.remaining() == 0) {
+      return shape;
+    }
+    EventKind event = in.oneOf(EventKind.values());
+    return (event == EventKind.SEND ? shape : shape.standingFor(event))
+        .from(new Source(in.texts(), in.int8() != 0));
   }
 }

@@ -8,6 +8,7 @@ import io.causeline.agent.trace.DeadLetters;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Messages;
+import io.causeline.agent.trace.Notes;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.weave.Advice.Argument;
@@ -154,6 +155,14 @@ public final class MessageHooks {
     @OnMethodEnter
     public static @Nullable Frame enter(@Argument(0) @Nullable Object message) {
       return message == null ? null : DeadLetters.arrive(message);
+    }
+  }
+
+  @Hook(in = "actor.UnhandledMessage", method = Hook.CONSTRUCTOR)
+  public static final class Unhandled {
+    @OnMethodExit
+    public static void exit(@Argument(0) @Nullable Object message) {
+      Notes.unhandled(message);
     }
   }
 

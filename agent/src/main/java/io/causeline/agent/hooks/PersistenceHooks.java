@@ -4,12 +4,16 @@ import io.causeline.agent.trace.Activation;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Journals;
+import io.causeline.agent.trace.Notes;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.BuiltIn;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Persistent actors: which commands are steps, and which of them a write's callback belongs to.
@@ -105,6 +109,7 @@ public final class PersistenceHooks {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
         activation.returnTo(callback, BuiltIn.PERSISTED);
+        Notes.callingBack();
       }
     }
   }
@@ -122,16 +127,36 @@ public final class PersistenceHooks {
     }
   }
 
+  /** The effect has the event as the application made it, before any adapter. */
+  @Hook(
+      in = {EVENTS + "Persist", STATE + "Persist"},
+      method = {"event", "newState"})
+  public static final class Writing {
+    @OnMethodExit
+    public static void exit(@Return @Nullable Object value) {
+      Notes.writing(value, false);
+    }
+  }
+
+  @Hook(in = EVENTS + "PersistAll", method = "events")
+  public static final class WritingAll {
+    @OnMethodExit
+    public static void exit(@Return @Nullable Object events) {
+      Notes.writing(events, true);
+    }
+  }
+
   /** A typed actor stashes commands during a write, but takes a step for a death notice. */
   @Hook(
       in = {WRITING_EVENTS, WRITING_STATE, EVENTS + "Running$StoringSnapshot"},
       method = "onMessage")
   public static final class TypedPersisted {
     @OnMethodEnter
-    public static void enter() {
+    public static void enter(@Argument(0) Object message) {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
         activation.returnToWrite();
+        Notes.duringWrite(message);
       }
     }
   }

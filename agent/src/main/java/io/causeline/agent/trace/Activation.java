@@ -108,6 +108,10 @@ public final class Activation {
     place.causelineCarry(frame.context.stampId(), frame.context.stampBits(), null);
   }
 
+  boolean isInStep() {
+    return inStep;
+  }
+
   /** Whether the step in hand is stashed, and so has left nothing to come back to. */
   public boolean isPutAside() {
     return stashed != null;

@@ -75,6 +75,11 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   /** The step that began a typed persistent actor's latest write. */
   @Nullable Slot write;
 
+  /** What it is writing; see {@link Notes#writing}. */
+  @Nullable Object writing;
+
+  boolean writingSeveral;
+
   private boolean typeIsFinal;
 
   /** Notes that whatever {@code spawning} stands for spawns the actor with this reference. */

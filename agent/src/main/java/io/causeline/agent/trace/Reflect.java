@@ -2,6 +2,8 @@ package io.causeline.agent.trace;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,6 +47,15 @@ public final class Reflect {
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("get", e);
     }
+  }
+
+  /** The elements of a Scala collection. */
+  static List<Object> elements(Object collection) {
+    List<Object> elements = new ArrayList<>();
+    for (Object rest = call(collection, "iterator"); (Boolean) call(rest, "hasNext"); ) {
+      elements.add(call(rest, "next"));
+    }
+    return elements;
   }
 
   /** What a Scala option holds, or null. */

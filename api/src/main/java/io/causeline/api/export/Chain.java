@@ -103,7 +103,9 @@ public final class Chain {
       case RECEIVE -> "receives";
       case START -> "starts";
       case STOP -> "stops";
-      case FAIL -> "fails";
+      case FAIL -> event.message() == null ? "fails" : "fails with";
+      case PERSIST -> "persists";
+      case UNHANDLED -> "leaves unhandled";
       case DEAD_LETTER -> "dead letter";
     };
   }

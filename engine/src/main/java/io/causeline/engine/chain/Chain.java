@@ -1,6 +1,7 @@
 package io.causeline.engine.chain;
 
 import io.causeline.engine.order.Causes;
+import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.NotYet;
 import io.causeline.engine.protocol.Vertex;
@@ -40,6 +41,7 @@ public final class Chain {
   private final Map<String, Placed> events = new HashMap<>();
   private final Set<Link> links = new LinkedHashSet<>();
   private final LongOpenHashSet explained = new LongOpenHashSet();
+  private final Map<String, List<String>> recipients = new HashMap<>();
   private boolean complete = true;
   private boolean lacksEvents;
 
@@ -59,6 +61,14 @@ public final class Chain {
         Vertex event = graph.findForChain(id, clock);
         if (event != null) {
           Causes.nearest(graph, event, 2 * EVENTS_MAX);
+        }
+      } catch (NotYet question) {
+        asked = question;
+      }
+      try {
+        Vertex event = graph.findForChain(id, clock);
+        if (event != null) {
+          Effects.promptReceives(graph, event);
         }
       } catch (NotYet question) {
         asked = question;
@@ -92,7 +102,21 @@ public final class Chain {
   }
 
   public List<Event> events() {
-    return inOrder().stream().map(Placed::event).toList();
+    Map<String, Set<String>> to = new HashMap<>();
+    for (Link link : links) {
+      Placed receive = link.kind() == Link.Kind.MESSAGE ? events.get(link.to()) : null;
+      if (receive != null) {
+        to.computeIfAbsent(link.from(), none -> new LinkedHashSet<>()).add(receive.event().who());
+      }
+    }
+    recipients.forEach(
+        (send, all) -> to.computeIfAbsent(send, none -> new LinkedHashSet<>()).addAll(all));
+    return inOrder().stream()
+        .map(Placed::event)
+        .map(
+            event ->
+                to.containsKey(event.id()) ? event.sentTo(List.copyOf(to.get(event.id()))) : event)
+        .toList();
   }
 
   private List<Placed> inOrder() {
@@ -114,6 +138,19 @@ public final class Chain {
     require(found != null);
     lacksEvents |= found == null;
     return found == null ? null : place(found, 0, kindOf(found), found);
+  }
+
+  /** Names those who received a send at once. Their receives do not become events of the chain. */
+  public void addRecipients(long record) {
+    Vertex send = find(record);
+    Event shown = send == null ? null : event(record);
+    if (send != null && shown != null) {
+      recipients.put(
+          shown.id(),
+          Effects.promptReceives(graph, send).stream()
+              .map(receive -> describe("", receive, kindOf(receive), receive).who())
+              .toList());
+    }
   }
 
   /** Adds an event's causes, nearest first. */
@@ -148,33 +185,50 @@ public final class Chain {
   }
 
   /**
-   * Shows how a match stands to the trigger: whether its causes are cut short, and the fork, if the
-   * two chains pass through one actor. Call it when both events' causes have been added.
+   * Marks how a match stands to the trigger, and whether its causes are cut short. Call it when
+   * both events' causes have been added.
    */
-  public void relate(long match, Chain triggersCauses) {
+  public void relate(long match, long trigger, Chain triggersCauses, Standings standings) {
     Chain own = new Chain(graph, clock);
     own.addCauses(match);
     Event shown = event(match);
-    if (shown != null && !own.complete) {
-      events.put(shown.id(), new Placed(shown.cutShort(), match, 0));
+    if (shown != null) {
+      List<Placed> matchsCauses = own.inOrder();
+      Event fork = linkFork(matchsCauses, triggersCauses);
+      linkIfAfter(trigger, matchsCauses);
+      Event marked = shown.asMatch(standings.of(shown, fork, links));
+      events.put(shown.id(), new Placed(own.complete ? marked : marked.cutShort(), match, 0));
     }
-    String matchId = shown == null ? null : shown.id();
+  }
+
+  /** Finds the fork. If it is only on an actor that both chains pass through, it gets its link. */
+  private @Nullable Event linkFork(List<Placed> earlier, Chain triggersCauses) {
     List<Placed> later = triggersCauses.inOrder();
-    List<Placed> earlier = own.inOrder();
     for (int at = earlier.size() - 1; at >= 0; at--) {
       Placed fork = earlier.get(at);
+      boolean shown = events.containsKey(fork.event().id());
       if (triggersCauses.events.containsKey(fork.event().id())) {
-        return;
+        return shown ? fork.event() : null;
       }
       for (Placed step : later) {
-        if (precedesOnActor(fork, step) && events.containsKey(fork.event().id())) {
-          // A match that is itself before the trigger has no fork.
-          link(
-              fork.event().id().equals(matchId) ? null : fork.event(),
-              step.event(),
-              Link.Kind.SAME_ACTOR);
-          return;
+        if (shown && precedesOnActor(fork, step)) {
+          link(fork.event(), step.event(), Link.Kind.SAME_ACTOR);
+          return fork.event();
         }
+      }
+    }
+    return null;
+  }
+
+  /** The trigger's own actor may have gone on to cause the match. */
+  private void linkIfAfter(long trigger, List<Placed> matchsCauses) {
+    Event shown = event(trigger);
+    for (Placed step : shown == null ? List.<Placed>of() : matchsCauses) {
+      if (shown != null
+          && events.containsKey(step.event().id())
+          && precedesOnActor(new Placed(shown, trigger, 0), step)) {
+        link(shown, step.event(), Link.Kind.SAME_ACTOR);
+        return;
       }
     }
   }
@@ -287,22 +341,31 @@ public final class Chain {
         shape != null
             ? shape.name()
             : kind == Event.Kind.SEND && message.kind() == RecordKind.START ? "(spawn)" : null;
-    return new Event(
-        id,
-        kind,
-        graph.roster.nameOf(record.node()),
-        thread
-            ? null
-            : role.kind() + "/" + (record.actorId() == Values.UNREADABLE ? "?" : record.actorId()),
-        thread ? null : role.className(),
-        thread ? String.valueOf(record.actorId()) : null,
-        thread ? null : record.step,
-        record.onStrand
-            && record.kind() != RecordKind.ROOT
-            && record.kind() != RecordKind.DEAD_LETTER,
-        name,
-        fields,
-        Times.instant(record.clock));
+    Event event =
+        new Event(
+            id,
+            kind,
+            graph.roster.nameOf(record.node()),
+            thread
+                ? null
+                : role.kind()
+                    + "/"
+                    + (record.actorId() == Values.UNREADABLE ? "?" : record.actorId()),
+            thread ? null : role.className(),
+            thread ? String.valueOf(record.actorId()) : null,
+            thread ? null : record.step,
+            record.onStrand
+                && record.kind() != RecordKind.ROOT
+                && record.kind() != RecordKind.DEAD_LETTER,
+            name,
+            fields,
+            Times.instant(record.clock));
+    // A receive's shape stands in for a send that has no record, and has no lines.
+    List<String> lines = shape == null ? List.of() : shape.source().lines();
+    if (shape == null || lines.isEmpty()) {
+      return event;
+    }
+    return shape.source().exact() ? event.from(lines.get(0), List.of()) : event.from(null, lines);
   }
 
   private static boolean isEvent(Vertex record) {
@@ -310,7 +373,7 @@ public final class Chain {
   }
 
   private static Event.Kind kindOf(Vertex record) {
-    EventKind kind = record.kind().event();
+    EventKind kind = record.type.event();
     return kind == null ? Event.Kind.RECEIVE : Event.Kind.valueOf(kind.name());
   }
 }

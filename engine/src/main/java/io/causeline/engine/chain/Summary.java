@@ -16,6 +16,9 @@ public final class Summary {
   public static String of(Event trigger, Clause clause, List<Event> matches, boolean stepsRanOut) {
     String subject = sentence(trigger);
     subject = subject.substring(0, 1).toUpperCase(Locale.ROOT) + subject.substring(1);
+    if (clause.isNever()) {
+      return subject + ", which must never happen";
+    }
     return subject + (clause.negated() ? forbidden(clause, matches) : missing(clause, stepsRanOut));
   }
 
@@ -63,7 +66,7 @@ public final class Summary {
     return pattern.type() != null ? pattern.type() : pattern.kind().name().toLowerCase(Locale.ROOT);
   }
 
-  private static String sentence(Event event) {
+  static String sentence(Event event) {
     String actor =
         event.actor() == null ? "thread " + event.thread() : event.actor().replaceFirst("/", " ");
     String message =
@@ -77,7 +80,9 @@ public final class Summary {
       case RECEIVE -> actor + " received " + message;
       case START -> actor + " started";
       case STOP -> actor + " stopped";
-      case FAIL -> actor + " failed";
+      case FAIL -> actor + " failed" + (event.message() == null ? "" : " with " + event.message());
+      case PERSIST -> actor + " persisted " + message;
+      case UNHANDLED -> actor + " left " + message + " unhandled";
       case DEAD_LETTER -> message + " became a dead letter";
     };
   }

@@ -1,6 +1,7 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.chain.Chain;
+import io.causeline.engine.chain.Standings;
 import io.causeline.engine.chain.Summary;
 import io.causeline.engine.gap.Ids;
 import io.causeline.engine.host.Timing;
@@ -80,7 +81,7 @@ final class Evidence {
    */
   IntArrayList matches(Trial trial, Ruling ruling) {
     IntArrayList shown = new IntArrayList(ruling.counted);
-    if (!trial.check.clause.negated()) {
+    if (trial.check.clause.needsMatch()) {
       IntArrayList others = matching(trial, ruling.settledAt);
       others.removeAll(shown);
       others.sort(
@@ -143,7 +144,10 @@ final class Evidence {
       chain.addSteps(way.steps(), way.stepsAreInOrder());
       chain.require(way.whole());
     }
-    List<Event> matched = addMatches(chain, trial, matches);
+    chain.addRecipients(trial.record);
+    boolean violated = ruling.verdict == Ruling.Verdict.VIOLATED || clause.negated();
+    Standings standings = new Standings(clause, trigger, violated, trial.skew);
+    List<Event> matched = addMatches(chain, trial, matches, standings);
     return new Report(
         id,
         check.rule.name(),
@@ -153,7 +157,7 @@ final class Evidence {
         named(trial, IntStream.range(0, check.rule.whenVariableCount()).boxed().toList()),
         trigger.id(),
         matched.stream().map(Event::id).toList(),
-        clause.negated() ? null : clause.target().text(),
+        clause.needsMatch() ? clause.target().text() : null,
         chain.isComplete(),
         assumptions.isEmpty() ? null : assumptions.get(0),
         Times.instant(settledAt),
@@ -161,11 +165,12 @@ final class Evidence {
         chain.events(),
         chain.links(),
         assumptions,
-        !clause.negated() && !check.target.hasMatched,
+        clause.needsMatch() && !check.target.hasMatched,
         check.rule.text());
   }
 
-  private List<Event> addMatches(Chain chain, Trial trial, IntArrayList matches) {
+  private List<Event> addMatches(
+      Chain chain, Trial trial, IntArrayList matches, Standings standings) {
     List<Event> matched = new ArrayList<>();
     LongArrayList shown = new LongArrayList();
     for (int cell : matches) {
@@ -176,12 +181,13 @@ final class Evidence {
         matched.add(event);
         shown.add(row.id(cell));
         chain.addCauses(row.id(cell));
+        chain.addRecipients(row.id(cell));
       }
     }
     if (!shown.isEmpty()) {
       Chain triggersCauses = new Chain(key.graph(), trial.clock);
       triggersCauses.addCauses(trial.record);
-      shown.forEach((long match) -> chain.relate(match, triggersCauses));
+      shown.forEach((long match) -> chain.relate(match, trial.record, triggersCauses, standings));
     }
     return matched;
   }
@@ -218,6 +224,9 @@ final class Evidence {
     Check check = trial.check;
     boolean negated = check.clause.negated();
     List<String> assumptions = new ArrayList<>();
+    if (check.clause.isNever()) {
+      return assumptions;
+    }
     if (check.closesWithHistory
         || (!negated && check.historyFrom != null && check.relation.backward())) {
       assumptions.add(Report.HISTORY);

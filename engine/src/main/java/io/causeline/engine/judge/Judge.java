@@ -51,6 +51,12 @@ final class Judge {
     Check check = trial.check;
     boolean negated = check.clause.negated();
     ruling.reset();
+    if (check.clause.isNever()) {
+      ruling.verdict = Ruling.Verdict.VIOLATED;
+      ruling.closed = true;
+      ruling.settledAt = trial.clock;
+      return;
+    }
     frame(trial);
     ruling.closesAt = trial.to;
     if (counter.count(trial, ruling)) {

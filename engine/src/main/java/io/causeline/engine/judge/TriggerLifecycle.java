@@ -165,7 +165,7 @@ final class TriggerLifecycle {
     if (ruling.verdict == Ruling.Verdict.VIOLATED) {
       boolean reported = report(trial, Row.NO_CELL);
       long growsUntil = ruling.settledAt + Timing.REPORT_GROWS;
-      return reported && !check.clause.negated() && growsUntil > key.moment.frontier()
+      return reported && check.clause.needsMatch() && growsUntil > key.moment.frontier()
           ? growsUntil
           : DONE;
     } else if (ruling.verdict == Ruling.Verdict.IN_DOUBT && doubt != null) {

@@ -4,6 +4,7 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
@@ -17,6 +18,8 @@ public final class Effects {
   private static final int ROUNDS_MAX = 150;
 
   private static final long SOON_MICROS = 2_000_000;
+
+  private static final int RECIPIENTS_MAX = 4;
 
   private record Key(long first, Walk walk, long until) {}
 
@@ -48,6 +51,27 @@ public final class Effects {
       cone = grow(graph, record, Walk.CAUSES, graph.moment.frontier(), Integer.MAX_VALUE, enough);
     }
     return cone.reached.inOrder.stream().limit(limit).map(visit -> visit.record).toList();
+  }
+
+  /** The first receives of a send that lie in its own slice or the next. */
+  public static List<Vertex> promptReceives(Graph graph, Vertex send) {
+    if (send.type.event() != EventKind.SEND || send.clock <= graph.moment.horizon()) {
+      return List.of();
+    }
+    Cone cone =
+        grow(
+            graph,
+            send,
+            Walk.CAUSES,
+            send.clock + Slices.MICROS,
+            2,
+            grown -> grown.reached.size() > 1);
+    return cone.reached.inOrder.stream()
+        .map(visit -> visit.record)
+        .filter(
+            record -> record.cause == send.id && record.receivesMessage() && record.causeIndex == 0)
+        .limit(RECIPIENTS_MAX)
+        .toList();
   }
 
   /** The path to the nearest effect that is a goal, among the first few. */

@@ -1,6 +1,7 @@
 package io.causeline.engine.plan;
 
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
@@ -36,6 +37,11 @@ public final class RecordType {
 
   public ByteWriter write(ByteWriter out) {
     return out.blob(definition);
+  }
+
+  /** The event that rules and chains see in such a record. */
+  public @Nullable EventKind event() {
+    return shape != null && shape.standsFor() != null ? shape.standsFor() : kind.event();
   }
 
   public List<String> fields() {

@@ -122,6 +122,8 @@ final class Matcher {
       case STOP -> List.of(EventKind.STOP);
       case FAIL -> List.of(EventKind.FAIL);
       case DEAD_LETTER -> List.of(EventKind.DEAD_LETTER);
+      case PERSIST, UNHANDLED ->
+          throw new IllegalArgumentException("the log has no events for " + pattern.text());
     };
   }
 

@@ -49,6 +49,7 @@ public final class Intake implements FetchServer.Spools {
   private final Rulebook rulebook;
   private final Relay relay;
   private final NodeMarks marks;
+  private final CatalogWriter catalog;
   private final Map<AgentLink, Session> sessions = new LinkedHashMap<>();
   private final Map<Integer, Session> byNode = new LinkedHashMap<>();
 
@@ -85,6 +86,7 @@ public final class Intake implements FetchServer.Spools {
     this.rulebook = rulebook;
     this.relay = relay;
     this.marks = marks;
+    catalog = new CatalogWriter(around, thread);
   }
 
   public void received(AgentLink link, Frame frame) {
@@ -97,7 +99,14 @@ public final class Intake implements FetchServer.Spools {
       take(session, batch.bytes());
     } else if (frame instanceof Frame.Goodbye goodbye && session != null && session.node != 0) {
       session.goodbye = goodbye;
+      catalog.flush();
       acknowledge(session);
+    } else if (frame instanceof Frame.Seen seen && session != null && session.node != 0) {
+      try {
+        catalog.add(seen.sighting());
+      } catch (WireException e) {
+        reject(link, "a malformed name for the catalog: " + e.getMessage());
+      }
     } else {
       reject(link, "did not expect " + frame.getClass().getSimpleName());
     }
@@ -148,7 +157,9 @@ public final class Intake implements FetchServer.Spools {
       }
     }
     boolean inTouch = around.peers().inTouchFor(0);
-    if (!inTouch) {
+    if (inTouch) {
+      catalog.flush();
+    } else {
       relay.abandon();
     }
     for (Session session : List.copyOf(byNode.values())) {

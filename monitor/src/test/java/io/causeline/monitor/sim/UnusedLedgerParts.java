@@ -6,6 +6,7 @@ import io.causeline.ledger.Member;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
+import io.causeline.wire.Sighting;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -49,6 +50,11 @@ abstract class UnusedLedgerParts implements Ledger {
 
   @Override
   public CompletableFuture<Long> deleteReports(List<String> ids) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> addToCatalog(List<Sighting> sightings) {
     throw new UnsupportedOperationException();
   }
 

@@ -12,14 +12,15 @@ statement   : verb='wait' NUMBER unit=IDENTIFIER
             | 'thread' thread=STRING (verb='sends' message recipients? | verb='waits' 'for' message)
             | actor ( verb='sends' message recipients?
                     | verb='waits' 'for' message
-                    | verb='receives' message
+                    | verb=('receives' | 'persists') message
+                    | verb='leaves' message 'unhandled'
                     | verb='takes' NUMBER ('step' | 'steps')
                     | verb='spawns' actor
                     | verb=('starts' | 'stops' | 'fails')
                     ) ;
 recipients  : 'to' actor (',' actor)* ;
 actor       : kind ('(' literal ')')? ;
-kind        : IDENTIFIER | STRING | 'thread' | 'waits' | 'for' ;
+kind        : IDENTIFIER | STRING | 'thread' | 'waits' | 'for' | 'persists' | 'leaves' | 'unhandled' ;
 message     : type fields? ;
 type        : word ('.' word)* ;
 fields      : '(' (field (',' field)* ','?)? ')' ;
@@ -38,7 +39,7 @@ word        : IDENTIFIER | 'entity' | 'message' | 'extends' | 'test' | 'wait' | 
             | 'outside' | 'sends' | 'receives' | 'takes' | 'step' | 'steps' | 'spawns' | 'starts'
             | 'stops' | 'fails' | 'to' | 'true' | 'false' | 'null' | 'expect' | 'held' | 'unchecked'
             | 'open' | 'untriggered' | 'violated' | 'clause' | 'time' | 'times' | 'with'
-            | 'thread' | 'waits' | 'for' ;
+            | 'thread' | 'waits' | 'for' | 'persists' | 'leaves' | 'unhandled' ;
 
 NUMBER      : [0-9]+ ('_' [0-9]+)* ('.' [0-9]+)? ;
 IDENTIFIER  : [\p{L}_$] [\p{L}\p{M}\p{Nd}_$]* ;

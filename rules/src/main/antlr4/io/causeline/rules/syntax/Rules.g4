@@ -7,10 +7,11 @@ show        : 'show' fieldPath (',' fieldPath)* ;
 kindDeclaration : 'actor' kind '=' by=('name' | 'path' | 'class') (STRING | type) ;
 hashing     : 'hash' ('field' fieldPath (',' fieldPath)* | 'actor' kind (',' kind)*) ;
 
-ruleBlock   : 'rule' ruleName '{' history? when clause+ '}' ;
+ruleBlock   : 'rule' ruleName '{' history? (when clause+ | never) '}' ;
 ruleName    : (word | NUMBER | '-')+ ;
 history     : 'history' 'from' from=selector ('until' until=selector)? ;
 when        : 'when' selector ('then' selector)* ;
+never       : 'never' selector ('then' selector)* ;
 clause      : 'must' negation='not'? relation count? selector modifier* ;
 relation    : verb='cause'
             | 'be' (verb=('preceded' | 'caused' | 'followed') 'by' | verb='concurrent' 'with') ;
@@ -22,7 +23,10 @@ unless      : 'unless' selector 'between' ;
 through     : 'through' actor (',' actor)* ;
 
 selector    : pattern ('or' pattern)* ;
-pattern     : ( actor (verb=('sends' | 'receives') message | verb=('starts' | 'stops' | 'fails'))
+pattern     : ( actor ( verb=('sends' | 'receives' | 'persists') message
+                      | verb='leaves' message 'unhandled'
+                      | verb=('starts' | 'stops' | 'fails')
+                      )
               | verb='dead' 'letter' message
               ) ('where' condition)? ;
 actor       : ('any' | kind) ('(' term ')')? ;
@@ -45,7 +49,7 @@ signed      : minus='-'? (name | literal | '(' condition ')') ;
 // A field may have any name. A variable or kind may be any word that starts no construct.
 word        : name | keyword ;
 name        : IDENTIFIER | 'name' | 'path' | 'class' | 'field' | 'hash' | 'show' | 'actor' | 'from'
-            | 'by' | 'with' | 'cause' | 'letter' ;
+            | 'by' | 'with' | 'cause' | 'letter' | 'never' | 'persists' | 'leaves' | 'unhandled' ;
 keyword     : 'rule' | 'history' | 'until' | 'when' | 'then' | 'must' | 'not' | 'be' | 'preceded'
             | 'caused' | 'followed' | 'concurrent' | 'distinct' | 'of' | 'within' | 'unless'
             | 'between' | 'through' | 'sends' | 'receives' | 'starts' | 'stops' | 'fails' | 'dead'

@@ -62,7 +62,7 @@ public final class MessageTypes {
     String inFull = named.get(0).getName().replaceFirst("\\$$", "").replace('$', '.');
     if (!written.equals(inFull) && instances.stream().allMatch(this::isOnlyPersisted)) {
       return Optional.of(
-          "'%s' is a persisted event, and persisting is no send; if it is also sent, write '%s'"
+          "'%s' is a persisted event, so write 'persists'; if it is also sent, write '%s'"
               .formatted(written, inFull));
     }
     return Optional.empty();

@@ -61,6 +61,9 @@ public sealed interface Frame {
   /** One encoded batch. */
   record Batch(byte[] bytes) implements Frame {}
 
+  /** One encoded sighting, for the catalog. The agent repeats them all on each connection. */
+  record Seen(byte[] sighting) implements Frame {}
+
   /** Three monitors hold all that they will get of the batches up to and including this one. */
   record Ack(long batch) implements Frame {}
 

@@ -39,6 +39,7 @@ public final class Frames {
   private static final int GOODBYE = 9;
   private static final int RESEND = 10;
   private static final int DEFLATED_BATCH = 11;
+  private static final int SEEN = 12;
 
   /** A larger batch comes from a burst, when both ends are shorter of time than of bandwidth. */
   private static final int DEFLATED_BYTES_MAX = 32 << 10;
@@ -125,6 +126,9 @@ public final class Frames {
     if (frame instanceof Frame.Batch batch) {
       out.writeByte(BATCH);
       out.write(batch.bytes());
+    } else if (frame instanceof Frame.Seen seen) {
+      out.writeByte(SEEN);
+      out.write(seen.sighting());
     } else if (frame instanceof Frame.Ack ack) {
       out.writeByte(ACK);
       out.writeLong(ack.batch());
@@ -182,6 +186,7 @@ public final class Frames {
     return switch (type) {
       case BATCH -> new Frame.Batch(rest(in));
       case DEFLATED_BATCH -> new Frame.Batch(inflate(rest(in)));
+      case SEEN -> new Frame.Seen(rest(in));
       case ACK -> new Frame.Ack(in.readLong());
       case RESEND -> new Frame.Resend(in.readLong());
       case PING -> new Frame.Ping(in.readLong());

@@ -1,0 +1,80 @@
+package io.causeline.agent.trace;
+
+import io.causeline.wire.EventKind;
+import org.jspecify.annotations.Nullable;
+
+/** Records what an actor has persisted, and what it has left unhandled. */
+public final class Notes {
+  private Notes() {}
+
+  /**
+   * Notes what a typed actor is about to write: an event, a state, or a Scala sequence of events.
+   */
+  public static void writing(@Nullable Object value, boolean several) {
+    Frame frame = Frames.current().top();
+    if (frame.activation() != null && frame.cell != null) {
+      frame.cell.writing = value;
+      frame.cell.writingSeveral = several;
+    }
+  }
+
+  /** Notes a message to a typed actor that waits for a write. All of a write succeeds or fails. */
+  public static void duringWrite(Object message) {
+    Frame frame = Frames.current().top();
+    Cell cell = frame.cell;
+    Object written = cell == null ? null : cell.writing;
+    if (cell == null || written == null) {
+      return;
+    }
+    String name = Framework.nameOf(message.getClass());
+    if (name.endsWith("InternalProtocol$JournalResponse")) {
+      Object reply = Reflect.call(message, "msg");
+      if (!isConfirmation(reply)) {
+        cell.writing = Messages.isFailedWrite(reply) ? null : written;
+        return;
+      }
+    } else if (!name.endsWith("InternalProtocol$UpsertSuccess$")) {
+      return;
+    }
+    cell.writing = null;
+    if (!cell.writingSeveral) {
+      note(frame, EventKind.PERSIST, written);
+      return;
+    }
+    for (Object event : Reflect.elements(written)) {
+      note(frame, EventKind.PERSIST, event);
+    }
+  }
+
+  /** Notes that a classic actor's callback is about to run. One that only defers wrote nothing. */
+  public static void callingBack() {
+    Frame frame = Frames.current().top();
+    if (frame.payload != null && isConfirmation(frame.payload)) {
+      note(frame, EventKind.PERSIST, Reflect.call(frame.payload, "persistent", "payload"));
+    }
+  }
+
+  /** Notes that the framework says so of the message in hand, which is named as it was sent. */
+  public static void unhandled(@Nullable Object message) {
+    Frame frame = Frames.current().top();
+    Activation activation = frame.activation();
+    if (activation != null
+        && activation.isInStep()
+        && frame.payload != null
+        && message != null
+        && Messages.kindOf(Messages.unwrap(message)) != Messages.Kind.INTERNAL) {
+      note(frame, EventKind.UNHANDLED, frame.payload);
+    }
+  }
+
+  private static boolean isConfirmation(Object reply) {
+    return Framework.nameOf(reply.getClass())
+        .equals("persistence.JournalProtocol$WriteMessageSuccess");
+  }
+
+  private static void note(Frame frame, EventKind event, Object message) {
+    boolean tagged = Framework.nameOf(message.getClass()).equals("persistence.journal.Tagged");
+    frame.open();
+    Node.recorder().note(frame.context, event, tagged ? Reflect.call(message, "payload") : message);
+  }
+}

@@ -1,0 +1,153 @@
+package io.causeline.engine.chain;
+
+import io.causeline.report.Event;
+import io.causeline.report.Link;
+import io.causeline.report.Standing;
+import io.causeline.rules.Clause;
+import io.causeline.rules.Relation;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Says how each match of one report stands to its trigger. It searches for no further path. */
+public final class Standings {
+  private final Clause clause;
+  private final Event trigger;
+  private final boolean violated;
+  private final long skew;
+
+  /**
+   * Describes a verdict.
+   *
+   * @param violated false for a suspect, whose missing paths prove nothing
+   * @param skew the clocks' error, in microseconds
+   */
+  public Standings(Clause clause, Event trigger, boolean violated, long skew) {
+    this.clause = clause;
+    this.trigger = trigger;
+    this.violated = violated;
+    this.skew = skew;
+  }
+
+  Standing of(Event match, @Nullable Event fork, Collection<Link> links) {
+    long apart = ChronoUnit.MICROS.between(trigger.time(), match.time());
+    Standing.Order order = order(match, apart, links);
+    boolean ordered = order == Standing.Order.BEFORE || order == Standing.Order.AFTER;
+    String text = inWords(order, name(match), name(trigger), apart);
+    return ordered || fork == null
+        ? new Standing(order, null, text)
+        : new Standing(
+            order, fork.id(), text + " Their chains part where " + Summary.sentence(fork) + ".");
+  }
+
+  private Standing.Order order(Event match, long apart, Collection<Link> links) {
+    Map<String, List<Link>> outOf = links.stream().collect(Collectors.groupingBy(Link::from));
+    if (leads(trigger, match, outOf)) {
+      return Standing.Order.AFTER;
+    } else if (leads(match, trigger, outOf)) {
+      return Standing.Order.BEFORE;
+    } else if (violated
+        && (clause.relation() == Relation.CONCURRENT_WITH || wouldHaveCounted(apart))) {
+      return Standing.Order.CONCURRENT;
+    }
+    return apart > 0 ? Standing.Order.LATER : Standing.Order.EARLIER;
+  }
+
+  /** Whether any path from the match would have made the clause hold, and none can lead to it. */
+  private boolean wouldHaveCounted(long apart) {
+    return clause.relation() == Relation.PRECEDED_BY
+        && !clause.negated()
+        && clause.count() == 1
+        && clause.unless() == null
+        && clause.through().isEmpty()
+        && apart < -skew
+        && (clause.withinMicros() == Clause.NONE || skew - apart < clause.withinMicros());
+  }
+
+  private static boolean leads(Event from, Event to, Map<String, List<Link>> outOf) {
+    Set<String> reached = new HashSet<>();
+    ArrayDeque<String> next = new ArrayDeque<>(List.of(from.id()));
+    while (!next.isEmpty()) {
+      for (Link link : outOf.getOrDefault(next.remove(), List.of())) {
+        if (reached.add(link.to())) {
+          next.add(link.to());
+        }
+      }
+    }
+    return reached.contains(to.id());
+  }
+
+  private String inWords(Standing.Order order, String match, String triggers, long apart) {
+    String distance = distance(Math.abs(apart));
+    String window =
+        clause.withinMicros() != Clause.NONE && Math.abs(apart) > clause.withinMicros()
+            ? ", outside the window"
+            : "";
+    String head = Character.toUpperCase(match.charAt(0)) + match.substring(1);
+    return head
+        + switch (order) {
+          case BEFORE ->
+              " came "
+                  + distance
+                  + " before "
+                  + triggers
+                  + window
+                  + ", and a path leads from one to the other.";
+          case AFTER ->
+              " came "
+                  + distance
+                  + " after "
+                  + triggers
+                  + window
+                  + ", and a path leads from one to the other.";
+          case CONCURRENT ->
+              " was concurrent with "
+                  + triggers
+                  + ": it came "
+                  + distance
+                  + (apart > 0 ? " later" : " earlier")
+                  + " on the clock, but neither waited for the other.";
+          case EARLIER ->
+              " came "
+                  + distance
+                  + " before "
+                  + triggers
+                  + " on the clock"
+                  + (window.isEmpty() ? ", but this chain has no path between them" : window)
+                  + ".";
+          case LATER ->
+              " came "
+                  + distance
+                  + " after "
+                  + triggers
+                  + " on the clock"
+                  + (window.isEmpty() ? ", and this chain has no path between them" : window)
+                  + ".";
+        };
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It asks which of the two events this is.
+  private String name(Event event) {
+    String what =
+        switch (event.kind()) {
+          case START -> "start";
+          case STOP -> "stop";
+          case FAIL -> "failure";
+          default -> String.valueOf(event.message());
+        };
+    return (event != trigger && what.equals(trigger.message()) ? "the other " : "the ") + what;
+  }
+
+  private static String distance(long micros) {
+    return micros < 1_000_000
+        ? String.format(Locale.ROOT, "%.1f ms", micros / 1e3)
+        : String.format(Locale.ROOT, "%.1f s", micros / 1e6);
+  }
+}

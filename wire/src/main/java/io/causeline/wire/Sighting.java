@@ -1,0 +1,44 @@
+package io.causeline.wire;
+
+import java.util.List;
+
+/**
+ * Says that some kind of actor has had some event with some class of message. It holds only names.
+ *
+ * @param kind empty for a thread outside all actors
+ * @param kindClass the binary name of the actor's class, or empty
+ * @param type the binary name of the message's class; empty for an actor's start
+ * @param supertypes the binary names of all the other classes that a rule could call it by
+ */
+public record Sighting(
+    String kind,
+    String kindClass,
+    EventKind event,
+    String type,
+    List<String> supertypes,
+    List<Field> fields) {
+  /** The most that one node tells of, and that a cluster keeps. */
+  public static final int COUNT_MAX = 20_000;
+
+  /** A field's path as a rule writes it, and its declared type. */
+  public record Field(String path, String type) {}
+
+  public byte[] encode() {
+    ByteWriter out = new ByteWriter();
+    out.text(kind).text(kindClass).varint(event.ordinal()).text(type).texts(supertypes);
+    out.varint(fields.size());
+    fields.forEach(field -> out.text(field.path()).text(field.type()));
+    return out.toArray();
+  }
+
+  public static Sighting decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new Sighting(
+        in.text(),
+        in.text(),
+        in.oneOf(EventKind.values()),
+        in.text(),
+        in.texts(),
+        in.list(at -> new Field(at.text(), at.text())));
+  }
+}
