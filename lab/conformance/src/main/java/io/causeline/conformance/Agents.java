@@ -1,5 +1,6 @@
 package io.causeline.conformance;
 
+import java.util.Collections;
 import io.causeline.conformance.Recording.Entry;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
@@ -23,6 +24,11 @@ final class Agents {
   static final int PLAN_VERSION = 2;
   static final long JOINED_AT = RandomRun.START_MICROS - 1_000_000;
 
+  private static final Set<Twist> KILLS =
+      Set.of(Twist.KILLED_NODE, Twist.UNRELATED_DEATH, Twist.NEIGHBOUR_DEATH);
+  private static final Set<Twist> STRIKE_LAST_NODE =
+      Set.of(Twist.SPLIT_BRAIN, Twist.UNRELATED_DEATH, Twist.NEIGHBOUR_DEATH);
+
   final int clockError;
 
   /** By now every node has exited or died. */
@@ -32,6 +38,11 @@ final class Agents {
 
   /** When the last node was removed from its cluster, or {@code Long.MAX_VALUE}. */
   final long removedAt;
+
+  /** The node that dies or is held up, if the twists have one. */
+  final int faulty;
+
+  final Leaps leaps;
 
   /** What reaches the engine, in order of arrival. */
   final List<Arrival> arrivals = new ArrayList<>();
@@ -77,7 +88,9 @@ final class Agents {
       dropRecords(node);
     }
     removedAt = twists.contains(Twist.REMOVED_NODE) ? removalTime() : Long.MAX_VALUE;
-    int faulty = 1 + dice.below(recording.nodes.size());
+    int drawn = 1 + dice.below(recording.nodes.size());
+    faulty = Collections.disjoint(twists, STRIKE_LAST_NODE) ? drawn : recording.nodes.size();
+    leaps = new Leaps(all.stream().mapToLong(entry -> entry.clock).sorted().toArray());
     long frozenAt = twists.contains(Twist.FROZEN_NODES) ? firstLull(all) : Long.MAX_VALUE;
     for (int node = 1; node <= recording.nodes.size(); node++) {
       List<Arrival> batches = batches(node);
@@ -95,7 +108,7 @@ final class Agents {
         batches.removeIf(sent -> sent.at > unsentFrom || BatchHeader.read(sent.batch).last());
       }
       if (!batches.isEmpty()) {
-        deliver(node, batches, node == faulty);
+        deliver(node, batches);
       }
     }
     arrivals.sort(Comparator.comparingLong(Arrival::at));
@@ -169,6 +182,7 @@ final class Agents {
     }
     var writer = new BatchWriter(node);
     List<Arrival> batches = new ArrayList<>();
+    var associations = new Associations(recording, node);
     int next = 0;
     // Real agents cut where slices end, but nothing may rely on that.
     boolean cutsAtSlices = dice.percent(60);
@@ -179,9 +193,12 @@ final class Agents {
       long stride = idle ? 1_000_000 : Math.min(1_000_000, tickMicros * 40);
       long cut =
           cutsAtSlices && !idle ? watermark + 1 : watermark + dice.between(stride / 20, stride);
-      watermark = Math.min(end, cutsAtSlices ? Slices.lastMicro(Slices.of(cut)) : cut);
+      watermark = Math.min(end, cutsAtSlices ? Slices.lastMicro(Slices.of(leaps.cut(cut))) : leaps.cut(cut));
       for (; earliestFrom[next] <= watermark; next++) {
         write(writer, node, entries.get(next));
+      }
+      if (twists.contains(Twist.TIES)) {
+        associations.tellIfDue(writer, watermark);
       }
       byte[] batch = writer.finish(watermark, clockError, version, watermark == end);
       batches.add(new Arrival(watermark + clockError, node, batch));
@@ -233,17 +250,18 @@ final class Agents {
     return Stamp.isRecord(record) ? recording.entry(record).sentAs : record;
   }
 
-  private void deliver(int node, List<Arrival> batches, boolean faulty) {
+  private void deliver(int node, List<Arrival> batches) {
     long mostDelay = dice.pick(0, 50_000, 1_500_000);
     int faultAt = dice.below(batches.size());
     long at = 0;
     for (int i = 0; i < batches.size(); i++) {
       Arrival batch = batches.get(i);
-      boolean struck = faulty && i == faultAt;
-      if (struck && twists.contains(Twist.KILLED_NODE)) {
+      boolean struck = node == faulty && i == faultAt;
+      if (struck && !Collections.disjoint(twists, KILLS)) {
         return;
       }
       long stall = struck && twists.contains(Twist.SILENT_NODE) ? dice.pick(7, 20) * 1_000_000L : 0;
+      stall += struck && twists.contains(Twist.LONG_SILENCE) ? 70_000_000 : 0;
       at = Math.max(at, batch.at + dice.between(0, mostDelay) + stall);
       if (!twists.contains(Twist.LOST_BATCHES) || i == batches.size() - 1 || dice.percent(90)) {
         arrivals.add(new Arrival(at, node, batch.batch));

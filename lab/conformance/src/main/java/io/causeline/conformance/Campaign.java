@@ -1,5 +1,7 @@
 package io.causeline.conformance;
 
+import java.util.stream.LongStream;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.causeline.report.Json;
 import io.causeline.verifier.Outcome;
 import java.io.IOException;
@@ -15,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
- * Runs many cases. Arguments: {@code COUNT [FIRST_SEED]}, or {@code seed SEED...} to explain some.
+ * Runs many cases. Arguments: {@code COUNT [FIRST_SEED [TWIST]]}, or {@code seed SEED...} to explain some.
  */
 public final class Campaign {
   private static final int SEEDS_SHOWN = 6;
@@ -33,6 +35,7 @@ public final class Campaign {
   private Campaign() {}
 
   public static void main(String[] args) throws IOException {
+    Case.showsOpenFaults = args.length > 2 || (args.length > 0 && args[0].equals("seed"));
     if (args.length > 1 && args[0].equals("seed")) {
       boolean allPass = true;
       for (int i = 1; i < args.length; i++) {
@@ -41,22 +44,28 @@ public final class Campaign {
       System.exit(allPass ? 0 : 1);
     }
     long count = args.length > 0 ? Long.parseLong(args[0]) : 10_000;
-    Campaign campaign = run(args.length > 1 ? Long.parseLong(args[1]) : 0, count);
+    long firstSeed = args.length > 1 ? Long.parseLong(args[1]) : 0;
+    Campaign campaign =
+        run(
+            LongStream.iterate(firstSeed, seed -> seed + 1)
+                .filter(seed -> args.length < 3 || args[2].equals("ANY") || Case.twistsOf(seed).contains(Twist.valueOf(args[2])))
+                .limit(count));
     System.out.println(campaign.summary());
     System.exit(campaign.failures.isEmpty() ? 0 : 1);
   }
 
-  static Campaign run(long firstSeed, long count) {
+  static Campaign run(LongStream chosen) {
     var campaign = new Campaign();
-    var next = new AtomicLong(firstSeed);
+    long[] seeds = chosen.toArray();
+    var next = new AtomicInteger();
     ExecutorService runners = Executors.newCachedThreadPool(Campaign::daemon);
     IntStream.range(0, Runtime.getRuntime().availableProcessors())
         .mapToObj(
             core ->
                 CompletableFuture.runAsync(
                     () -> {
-                      for (long seed; (seed = next.getAndIncrement()) < firstSeed + count; ) {
-                        campaign.runWithLimit(Case.of(seed), runners);
+                      for (int at; (at = next.getAndIncrement()) < seeds.length; ) {
+                        campaign.runWithLimit(Case.of(seeds[at]), runners);
                       }
                     },
                     runners))
@@ -106,7 +115,8 @@ public final class Campaign {
       underGap += outcome.underGap();
     }
     if (!result.faults().isEmpty()) {
-      Object twists = ran.twists().size() > 1 ? "[several]" : ran.twists();
+      List<Twist> others = ran.twists().stream().filter(twist -> twist != Twist.TIES).toList();
+      Object twists = others.size() > 1 ? "[several]" : others;
       String kind = result.faults().get(0).split(":")[0] + " " + twists;
       failures.computeIfAbsent(kind, key -> new TreeSet<>()).add(ran.seed());
       System.err.println("seed " + ran.seed() + " " + ran.twists() + " " + result.faults().get(0));

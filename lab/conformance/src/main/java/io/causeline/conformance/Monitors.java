@@ -1,5 +1,6 @@
 package io.causeline.conformance;
 
+import io.causeline.rules.Clause;
 import io.causeline.conformance.Agents.Arrival;
 import io.causeline.engine.Engine;
 import io.causeline.engine.host.EndedRule;
@@ -31,7 +32,7 @@ final class Monitors {
   private static final long RETRYING_STRIDE_MICROS = 200_000;
 
   /** Longer than the time for which a report grows. The longest window is added to it. */
-  private static final long RUN_OUT_MICROS = 20_000_000;
+  private static final long RUN_OUT_MICROS = 13_000_000;
 
   /** With these, waits can add up until only the leader keeps the promise of ten seconds. */
   private static final Set<Twist> MAY_RUN_LATE =
@@ -67,7 +68,14 @@ final class Monitors {
     this.agents = agents;
     this.twists = twists;
     this.dice = dice;
-    longestWindow = RandomRules.WINDOW_TICKS_MAX * tickMicros;
+    longestWindow =
+        ruleSet.rules().stream()
+            .flatMap(rule -> rule.clauses().stream())
+            .filter(clause -> !clause.relation().backward())
+            .mapToLong(Clause::withinMicros)
+            .map(window -> Math.min(window, RandomRun.AFTERMATH_MICROS))
+            .max()
+            .orElse(0);
     monitors = dice.pick(1, 2, 3, 3, 5);
     engine = new Engine(config(tickMicros), monitors);
     network = new Network(twists, dice, agents.end);
@@ -132,7 +140,7 @@ final class Monitors {
         turn(waiting);
       }
     }
-    long until = Math.max(now, agents.end) + longestWindow + RUN_OUT_MICROS;
+    long until = Math.max(now, agents.end + longestWindow) + RUN_OUT_MICROS;
     for (; now < until; now = nextIdleTurn()) {
       for (NodeState node : roster) {
         if (node.status() == Status.SILENT && now > agents.end && dice.percent(20)) {
@@ -159,7 +167,7 @@ final class Monitors {
   private long nextIdleTurn() {
     long stride = network.mayHaveLost() ? RETRYING_STRIDE_MICROS : IDLE_STRIDE_MICROS;
     long due = Math.min(Math.min(crashes.diesAt(), network.nextDue()), stalledUntil);
-    return Math.min(now + stride, Math.max(now + 1, due));
+    return agents.leaps.turn(Math.min(now + stride, Math.max(now + 1, due)));
   }
 
   private void setStatus(int id, Status status, long since) {
@@ -173,7 +181,7 @@ final class Monitors {
   private void turn(List<byte[]> batches) {
     // As in a monitor, silence goes by the age of a node's watermark, so an old batch ends none.
     for (NodeState node : roster) {
-      if (node.status() == Status.LIVE && now - watermarks[node.id() - 1] >= SILENT_AFTER_MICROS) {
+      if (node.status() == Status.LIVE && !agents.leaps.excusesSilence(now) && now - watermarks[node.id() - 1] >= SILENT_AFTER_MICROS) {
         setStatus(node.id(), Status.SILENT, watermarks[node.id() - 1]);
       }
     }

@@ -10,7 +10,7 @@ import java.util.Set;
 
 /** Writes rules about a {@link RandomRun}, drawing on the whole language. */
 final class RandomRules {
-  static final int WINDOW_TICKS_MAX = 500;
+  private static final int WINDOW_TICKS_MAX = 500;
   private static final String NAMED = "actor Named = path \"/user/1*\"\n";
   private static final String HISTORY = "  history from any sends Open(k: x)";
 
@@ -68,13 +68,17 @@ final class RandomRules {
 
   private String rule(String name) {
     var text = new StringBuilder("rule " + name + " {\n");
+    if (twists.contains(Twist.NEIGHBOUR_DEATH) && dice.percent(45)) {
+      return text + aboutOneEntity() + "}\n";
+    }
     history = dice.percent(30);
     closed = history && dice.percent(75);
     if (history) {
       text.append(HISTORY).append(closed ? " until any sends Close(k: x)\n" : "\n");
     }
     List<String> sequence = new ArrayList<>();
-    for (int left = dice.pick(1, 1, 1, 1, 1, 2, 2, 3); left > 0; left--) {
+    int length = twists.contains(Twist.HOT_KEY) ? 1 : dice.pick(1, 1, 1, 1, 1, 2, 2, 3);
+    for (int left = length; left > 0; left--) {
       var variables =
           new Variables(
               history || dice.percent(75) ? "x" : "",
@@ -89,6 +93,18 @@ final class RandomRules {
     return text.append("}\n").toString();
   }
 
+  /** A rule that only the single incarnation of an entity can decide after a loss elsewhere. */
+  private String aboutOneEntity() {
+    return "  when E(x) receives %s\n  must %s%s E(x) %s %s within %s\n"
+        .formatted(
+            dice.pick("A", "Base", "A(k: x)"),
+            dice.percent(25) ? "not " : "",
+            dice.pick("be followed by", "be preceded by", "cause"),
+            dice.pick("sends", "receives"),
+            dice.pick("B", "B(k: x)"),
+            time());
+  }
+
   private String clause() {
     List<String> known = new ArrayList<>(whenVariables);
     Variables variables = clauseVariables("w");
@@ -101,6 +117,11 @@ final class RandomRules {
             "be followed by",
             "be preceded by",
             "be concurrent with");
+    // Under one key, concurrent pairs would run to tens of thousands.
+    if ((twists.contains(Twist.NEIGHBOUR_DEATH) && dice.percent(60))
+        || (twists.contains(Twist.HOT_KEY) && relation.contains("concurrent"))) {
+      relation = "be caused by";
+    }
     if (relation.contains("concurrent")) {
       String window = closed && dice.percent(50) ? "" : " within " + time();
       return "must not " + relation + " " + selector(variables, "", known) + window;
@@ -141,6 +162,9 @@ final class RandomRules {
   }
 
   private String time() {
+    if (twists.contains(Twist.OLD_EVENTS) && dice.percent(70)) {
+      return dice.pick("5m", "1h", "24h", "24h");
+    }
     return tickMillis * dice.pick(1, 2, 5, 10, 20, 50, 100, WINDOW_TICKS_MAX) + "ms";
   }
 

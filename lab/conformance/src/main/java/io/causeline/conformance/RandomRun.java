@@ -37,9 +37,11 @@ final class RandomRun {
   private final Set<Twist> twists;
   private final long tickMicros;
   private final int hubPercent;
+  private final Topology topology;
   private final List<TruthLog> logs = new ArrayList<>();
   private final List<TruthLog> living = new ArrayList<>();
   private final Map<Long, Life> entities = new HashMap<>();
+  private final Map<Long, Life> twins = new HashMap<>();
   private final List<Life> workers = new ArrayList<>();
   private final List<Long> openKeys = new ArrayList<>();
 
@@ -58,6 +60,7 @@ final class RandomRun {
   private final Life hub;
   private long now = START_MICROS;
   private int events;
+  private int longPauses;
   private long keys;
   private long serial;
 
@@ -76,13 +79,15 @@ final class RandomRun {
 
   private record Asker(TruthLog log, int owner, long setUp) {}
 
-  private RandomRun(Dice dice, Set<Twist> twists, long tickMicros) {
+  private RandomRun(long seed, Set<Twist> twists, long tickMicros) {
     words = Vocabulary.of(twists);
-    this.dice = dice;
+    dice = new Dice(seed, "run");
     this.twists = twists;
     this.tickMicros = tickMicros;
     hubPercent = dice.pick(0, 10, 25, 50);
-    for (int left = dice.pick(1, 2, 3, 3, 4); left > 0; left--) {
+    int nodes = dice.pick(1, 2, 3, 3, 4) + (twists.contains(Twist.TIES) ? 1 : 0);
+    topology = new Topology(nodes, twists, new Dice(seed, "links"));
+    for (int left = nodes; left > 0; left--) {
       logs.add(TruthLog.inMemory(logs.size(), "n" + (logs.size() + 1), words.schema(), this::tick));
     }
     logs.forEach(log -> workers.add(new Life(log, log.start(words.worker(), workers.size()))));
@@ -92,7 +97,7 @@ final class RandomRun {
 
   /** A run with fewer events is the beginning of one with more. */
   static Truth of(long seed, Set<Twist> twists, long tickMicros, int events) {
-    var run = new RandomRun(new Dice(seed, "run"), twists, tickMicros);
+    var run = new RandomRun(seed, twists, tickMicros);
     int removedAfter =
         twists.contains(Twist.REMOVED_NODE) ? new Dice(seed, "removal").pick(15, 30, 60) : events;
     while (run.events < events) {
@@ -119,6 +124,10 @@ final class RandomRun {
     if (twists.contains(Twist.LONG_PAUSES) && dice.percent(2)) {
       now += dice.pick(6, 15, 70) * 1_000_000L;
     }
+    if (twists.contains(Twist.OLD_EVENTS) && longPauses < 2 && dice.percent(2)) {
+      longPauses++;
+      now += dice.pick(200, 600, 7_200) * 1_000_000L;
+    }
     if (twists.contains(Twist.FROZEN_NODES) && events == EVENTS_BEFORE_FREEZE) {
       now += FREEZE_MICROS;
     }
@@ -126,10 +135,10 @@ final class RandomRun {
   }
 
   private void advance() {
-    if (openKeys.isEmpty() || (openKeys.size() < 3 && dice.percent(4))) {
+    if (openKeys.isEmpty() || (openKeys.size() < (twists.contains(Twist.HOT_KEY) ? 1 : 3) && dice.percent(4))) {
       openKeys.add(keys++);
       if (!twists.contains(Twist.UNTRUE_HISTORY) || dice.percent(70)) {
-        dice.pick(living).rootSend(words.open(), keys - 1, 0, serial++);
+        dice.pick(withoutUnrelated()).rootSend(words.open(), keys - 1, 0, serial++);
       }
     } else if (pending.isEmpty() || dice.percent(8)) {
       long key = dice.pick(openKeys);
@@ -148,6 +157,15 @@ final class RandomRun {
     }
   }
 
+  /** The beginning of a history that is lost leaves its key unchecked, whichever node lost it. */
+  private List<TruthLog> withoutUnrelated() {
+    return twists.contains(Twist.UNRELATED_DEATH) ? logs.subList(0, logs.size() - 1) : living;
+  }
+
+  private boolean reaches(long send, TruthLog log) {
+    return topology.links(EventIds.node(send), logs.indexOf(log), events);
+  }
+
   private boolean waits(int chance) {
     return twists.contains(Twist.WAITS) && dice.percent(chance);
   }
@@ -161,6 +179,9 @@ final class RandomRun {
   }
 
   private void read(TruthLog log, int lane, long result) {
+    if (!reaches(result, log)) {
+      return;
+    }
     if (dice.percent(50)) {
       log.join(lane, result);
     } else {
@@ -220,16 +241,38 @@ final class RandomRun {
     if (life == null || life.stopped || isDead(life.log)) {
       // The log cannot show the order of two incarnations that start at one clock reading.
       now += life != null && life.startedAt == now ? 1 : 0;
-      TruthLog log = dice.pick(living);
-      life = new Life(log, log.start(words.entity(), id));
-      life.startedAt = now;
+      life =
+          startEntity(
+              dice.pick(living.stream().filter(log -> topology.hostsEntities(logs.indexOf(log))).toList()), id);
       entities.put(id, life);
     }
+    return twists.contains(Twist.SPLIT_BRAIN) && dice.percent(20) ? twinOf(life, id) : life;
+  }
+
+  private Life twinOf(Life life, long id) {
+    TruthLog last = logs.get(logs.size() - 1);
+    Life twin = twins.get(id);
+    if (life.log.equals(last) || isDead(last) || !topology.hostsEntities(logs.size() - 1)) {
+      return life;
+    } else if (twin == null || twin.stopped) {
+      now++;
+      twin = startEntity(last, id);
+      now++;
+      twins.put(id, twin);
+    }
+    return twin;
+  }
+
+  private Life startEntity(TruthLog log, long id) {
+    var life = new Life(log, log.start(words.entity(), id));
+    life.startedAt = now;
     return life;
   }
 
   private boolean deliver(Life to, long send, long key) {
-    if (isDead(to.log)) {
+    if (!reaches(send, to.log)) {
+      return deliver(workers.get(EventIds.node(send)), send, key);
+    } else if (isDead(to.log)) {
       return true;
     } else if (to.busy) {
       return false;
@@ -308,7 +351,7 @@ final class RandomRun {
       later(asker.log, () -> resume(asker, completion, inherited));
     } else if (!openKeys.isEmpty()) {
       long key = dice.percent(80) && isUsable(inherited) ? inherited : dice.pick(openKeys);
-      if (choice < 24 && actor != null && openKeys.remove(key)) {
+      if (choice < 24 && actor != null && !twists.contains(Twist.HOT_KEY) && openKeys.remove(key)) {
         log.send(lane, words.close(), key, 0, serial++);
       } else {
         route(log.send(lane, dice.pick(words.types()), key, dice.below(3), serial++), key);
@@ -317,7 +360,7 @@ final class RandomRun {
   }
 
   private void resume(Asker asker, long reply, long key) {
-    if (reply != EventIds.NONE) {
+    if (reply != EventIds.NONE && reaches(reply, asker.log)) {
       int strand = asker.log.continuation(asker.owner, asker.setUp);
       asker.log.join(strand, reply);
       for (int left = dice.pick(1, 1, 2); left > 0; left--) {

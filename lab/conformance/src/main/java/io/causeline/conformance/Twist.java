@@ -63,10 +63,34 @@ enum Twist {
   /** Messages between monitors take up to 10 ms, and a few up to 200 ms. */
   SLOW_NETWORK(false),
   /** For up to 2 s, many messages between monitors are lost. */
-  LOST_MESSAGES(false);
+  LOST_MESSAGES(false),
+  /** Nodes say which others they have been associated with. */
+  TIES(false),
+  /** Only some pairs of nodes talk, some from mid-run on, and only some nodes host entities. */
+  FEW_LINKS(false),
+  /** The last node talks to nobody and hosts no entity, and it dies with its last batches unsent. */
+  UNRELATED_DEATH(true),
+  /** The last node dies likewise, and the rules ask for causes or for an entity's own events. */
+  NEIGHBOUR_DEATH(true),
+  /** Some entities have a second incarnation on the last node while the first lives on. */
+  SPLIT_BRAIN(false),
+  /** The run has pauses of minutes or hours, and windows that span them. */
+  OLD_EVENTS(false),
+  /** The run is long, and all of its messages have one key. */
+  HOT_KEY(false),
+  /** A node's batches are held up for 70 s, and then all arrive. */
+  LONG_SILENCE(false);
 
   /** With only these, the engine must still decide every trigger. */
-  static final Set<Twist> HARMLESS = EnumSet.of(WAITS, ODD_VALUES, SLOW_NETWORK, HAND_OVER);
+  static final Set<Twist> HARMLESS = EnumSet.of(WAITS, ODD_VALUES, SLOW_NETWORK, HAND_OVER, TIES, FEW_LINKS, OLD_EVENTS, HOT_KEY);
+
+  /** These lose nothing for good, so every violation must become a report in the end. */
+  static final Set<Twist> DELAYS = EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, SHEDDING);
+
+  /** Seeds that leave a remainder in this range, of 1,000, have one of the last twists. */
+  static final int SITUATIONS_FROM = 610;
+
+  static final int SITUATIONS_UNTIL = 780;
 
   /** Whether a chain may rightly lack events because of it. */
   final boolean cutsChains;
@@ -107,6 +131,41 @@ enum Twist {
       twists.add(LOST_MESSAGES);
     }
     return twists;
+  }
+
+  /**
+   * Puts a case into one situation of real life. Half are cleared of other faults, so that a
+   * needless gap shows. The rest keep them and may gain more, so that a guess shows.
+   */
+  static void addSituation(long seed, Set<Twist> twists) {
+    if (seed % 1_000 < SITUATIONS_FROM || seed % 1_000 >= SITUATIONS_UNTIL) {
+      return;
+    }
+    var dice = new Dice(seed, "situation");
+    Twist situation =
+        dice.percent(3)
+            ? HOT_KEY
+            : dice.pick(
+                List.of(
+                    FEW_LINKS,
+                    FEW_LINKS,
+                    UNRELATED_DEATH,
+                    NEIGHBOUR_DEATH,
+                    NEIGHBOUR_DEATH,
+                    SPLIT_BRAIN,
+                    OLD_EVENTS,
+                    OLD_EVENTS,
+                    LONG_SILENCE));
+    if (dice.percent(50)) {
+      twists.retainAll(HARMLESS);
+    } else if (situation == NEIGHBOUR_DEATH) {
+      twists.add(dice.pick(List.of(SPLIT_BRAIN, SPLIT_BRAIN, LATE_RULES, UNREADABLE_FIELDS)));
+    }
+    if (situation == FEW_LINKS || situation == SPLIT_BRAIN) {
+      twists.add(dice.pick(List.of(KILLED_NODE, KILLED_NODE, REMOVED_NODE, LOST_BATCHES, LOST_RECORDS)));
+    }
+    twists.add(situation);
+    twists.add(TIES);
   }
 
   static Set<Twist> drawOfFaults(long seed, Dice dice) {

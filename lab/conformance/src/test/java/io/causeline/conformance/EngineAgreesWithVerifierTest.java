@@ -1,5 +1,6 @@
 package io.causeline.conformance;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -9,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EngineAgreesWithVerifierTest {
   @Test
   void onRandomRulesRunsAndFaults() {
-    Campaign campaign = Campaign.run(0, 600);
+    Campaign campaign = Campaign.run(LongStream.range(0, 600));
     assertThat(campaign.failures).as("see 'lab/conformance/run seed SEED'").isEmpty();
     assertThat(campaign.reported).isGreaterThan(campaign.cases);
     assertThat(campaign.underGap).isPositive();

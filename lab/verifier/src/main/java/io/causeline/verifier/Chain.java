@@ -1,5 +1,6 @@
 package io.causeline.verifier;
 
+import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -34,6 +35,10 @@ final class Chain {
 
   int event(String id) {
     return events.getOrDefault(id, Run.NONE);
+  }
+
+  IntStream events() {
+    return earlier.keySet().intStream();
   }
 
   boolean holds(int event) {

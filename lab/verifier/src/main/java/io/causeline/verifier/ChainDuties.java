@@ -76,8 +76,9 @@ final class ChainDuties {
     // A report stays complete when it grows by a match whose causes are cut short.
     boolean claimsAll =
         report.complete()
-            && report.events().stream()
-                .noneMatch(event -> event.causesCutShort() && chain.event(event.id()) == anchor);
+            && (anchor == trigger
+                || report.events().stream()
+                    .noneMatch(event -> event.causesCutShort() && chain.event(event.id()) == anchor));
     IntSet linked = chain.leadingTo(anchor);
     var seen = new IntOpenHashSet();
     var pending = IntArrayList.of(anchor);
@@ -102,20 +103,53 @@ final class ChainDuties {
   private void requireUnordered(IntSet causesOfTrigger) {
     long from = inquiry.window.earliest + 2 * desk.tolerance();
     long to = run.time(trigger) + GROWTH_MICROS - desk.tolerance();
-    int[] unordered =
-        Arrays.stream(matching(from, to))
-            .filter(
-                event ->
-                    inquiry.matches(event).stream()
-                        .noneMatch(match -> inquiry.related(event, match)))
-            .toArray();
+    IntPredicate unordered =
+        event ->
+            isMatch(event)
+                && inquiry.matches(event).stream()
+                    .noneMatch(match -> inquiry.related(event, match));
+    IntPredicate inReach = event -> run.time(event) >= from && run.time(event) <= to;
+    int[] shown = shown(unordered);
     // A match that is not among those shown may still be in the chain, as part of some path.
-    Arrays.stream(unordered)
-        .filter(event -> report.matches().stream().anyMatch(id -> chain.event(id) == event))
+    Arrays.stream(shown)
+        .filter(inReach)
         .forEach(event -> requireCauses(event, Math.max(run.time(event), run.time(trigger))));
-    requireAssumption(unordered, causesOfTrigger);
+    requireAssumption(chain.events().filter(inReach.and(unordered)).toArray(), causesOfTrigger);
     requireNearest(
-        unordered, run.time(trigger), "a matching event that is not ordered before the trigger");
+        from, to, unordered, run.time(trigger), "a matching event that is not ordered before the trigger");
+    requireCounted();
+    if (shown.length > 2 * MATCHES_SHOWN) {
+      lacking.add("it shows " + shown.length + " matches that are not ordered before the trigger");
+    }
+  }
+
+  /** Too few counted, and the chain must show each of them. */
+  private void requireCounted() {
+    Set<Object> units = new HashSet<>();
+    for (int event : shown(inquiry::mayCount)) {
+      inquiry.matches(event).forEach(match -> units.add(inquiry.unit(event, match)));
+    }
+    for (int event : inquiry.counted()) {
+      if (inquiry.matches(event).stream().noneMatch(match -> units.contains(inquiry.unit(event, match)))
+          && !isFull()
+          && !mayBeLost.test(run.time(event))) {
+        lack(event, "a match that counted");
+      }
+    }
+  }
+
+  /** The report's matches that pass a test. */
+  private int[] shown(IntPredicate test) {
+    return report.matches().stream()
+        .mapToInt(chain::event)
+        .filter(event -> event != Run.NONE && test.test(event))
+        .distinct()
+        .toArray();
+  }
+
+  private boolean isMatch(int event) {
+    return event != trigger
+        && inquiry.plan.targets().matcher.test(event, inquiry.trigger.bindings()) == Answer.YES;
   }
 
   /** Something outside the process may have ordered a match before a root that came after it. */
@@ -157,30 +191,42 @@ final class ChainDuties {
   }
 
   private void requireLate(long settledAt) {
-    int[] late =
-        Arrays.stream(matching(settledAt, settledAt + GROWTH_MICROS - desk.tolerance()))
-            .filter(event -> inquiry.window.contains(event) == Answer.NO)
-            .toArray();
-    requireNearest(late, settledAt, "a matching event that came late");
+    requireNearest(
+        settledAt,
+        settledAt + GROWTH_MICROS - desk.tolerance(),
+        event -> inquiry.window.contains(event) != Answer.YES || !inquiry.mayCount(event),
+        settledAt,
+        "a matching event that came late");
   }
 
   /**
-   * A match may be left out for three that are as near to the trigger. One that came after the
-   * verdict may be left out for any three, since the report takes those that turn up first.
+   * A match that is {@code wanted} may be left out for three such that are as near to the trigger.
+   * One that came after the verdict may also be left out for three that did so too, since the report
+   * takes those that turn up first.
    */
-  private void requireNearest(int[] matches, long settledAt, String what) {
-    int[] shown =
-        report.matches().stream()
-            .mapToInt(chain::event)
-            .filter(event -> event != Run.NONE)
-            .toArray();
-    for (int event : matches) {
-      if (chain.holds(event) || isFull() || mayBeLost.test(run.time(event))) {
-        continue;
-      }
-      boolean afterVerdict = run.time(event) + desk.tolerance() >= settledAt;
-      long reach = afterVerdict ? Long.MAX_VALUE : distance(event) + 2 * desk.tolerance();
-      if (Arrays.stream(shown).filter(other -> distance(other) <= reach).count() < MATCHES_SHOWN) {
+  private void requireNearest(long from, long to, IntPredicate wanted, long settledAt, String what) {
+    int[] shown = shown(wanted);
+    IntPredicate afterVerdict = event -> run.time(event) + desk.tolerance() >= settledAt;
+    boolean grownFully = Arrays.stream(shown).filter(afterVerdict).count() >= MATCHES_SHOWN;
+    long reach =
+        Arrays.stream(shown)
+                .mapToLong(this::distance)
+                .sorted()
+                .skip(MATCHES_SHOWN - 1)
+                .findFirst()
+                .orElse(Window.NEVER)
+            - 2 * desk.tolerance()
+            - 1;
+    long time = run.time(trigger);
+    if (reach < 0 || isFull() || Math.max(from, time - reach) > Math.min(to, time + reach)) {
+      return;
+    }
+    boolean forward = inquiry.plan.clause().relation().forward();
+    for (int event : matching(Math.max(from, time - reach), Math.min(to, time + reach))) {
+      if (!chain.holds(event)
+          && !mayBeLost.test(run.time(event))
+          && !(grownFully && afterVerdict.test(event))
+          && (forward ? inquiry.window.contains(event) == Answer.NO : wanted.test(event))) {
         lack(event, what);
         return;
       }

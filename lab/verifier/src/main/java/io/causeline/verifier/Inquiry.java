@@ -1,5 +1,12 @@
 package io.causeline.verifier;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Collection;
+import java.util.function.IntConsumer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import io.causeline.verifier.KeyIndex.Slice;
@@ -13,12 +20,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges one clause for one trigger. */
 final class Inquiry {
+  /** With more candidates than this, walking the trigger's causes or effects may be cheaper. */
+  private static final int CANDIDATES_WORTH_A_WALK = 8;
+
   final ClausePlan plan;
   final Trigger trigger;
   final Window window;
-  private final Desk desk;
+  final Desk desk;
   private final Run run;
   private final Clause clause;
+
+  /** One event for each unit that certainly counted, once {@link #breaches} has run. */
+  private final Map<Object, Integer> certain = new HashMap<>();
 
   /**
    * A way in which the clause is, or may be, broken.
@@ -47,22 +60,25 @@ final class Inquiry {
       return concurrentPairs(slice);
     }
     boolean backward = clause.relation().backward();
-    Set<Object> certain = new HashSet<>();
+    certain.clear();
     Set<Object> possible = new HashSet<>();
     long settledAt = run.time(trigger.event());
-    for (int i = 0; i < slice.to() - slice.from() && certain.size() < clause.count(); i++) {
-      int event = plan.targets().event(backward ? slice.to() - 1 - i : slice.from() + i);
+    int[] walked = walk(slice.to() - slice.from());
+    int candidates = walked == null ? slice.to() - slice.from() : walked.length;
+    for (int i = 0; i < candidates && certain.size() < clause.count(); i++) {
+      int place = backward ? candidates - 1 - i : i;
+      int event = walked == null ? plan.targets().event(slice.from() + place) : walked[place];
       if (window.steps != null && isBeyondSteps(window.steps, event)) {
         break;
       }
       for (Match match : matches(event)) {
         Object unit = unit(event, match);
-        Answer counts = certain.contains(unit) ? Answer.NO : counts(event, match);
+        Answer counts = certain.containsKey(unit) ? Answer.NO : counts(event, match);
         if (counts != Answer.NO) {
           possible.add(unit);
         }
         if (counts == Answer.YES) {
-          certain.add(unit);
+          certain.put(unit, event);
           settledAt = Math.max(settledAt, run.time(event));
         }
       }
@@ -79,6 +95,48 @@ final class Inquiry {
       }
     }
     return broken == Answer.NO ? List.of() : List.of(breach(broken, settledAt, Run.NONE));
+  }
+
+  /** The events that certainly counted, one for each unit, after a call of {@link #breaches}. */
+  Collection<Integer> counted() {
+    return certain.values();
+  }
+
+  /**
+   * The trigger's causes or effects that may match, in order of time. Null if the clause is of
+   * another relation, or if they are more than its candidates. A clause with no key has millions.
+   */
+  private int @Nullable [] walk(int candidates) {
+    boolean backward = clause.relation() == Relation.CAUSED_BY;
+    if (candidates <= CANDIDATES_WORTH_A_WALK || !(backward || clause.relation() == Relation.CAUSES)) {
+      return null;
+    }
+    var seen = new IntOpenHashSet();
+    var pending = IntArrayList.of(trigger.event());
+    IntConsumer visit =
+        event -> {
+          long time = run.time(event);
+          if (time >= window.earliest && time <= window.latest && seen.add(event)) {
+            pending.push(event);
+          }
+        };
+    while (!pending.isEmpty()) {
+      if (seen.size() > candidates) {
+        return null;
+      } else if (backward) {
+        run.forEachCause(pending.popInt(), visit);
+      } else {
+        run.forEachEffect(pending.popInt(), visit);
+      }
+    }
+    int[] events = seen.intStream().filter(plan.targets().matcher::mayMatch).toArray();
+    IntArrays.quickSort(
+        events,
+        (one, other) ->
+            run.time(one) == run.time(other)
+                ? Integer.compare(one, other)
+                : Long.compare(run.time(one), run.time(other)));
+    return events;
   }
 
   /** When a forward window closed, or its first match came if that was sooner. */

@@ -74,11 +74,11 @@ final class ReportAudit {
     return null;
   }
 
-  /** True if the report is wrong only in that it trusts a history statement which is untrue. */
-  boolean isMisledBy(Predicate<Inquiry> historyIsUntrue) {
+  /** True if the report is wrong only in that it states an assumption which is untrue. */
+  boolean isMisledBy(String assumption, Predicate<Inquiry> isUntrue) {
     return readings.isEmpty()
-        && "history".equals(report.assumes())
-        && refuting.stream().anyMatch(historyIsUntrue);
+        && report.assumptions().contains(assumption)
+        && refuting.stream().anyMatch(isUntrue);
   }
 
   /** Whether any trigger that the report could be about passes the test. */
@@ -108,6 +108,9 @@ final class ReportAudit {
       return faults;
     }
     Inquiry inquiry = reading.inquiry;
+    if (report.assumptions().contains(SingleIncarnation.NAME) && inquiry.plan.clause().negated()) {
+      faults.add(new Fault(Failure.FALSE_REPORT, "it assumes a single incarnation for 'must not'"));
+    }
     for (String id : report.matches()) {
       int event = chain.event(id);
       if (event == Run.NONE

@@ -187,6 +187,7 @@ final class RuleAudit {
           new Verdict.Unchecked(
               rule.name(),
               trigger.named(rule),
+              desk.run().nodeName(trigger.event()),
               time,
               inquiry.plan.ends() == null ? time : inquiry.openUntil(),
               listed));
@@ -261,7 +262,8 @@ final class RuleAudit {
         continue;
       }
       checkable.add(audit);
-      if (audit.isMisledBy(this::historyIsUntrue)) {
+      if (audit.isMisledBy(Report.HISTORY, this::historyIsUntrue)
+          || audit.isMisledBy(SingleIncarnation.NAME, SingleIncarnation::isUntrue)) {
         tally.doubtful++;
       } else {
         ReportAudit.Reading reading = audit.claim(claimed, tally);
@@ -299,12 +301,21 @@ final class RuleAudit {
     long settledAt = first.breach.settledAt();
     long toldAt = firstSeen(gapsEverSeen, clause, ways);
     into.violations++;
+    boolean inTime = report != null && timeline.seenAt(report) - settledAt <= PROMISED_MICROS;
     if (verdicts != null) {
-      verdicts.accept(new Verdict.Violated(rule.name(), first.trigger.named(rule), report != null));
+      verdicts.accept(
+          new Verdict.Violated(
+              rule.name(),
+              clause.number(),
+              first.trigger.named(rule),
+              desk.run().nodeName(first.trigger.event()),
+              desk.run().time(first.trigger.event()),
+              report != null,
+              inTime));
     }
     if (report != null) {
       into.reported++;
-      into.reportedInTime += timeline.seenAt(report) - settledAt <= PROMISED_MICROS ? 1 : 0;
+      into.reportedInTime += inTime ? 1 : 0;
       toldAt = Math.min(toldAt, timeline.seenAt(report));
       into.delays.add(Math.max(0, toldAt - settledAt));
     } else if (firstSeen(standingGaps, clause, ways) != Window.NEVER) {

@@ -9,8 +9,26 @@ public sealed interface Verdict {
   /** The values of the {@code when} variables, by name. */
   Map<String, Object> bindings();
 
-  /** A violation that the log is certain of. */
-  record Violated(String rule, Map<String, Object> bindings, boolean reported) implements Verdict {}
+  /** The node of the trigger. */
+  String node();
+
+  /** The time of the trigger. */
+  long micros();
+
+  /**
+   * A violation that the log is certain of.
+   *
+   * @param inTime whether its report, and not only a gap, was seen within 10 s
+   */
+  record Violated(
+      String rule,
+      int clause,
+      Map<String, Object> bindings,
+      String node,
+      long micros,
+      boolean reported,
+      boolean inTime)
+      implements Verdict {}
 
   /**
    * A trigger under a gap.
@@ -19,6 +37,6 @@ public sealed interface Verdict {
    * @param listedByKey whether a gap that covers it lists its key
    */
   record Unchecked(
-      String rule, Map<String, Object> bindings, long micros, long openUntil, boolean listedByKey)
+      String rule, Map<String, Object> bindings, String node, long micros, long openUntil, boolean listedByKey)
       implements Verdict {}
 }

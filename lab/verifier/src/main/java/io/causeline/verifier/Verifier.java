@@ -23,6 +23,8 @@ public final class Verifier {
    */
   public static final Duration DEFAULT_TOLERANCE = Duration.ofMillis(100);
 
+  private static final int MATCHES_GAINED_MAX = 3;
+
   private final Progress progress;
   private final Desk desk;
 
@@ -105,6 +107,7 @@ public final class Verifier {
     return seen.equals(now)
         || (fixedPart(seen).equals(fixedPart(now))
             && now.matches().containsAll(seen.matches())
+            && now.matches().size() <= seen.matches().size() + MATCHES_GAINED_MAX
             && new HashSet<>(now.events()).containsAll(seen.events())
             && new HashSet<>(now.links()).containsAll(seen.links()));
   }

@@ -1,0 +1,138 @@
+package io.causeline.conformance;
+
+import io.causeline.rules.Clause;
+import io.causeline.rules.Relation;
+import io.causeline.rules.Rule;
+import io.causeline.rules.RuleSet;
+import io.causeline.truth.EventIds;
+import io.causeline.truth.EventKind;
+import io.causeline.truth.Truth;
+import io.causeline.truth.TruthEvent;
+import io.causeline.verifier.Verdict;
+import io.causeline.verifier.Verdict.Violated;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verdicts that the contract owes in spite of a fault. The verifier accepts a gap for anything,
+ * so only this shows a gap that was needless. It speaks only of cases with one kind of fault.
+ */
+final class Owed {
+  private final Set<Twist> harmful;
+  private final RuleSet rules;
+  private final String lostNode;
+  private final List<TruthEvent> events = new ArrayList<>();
+
+  /** The events that are on the lost node, or have a cause there. */
+  private final Set<Long> tainted = new HashSet<>();
+
+  Owed(Set<Twist> twists, RuleSet rules, Truth truth, int lostNode) {
+    harmful = EnumSet.complementOf(EnumSet.copyOf(Twist.HARMLESS));
+    harmful.retainAll(twists);
+    this.rules = rules;
+    this.lostNode = "n" + lostNode;
+    if (harmful.equals(Set.of(Twist.NEIGHBOUR_DEATH))) {
+      truth.forEachInCausalOrder(events::add);
+      findTainted();
+    }
+  }
+
+  Optional<String> firstUnpaid(List<Verdict> verdicts) {
+    return verdicts.stream()
+        .map(verdict -> Optional.ofNullable(whyOwed(verdict)).map(why -> why + ": " + verdict))
+        .flatMap(Optional::stream)
+        .sorted()
+        .findFirst();
+  }
+
+  private @Nullable String whyOwed(Verdict verdict) {
+    Rule rule =
+        rules.rules().stream().filter(each -> each.name().equals(verdict.rule())).findAny().orElseThrow();
+    Clause broken = verdict instanceof Violated found ? rule.clauses().get(found.clause() - 1) : null;
+    boolean unreported = verdict instanceof Violated found && !found.reported();
+    boolean notInTime = verdict instanceof Violated found && !found.inTime();
+    if (!harmful.isEmpty() && Twist.DELAYS.containsAll(harmful)) {
+      return unreported ? "not checked late" : null;
+    } else if (verdict.node().equals(lostNode)) {
+      return null;
+    } else if (harmful.equals(Set.of(Twist.UNRELATED_DEATH))) {
+      // A gap names rules and not clauses, so one clause that it touches excuses it.
+      boolean owed =
+          broken == null
+              ? rule.clauses().stream().allMatch(Owed::ignoresUnrelatedNodes)
+              : notInTime && ignoresUnrelatedNodes(broken);
+      return owed ? "touched by an unrelated death" : null;
+    } else if (harmful.equals(Set.of(Twist.NEIGHBOUR_DEATH)) && broken != null && unreported) {
+      return whyOwedBesideLoss(rule, broken, verdict);
+    }
+    return null;
+  }
+
+  private static boolean ignoresUnrelatedNodes(Clause clause) {
+    return clause.relation() != Relation.CONCURRENT_WITH
+        && (clause.relation().backward()
+            || clause.withinMicros() != Clause.NONE
+            || clause.withinSteps() != Clause.NONE);
+  }
+
+  private @Nullable String whyOwedBesideLoss(Rule rule, Clause clause, Verdict verdict) {
+    if (clause.negated() || clause.unless() != null || rule.history() != null || rule.when().size() > 1) {
+      return null;
+    }
+    TruthEvent trigger =
+        events.stream().filter(event -> event.micros() == verdict.micros()).findAny().orElseThrow();
+    if (clause.relation() == Relation.CAUSED_BY) {
+      return tainted.contains(trigger.id()) ? null : "not decided by its causes";
+    }
+    boolean ownEvents = clause.text().matches("must [a-z ]+ E[(]x[)] \\w+ B([(]k: x[)])? within \\d+ms");
+    return ownEvents && isOnlyIncarnationAndHasNoB(trigger, verdict, clause)
+        ? "not decided by a single incarnation"
+        : null;
+  }
+
+  /** It must be seen to live on one node for the whole window. An unordered B might not be. */
+  private boolean isOnlyIncarnationAndHasNoB(TruthEvent trigger, Verdict verdict, Clause clause) {
+    TruthEvent.Incarnation actor = trigger.actor();
+    if (actor == null || !actor.kind().entity() || !actor.id().equals(verdict.bindings().get("x"))) {
+      return false;
+    }
+    long from = trigger.micros() - (clause.relation().backward() ? clause.withinMicros() : 0);
+    return events.stream()
+        .filter(event -> event.actor() != null && event.actor().kind().entity())
+        .filter(event -> Objects.requireNonNull(event.actor()).id().equals(actor.id()))
+        .noneMatch(
+            event ->
+                !event.node().equals(trigger.node())
+                    || event.kind() == EventKind.STOP
+                    || (event.kind() == EventKind.START && event.micros() >= from)
+                    || (event.message() != null && event.message().simpleName().equals("B")));
+  }
+
+  /** It errs towards tainted: an event follows its lane until a step or a strand begins anew. */
+  private void findTainted() {
+    Set<List<Object>> taintedLanes = new HashSet<>();
+    for (TruthEvent event : events) {
+      List<Object> lane = List.of(event.node().name(), event.lane());
+      boolean begins =
+          switch (event.kind()) {
+            case RECEIVE, ASIDE, ROOT, DEAD_LETTER -> true;
+            default -> false;
+          };
+      if (begins) {
+        taintedLanes.remove(lane);
+      }
+      if (event.node().name().equals(lostNode)
+          || (event.cause() != EventIds.NONE && tainted.contains(event.cause()))
+          || taintedLanes.contains(lane)) {
+        tainted.add(event.id());
+        taintedLanes.add(lane);
+      }
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.causeline.verifier;
+
+import io.causeline.truth.EventKind;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.stream.IntStream;
+
+/**
+ * A report of a missing event may assume that an entity did not live on a lost node while it lived
+ * on another. Such a report is excused only where the log shows that it did.
+ */
+final class SingleIncarnation {
+  static final String NAME = "single incarnation";
+
+  private SingleIncarnation() {}
+
+  /** Whether an entity that the clause names made a match while it also lived on another node. */
+  static boolean isUntrue(Inquiry inquiry) {
+    Run run = inquiry.desk.run();
+    return !inquiry.plan.clause().negated()
+        && inquiry.counted().stream()
+            .mapToInt(event -> event)
+            .filter(event -> run.life(event) != Run.NONE && run.actorKind(run.life(event)).entity())
+            .anyMatch(event -> hasTwin(inquiry.desk, event));
+  }
+
+  private static boolean hasTwin(Desk desk, int event) {
+    Run run = desk.run();
+    int life = run.life(event);
+    IntArrayList others = desk.lives().withId(run.actorId(life));
+    return others
+        .intStream()
+        .filter(other -> run.sameActor(life, other))
+        .filter(other -> run.node(run.laneFirst[other]) != run.node(event))
+        .anyMatch(other -> outlivesStartOf(desk, life, other) && outlivesStartOf(desk, other, life));
+  }
+
+  /** An incarnation that never stops lives for as long as its node does anything. */
+  private static boolean outlivesStartOf(Desk desk, int life, int other) {
+    Run run = desk.run();
+    long start = run.time(run.laneFirst[other]) - desk.tolerance();
+    int last = run.laneEnd(life) - 1;
+    if (run.time(last) >= start || run.kind(last) == EventKind.STOP) {
+      return run.time(last) >= start;
+    }
+    int node = run.node(last);
+    return IntStream.range(run.nodeFirst[node], run.nodeFirst[node + 1])
+        .anyMatch(event -> run.time(event) >= start);
+  }
+}
