@@ -1,5 +1,7 @@
 package io.causeline.dispatch;
 
+import java.util.Objects;
+import java.util.stream.IntStream;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import io.causeline.truth.Surroundings;
@@ -68,6 +70,19 @@ public final class Dispatch implements Callable<Integer> {
       description = "Leave the cluster after --seconds. For a member that generates nothing.")
   boolean leave;
 
+  @Option(
+      names = "--start",
+      paramLabel = "EPOCH_SECOND",
+      description = "When second 0 of the load is. Default: after the warm-up and the ramp.")
+  @Nullable Long startEpochSecond;
+
+  @Option(
+      names = "--hand-over",
+      paramLabel = "SECOND",
+      description =
+          "With --start: founder N then leaves, and member N + founders takes on its load. Give it to both.")
+  @Nullable Double handOverSecond;
+
   @Option(names = "--truth", description = "The folder for the ground-truth log.")
   @Nullable Path truth;
 
@@ -135,6 +150,9 @@ public final class Dispatch implements Callable<Integer> {
     if (index < 0 || index >= members.size()) {
       throw new IllegalArgumentException("--index must be from 0 to " + (members.size() - 1));
     }
+    if (handOverSecond != null && startEpochSecond == null) {
+      throw new IllegalArgumentException("--hand-over needs --start");
+    }
     String name = SYSTEM + "-" + index;
     Load load =
         new Load(
@@ -156,7 +174,9 @@ public final class Dispatch implements Callable<Integer> {
     join(Cluster.get(system));
     System.out.println(name + " is up");
 
-    if (index < lanes) {
+    if (isSuccessor()) {
+      generate(new Generator(world, load, index - founderCount(), lanes), site, system);
+    } else if (index < lanes) {
       // A thread's own waits cause all that it sends later, and placing takes over a thousand
       // events.
       var placing = new Thread(() -> placement().placeAll(system), "placing");
@@ -166,7 +186,7 @@ public final class Dispatch implements Callable<Integer> {
     } else {
       pause(leave ? seconds : warmUpSeconds + rampSeconds + seconds + Generator.TAIL_SECONDS);
     }
-    if (leave) {
+    if (leave || (handOverSecond != null && !isSuccessor())) {
       CoordinatedShutdown.get(system).runAll(CoordinatedShutdown.clusterLeavingReason());
     } else {
       awaitQuiet(site);
@@ -193,7 +213,9 @@ public final class Dispatch implements Callable<Integer> {
   }
 
   private void join(Cluster cluster) throws InterruptedException {
-    cluster.manager().tell(new JoinSeedNodes(List.of(address(members.get(0)))));
+    // Member 0 may have left by the time that a successor starts.
+    String seed = members.get(isSuccessor() ? index - founderCount() : 0);
+    cluster.manager().tell(new JoinSeedNodes(List.of(address(seed))));
     while (!cluster.selfMember().status().equals(MemberStatus.up())) {
       Thread.sleep(20);
     }
@@ -217,18 +239,43 @@ public final class Dispatch implements Callable<Integer> {
 
   private void generate(Generator generator, Site site, Generator.Sink gateway)
       throws InterruptedException {
-    for (int i = 0; i < warmUpSeconds * WARM_UP_FLOWS_PER_SECOND; i++) {
-      generator.warmUp(gateway);
-      pause(1.0 / WARM_UP_FLOWS_PER_SECOND);
+    double from = -rampSeconds;
+    double until = Double.POSITIVE_INFINITY;
+    if (handOverSecond != null && isSuccessor()) {
+      // The load follows from the seed, so a successor reaches its place by running through it.
+      from = handOverSecond;
+      Generator.Sink nowhere = (key, message) -> {};
+      IntStream.range(0, warmUpFlows()).forEach(flow -> generator.warmUp(nowhere));
+      generator.advanceTo(from, Integer.MAX_VALUE, nowhere);
+    } else {
+      until = Objects.requireNonNullElse(handOverSecond, until);
+      for (int i = 0; i < warmUpFlows(); i++) {
+        generator.warmUp(gateway);
+        pause(1.0 / WARM_UP_FLOWS_PER_SECOND);
+      }
     }
-    long start = System.nanoTime();
-    Progress progress = new Progress(SYSTEM + "-" + index, site, -rampSeconds);
-    while (!generator.isDone()) {
-      double second = (System.nanoTime() - start) / 1e9 - rampSeconds;
-      generator.advanceTo(second, EVENTS_PER_TICK, gateway);
+    double secondsToGo =
+        startEpochSecond == null ? rampSeconds : startEpochSecond - System.currentTimeMillis() / 1e3;
+    if (secondsToGo + from < 0) {
+      System.out.printf("%s-%d WAS NOT READY until second %.0f%n", SYSTEM, index, -secondsToGo);
+    }
+    long began = System.nanoTime();
+    pause(Math.max(0, secondsToGo + from));
+    Progress progress = new Progress(SYSTEM + "-" + index, site, from);
+    for (double second = from; second < until && !generator.isDone(); Thread.sleep(1)) {
+      second = (System.nanoTime() - began) / 1e9 - secondsToGo;
+      generator.advanceTo(
+          Math.min(second, until), second < until ? EVENTS_PER_TICK : Integer.MAX_VALUE, gateway);
       progress.printIfDue(second);
-      Thread.sleep(1);
     }
+  }
+
+  private int warmUpFlows() {
+    return (int) Math.ceil(warmUpSeconds * WARM_UP_FLOWS_PER_SECOND);
+  }
+
+  private boolean isSuccessor() {
+    return handOverSecond != null && index >= founderCount();
   }
 
   private static void awaitQuiet(Site site) throws InterruptedException {
