@@ -1,6 +1,5 @@
 package io.causeline.conformance;
 
-import java.util.Collections;
 import io.causeline.conformance.Recording.Entry;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
@@ -12,6 +11,7 @@ import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -182,7 +182,6 @@ final class Agents {
     }
     var writer = new BatchWriter(node);
     List<Arrival> batches = new ArrayList<>();
-    var associations = new Associations(recording, node);
     int next = 0;
     // Real agents cut where slices end, but nothing may rely on that.
     boolean cutsAtSlices = dice.percent(60);
@@ -193,12 +192,11 @@ final class Agents {
       long stride = idle ? 1_000_000 : Math.min(1_000_000, tickMicros * 40);
       long cut =
           cutsAtSlices && !idle ? watermark + 1 : watermark + dice.between(stride / 20, stride);
-      watermark = Math.min(end, cutsAtSlices ? Slices.lastMicro(Slices.of(leaps.cut(cut))) : leaps.cut(cut));
+      watermark =
+          Math.min(
+              end, cutsAtSlices ? Slices.lastMicro(Slices.of(leaps.cut(cut))) : leaps.cut(cut));
       for (; earliestFrom[next] <= watermark; next++) {
         write(writer, node, entries.get(next));
-      }
-      if (twists.contains(Twist.TIES)) {
-        associations.tellIfDue(writer, watermark);
       }
       byte[] batch = writer.finish(watermark, clockError, version, watermark == end);
       batches.add(new Arrival(watermark + clockError, node, batch));

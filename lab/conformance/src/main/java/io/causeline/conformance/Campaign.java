@@ -1,7 +1,5 @@
 package io.causeline.conformance;
 
-import java.util.stream.LongStream;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.causeline.report.Json;
 import io.causeline.verifier.Outcome;
 import java.io.IOException;
@@ -13,11 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
- * Runs many cases. Arguments: {@code COUNT [FIRST_SEED [TWIST]]}, or {@code seed SEED...} to explain some.
+ * Runs many cases. Arguments: {@code COUNT [FIRST_SEED [TWIST]]}, or {@code seed SEED...} to
+ * explain some.
  */
 public final class Campaign {
   private static final int SEEDS_SHOWN = 6;
@@ -48,7 +48,11 @@ public final class Campaign {
     Campaign campaign =
         run(
             LongStream.iterate(firstSeed, seed -> seed + 1)
-                .filter(seed -> args.length < 3 || args[2].equals("ANY") || Case.twistsOf(seed).contains(Twist.valueOf(args[2])))
+                .filter(
+                    seed ->
+                        args.length < 3
+                            || args[2].equals("ANY")
+                            || Case.twistsOf(seed).contains(Twist.valueOf(args[2])))
                 .limit(count));
     System.out.println(campaign.summary());
     System.exit(campaign.failures.isEmpty() ? 0 : 1);

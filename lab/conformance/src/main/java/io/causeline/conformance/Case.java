@@ -1,6 +1,5 @@
 package io.causeline.conformance;
 
-import io.causeline.verifier.Verdict;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
@@ -14,6 +13,7 @@ import io.causeline.truth.TruthEvent;
 import io.causeline.verifier.Claims;
 import io.causeline.verifier.Outcome;
 import io.causeline.verifier.Sighting;
+import io.causeline.verifier.Verdict;
 import io.causeline.verifier.Verifier;
 import io.causeline.wire.Values;
 import java.io.IOException;
@@ -122,7 +122,8 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
         .limit(1)
         .forEach(gap -> faults.add("needless gap: " + gap.withSuspects(List.of())));
     if (!showsOpenFaults) {
-      faults.removeIf(fault -> twists.contains(Twist.OLD_EVENTS) && fault.matches("(needless|miscounted).*"));
+      faults.removeIf(
+          fault -> twists.contains(Twist.OLD_EVENTS) && fault.matches("(needless|miscounted).*"));
       faults.removeIf(fault -> OPEN_FAULTS.stream().anyMatch(fault::contains));
     }
     return new Result(outcome, faults, claims);

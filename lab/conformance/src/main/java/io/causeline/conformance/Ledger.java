@@ -63,7 +63,9 @@ final class Ledger {
       int first = firstMatches.computeIfAbsent(report.id(), id -> report.matches().size());
       Report stored =
           reports.merge(
-              report.id(), report, (old, later) -> old.grownBy(later, old.matches().size() - first));
+              report.id(),
+              report,
+              (old, later) -> old.grownBy(later, old.matches().size() - first));
       sightings.add(Sighting.of(now, stored));
     }
     findings.gaps().forEach(gap -> store(gap, now));

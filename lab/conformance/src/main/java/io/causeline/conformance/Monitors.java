@@ -1,6 +1,5 @@
 package io.causeline.conformance;
 
-import io.causeline.rules.Clause;
 import io.causeline.conformance.Agents.Arrival;
 import io.causeline.engine.Engine;
 import io.causeline.engine.host.EndedRule;
@@ -11,6 +10,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.Times;
+import io.causeline.rules.Clause;
 import io.causeline.rules.RuleSet;
 import io.causeline.verifier.Claims;
 import io.causeline.wire.BatchHeader;
@@ -181,7 +181,9 @@ final class Monitors {
   private void turn(List<byte[]> batches) {
     // As in a monitor, silence goes by the age of a node's watermark, so an old batch ends none.
     for (NodeState node : roster) {
-      if (node.status() == Status.LIVE && !agents.leaps.excusesSilence(now) && now - watermarks[node.id() - 1] >= SILENT_AFTER_MICROS) {
+      if (node.status() == Status.LIVE
+          && !agents.leaps.excusesSilence(now)
+          && now - watermarks[node.id() - 1] >= SILENT_AFTER_MICROS) {
         setStatus(node.id(), Status.SILENT, watermarks[node.id() - 1]);
       }
     }

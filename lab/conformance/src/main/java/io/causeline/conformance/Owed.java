@@ -53,8 +53,12 @@ final class Owed {
 
   private @Nullable String whyOwed(Verdict verdict) {
     Rule rule =
-        rules.rules().stream().filter(each -> each.name().equals(verdict.rule())).findAny().orElseThrow();
-    Clause broken = verdict instanceof Violated found ? rule.clauses().get(found.clause() - 1) : null;
+        rules.rules().stream()
+            .filter(each -> each.name().equals(verdict.rule()))
+            .findAny()
+            .orElseThrow();
+    Clause broken =
+        verdict instanceof Violated found ? rule.clauses().get(found.clause() - 1) : null;
     boolean unreported = verdict instanceof Violated found && !found.reported();
     boolean notInTime = verdict instanceof Violated found && !found.inTime();
     if (!harmful.isEmpty() && Twist.DELAYS.containsAll(harmful)) {
@@ -82,7 +86,10 @@ final class Owed {
   }
 
   private @Nullable String whyOwedBesideLoss(Rule rule, Clause clause, Verdict verdict) {
-    if (clause.negated() || clause.unless() != null || rule.history() != null || rule.when().size() > 1) {
+    if (clause.negated()
+        || clause.unless() != null
+        || rule.history() != null
+        || rule.when().size() > 1) {
       return null;
     }
     TruthEvent trigger =
@@ -90,7 +97,8 @@ final class Owed {
     if (clause.relation() == Relation.CAUSED_BY) {
       return tainted.contains(trigger.id()) ? null : "not decided by its causes";
     }
-    boolean ownEvents = clause.text().matches("must [a-z ]+ E[(]x[)] \\w+ B([(]k: x[)])? within \\d+ms");
+    boolean ownEvents =
+        clause.text().matches("must [a-z ]+ E[(]x[)] \\w+ B([(]k: x[)])? within \\d+ms");
     return ownEvents && isOnlyIncarnationAndHasNoB(trigger, verdict, clause)
         ? "not decided by a single incarnation"
         : null;
@@ -99,7 +107,9 @@ final class Owed {
   /** It must be seen to live on one node for the whole window. An unordered B might not be. */
   private boolean isOnlyIncarnationAndHasNoB(TruthEvent trigger, Verdict verdict, Clause clause) {
     TruthEvent.Incarnation actor = trigger.actor();
-    if (actor == null || !actor.kind().entity() || !actor.id().equals(verdict.bindings().get("x"))) {
+    if (actor == null
+        || !actor.kind().entity()
+        || !actor.id().equals(verdict.bindings().get("x"))) {
       return false;
     }
     long from = trigger.micros() - (clause.relation().backward() ? clause.withinMicros() : 0);

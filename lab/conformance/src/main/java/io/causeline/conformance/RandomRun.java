@@ -135,7 +135,8 @@ final class RandomRun {
   }
 
   private void advance() {
-    if (openKeys.isEmpty() || (openKeys.size() < (twists.contains(Twist.HOT_KEY) ? 1 : 3) && dice.percent(4))) {
+    if (openKeys.isEmpty()
+        || (openKeys.size() < (twists.contains(Twist.HOT_KEY) ? 1 : 3) && dice.percent(4))) {
       openKeys.add(keys++);
       if (!twists.contains(Twist.UNTRUE_HISTORY) || dice.percent(70)) {
         dice.pick(withoutUnrelated()).rootSend(words.open(), keys - 1, 0, serial++);
@@ -243,7 +244,11 @@ final class RandomRun {
       now += life != null && life.startedAt == now ? 1 : 0;
       life =
           startEntity(
-              dice.pick(living.stream().filter(log -> topology.hostsEntities(logs.indexOf(log))).toList()), id);
+              dice.pick(
+                  living.stream()
+                      .filter(log -> topology.hostsEntities(logs.indexOf(log)))
+                      .toList()),
+              id);
       entities.put(id, life);
     }
     return twists.contains(Twist.SPLIT_BRAIN) && dice.percent(20) ? twinOf(life, id) : life;

@@ -68,7 +68,9 @@ enum Twist {
   TIES(false),
   /** Only some pairs of nodes talk, some from mid-run on, and only some nodes host entities. */
   FEW_LINKS(false),
-  /** The last node talks to nobody and hosts no entity, and it dies with its last batches unsent. */
+  /**
+   * The last node talks to nobody and hosts no entity, and it dies with its last batches unsent.
+   */
   UNRELATED_DEATH(true),
   /** The last node dies likewise, and the rules ask for causes or for an entity's own events. */
   NEIGHBOUR_DEATH(true),
@@ -82,7 +84,8 @@ enum Twist {
   LONG_SILENCE(false);
 
   /** With only these, the engine must still decide every trigger. */
-  static final Set<Twist> HARMLESS = EnumSet.of(WAITS, ODD_VALUES, SLOW_NETWORK, HAND_OVER, TIES, FEW_LINKS, OLD_EVENTS, HOT_KEY);
+  static final Set<Twist> HARMLESS =
+      EnumSet.of(WAITS, ODD_VALUES, SLOW_NETWORK, HAND_OVER, TIES, FEW_LINKS, OLD_EVENTS, HOT_KEY);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
   static final Set<Twist> DELAYS = EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, SHEDDING);
@@ -162,7 +165,8 @@ enum Twist {
       twists.add(dice.pick(List.of(SPLIT_BRAIN, SPLIT_BRAIN, LATE_RULES, UNREADABLE_FIELDS)));
     }
     if (situation == FEW_LINKS || situation == SPLIT_BRAIN) {
-      twists.add(dice.pick(List.of(KILLED_NODE, KILLED_NODE, REMOVED_NODE, LOST_BATCHES, LOST_RECORDS)));
+      twists.add(
+          dice.pick(List.of(KILLED_NODE, KILLED_NODE, REMOVED_NODE, LOST_BATCHES, LOST_RECORDS)));
     }
     twists.add(situation);
     twists.add(TIES);

@@ -1,7 +1,5 @@
 package io.causeline.dispatch;
 
-import java.util.Objects;
-import java.util.stream.IntStream;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import io.causeline.truth.Surroundings;
@@ -16,7 +14,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import org.apache.pekko.actor.Address;
 import org.apache.pekko.actor.AddressFromURIString;
 import org.apache.pekko.actor.CoordinatedShutdown;
@@ -186,7 +187,12 @@ public final class Dispatch implements Callable<Integer> {
     } else {
       pause(leave ? seconds : warmUpSeconds + rampSeconds + seconds + Generator.TAIL_SECONDS);
     }
-    if (leave || (handOverSecond != null && !isSuccessor())) {
+    boolean handsOver = handOverSecond != null && !isSuccessor();
+    // As in a real deploy, a member leaves only once the one that replaces it is ready.
+    while (handsOver && !isUp(Cluster.get(system), members.get(index + founderCount()))) {
+      Thread.sleep(100);
+    }
+    if (leave || handsOver) {
       CoordinatedShutdown.get(system).runAll(CoordinatedShutdown.clusterLeavingReason());
     } else {
       awaitQuiet(site);
@@ -219,6 +225,13 @@ public final class Dispatch implements Callable<Integer> {
     while (!cluster.selfMember().status().equals(MemberStatus.up())) {
       Thread.sleep(20);
     }
+  }
+
+  private static boolean isUp(Cluster cluster, String member) {
+    return StreamSupport.stream(cluster.state().getMembers().spliterator(), false)
+        .anyMatch(
+            each ->
+                each.address().equals(address(member)) && each.status().equals(MemberStatus.up()));
   }
 
   private void generate(Generator generator, Site site, ActorSystem<?> system)
@@ -255,7 +268,9 @@ public final class Dispatch implements Callable<Integer> {
       }
     }
     double secondsToGo =
-        startEpochSecond == null ? rampSeconds : startEpochSecond - System.currentTimeMillis() / 1e3;
+        startEpochSecond == null
+            ? rampSeconds
+            : startEpochSecond - System.currentTimeMillis() / 1e3;
     if (secondsToGo + from < 0) {
       System.out.printf("%s-%d WAS NOT READY until second %.0f%n", SYSTEM, index, -secondsToGo);
     }

@@ -1,12 +1,12 @@
 package io.causeline.verifier;
 
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** A report's chain as events of the log, with only those of its links that are true. */
 final class Chain {

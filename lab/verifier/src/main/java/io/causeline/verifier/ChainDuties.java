@@ -78,7 +78,8 @@ final class ChainDuties {
         report.complete()
             && (anchor == trigger
                 || report.events().stream()
-                    .noneMatch(event -> event.causesCutShort() && chain.event(event.id()) == anchor));
+                    .noneMatch(
+                        event -> event.causesCutShort() && chain.event(event.id()) == anchor));
     IntSet linked = chain.leadingTo(anchor);
     var seen = new IntOpenHashSet();
     var pending = IntArrayList.of(anchor);
@@ -116,7 +117,11 @@ final class ChainDuties {
         .forEach(event -> requireCauses(event, Math.max(run.time(event), run.time(trigger))));
     requireAssumption(chain.events().filter(inReach.and(unordered)).toArray(), causesOfTrigger);
     requireNearest(
-        from, to, unordered, run.time(trigger), "a matching event that is not ordered before the trigger");
+        from,
+        to,
+        unordered,
+        run.time(trigger),
+        "a matching event that is not ordered before the trigger");
     requireCounted();
     if (shown.length > 2 * MATCHES_SHOWN) {
       lacking.add("it shows " + shown.length + " matches that are not ordered before the trigger");
@@ -130,7 +135,8 @@ final class ChainDuties {
       inquiry.matches(event).forEach(match -> units.add(inquiry.unit(event, match)));
     }
     for (int event : inquiry.counted()) {
-      if (inquiry.matches(event).stream().noneMatch(match -> units.contains(inquiry.unit(event, match)))
+      if (inquiry.matches(event).stream()
+              .noneMatch(match -> units.contains(inquiry.unit(event, match)))
           && !isFull()
           && !mayBeLost.test(run.time(event))) {
         lack(event, "a match that counted");
@@ -201,10 +207,11 @@ final class ChainDuties {
 
   /**
    * A match that is {@code wanted} may be left out for three such that are as near to the trigger.
-   * One that came after the verdict may also be left out for three that did so too, since the report
-   * takes those that turn up first.
+   * One that came after the verdict may also be left out for three that did so too, since the
+   * report takes those that turn up first.
    */
-  private void requireNearest(long from, long to, IntPredicate wanted, long settledAt, String what) {
+  private void requireNearest(
+      long from, long to, IntPredicate wanted, long settledAt, String what) {
     int[] shown = shown(wanted);
     IntPredicate afterVerdict = event -> run.time(event) + desk.tolerance() >= settledAt;
     boolean grownFully = Arrays.stream(shown).filter(afterVerdict).count() >= MATCHES_SHOWN;

@@ -1,20 +1,20 @@
 package io.causeline.verifier;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Collection;
-import java.util.function.IntConsumer;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import io.causeline.verifier.KeyIndex.Slice;
 import io.causeline.verifier.Matcher.Match;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +108,8 @@ final class Inquiry {
    */
   private int @Nullable [] walk(int candidates) {
     boolean backward = clause.relation() == Relation.CAUSED_BY;
-    if (candidates <= CANDIDATES_WORTH_A_WALK || !(backward || clause.relation() == Relation.CAUSES)) {
+    if (candidates <= CANDIDATES_WORTH_A_WALK
+        || !(backward || clause.relation() == Relation.CAUSES)) {
       return null;
     }
     var seen = new IntOpenHashSet();

@@ -31,7 +31,8 @@ final class SingleIncarnation {
         .intStream()
         .filter(other -> run.sameActor(life, other))
         .filter(other -> run.node(run.laneFirst[other]) != run.node(event))
-        .anyMatch(other -> outlivesStartOf(desk, life, other) && outlivesStartOf(desk, other, life));
+        .anyMatch(
+            other -> outlivesStartOf(desk, life, other) && outlivesStartOf(desk, other, life));
   }
 
   /** An incarnation that never stops lives for as long as its node does anything. */

@@ -37,6 +37,11 @@ public sealed interface Verdict {
    * @param listedByKey whether a gap that covers it lists its key
    */
   record Unchecked(
-      String rule, Map<String, Object> bindings, String node, long micros, long openUntil, boolean listedByKey)
+      String rule,
+      Map<String, Object> bindings,
+      String node,
+      long micros,
+      long openUntil,
+      boolean listedByKey)
       implements Verdict {}
 }
