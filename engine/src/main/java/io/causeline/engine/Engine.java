@@ -141,6 +141,11 @@ public final class Engine {
         public boolean isLive(String monitor) {
           return true;
         }
+
+        @Override
+        public List<String> live() {
+          return monitors.stream().map(monitor -> monitor.name).toList();
+        }
       };
 
   public Engine(EngineConfig config) {
@@ -269,7 +274,7 @@ public final class Engine {
 
   private Situation situation() {
     return new Situation(
-        time, time, roster, rules, checkedThrough, openSince, counts, openLosses, owners);
+        time, time, roster, rules, checkedThrough, 0, openSince, counts, openLosses, owners);
   }
 
   /** The findings of several turns. */

@@ -19,6 +19,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Time that overload puts aside is under a gap at once, and is checked late. */
 class SkipTest {
@@ -128,5 +130,28 @@ class SkipTest {
 
     assertThat(scene.isUnderGap(north, "paid", 7, unheard)).isTrue();
     assertThat(scene.isUnderGap(scene.east, "paid", 7, unheard)).isFalse();
+  }
+
+  @ParameterizedTest(name = "the checkpoint is whole: {0}")
+  @ValueSource(booleans = {true, false})
+  void thePartitionsNextOwnerChecksLateWhatWasPutAside(boolean whole) throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(true);
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.skip(ofSeconds(2));
+    scene.pass(ofMillis(300));
+    scene.checkpoint(whole);
+    scene.pass(ofMillis(200));
+    scene.checkpoint(false);
+    assertThat(scene.reports()).isEmpty();
+
+    scene.restartMonitors();
+    scene.pass(ofSeconds(3));
+
+    assertThat(shipments(scene.reports())).containsExactly(7L);
+    assertThat(scene.counts("paid"))
+        .extracting(RuleCounts::triggers, RuleCounts::violated, RuleCounts::unchecked)
+        .containsExactly(1L, 1L, 0L);
   }
 }

@@ -8,6 +8,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,15 @@ import org.jspecify.annotations.Nullable;
  * Ratis's own waits for the next entry or the next heartbeat that is due.
  */
 final class CommitTeller extends GrpcLogAppender {
+  /** Ratis does not wait while a follower lacks entries, so each dead one would take a core. */
+  private static final int UNANSWERED_MAX = 100;
+
+  private static final long UNANSWERED_PAUSE_NANOS = 50_000_000;
+
   private final boolean tls;
   private volatile long told = -1;
+  private @Nullable Timestamp answeredAt;
+  private long unanswered;
 
   CommitTeller(RaftServer.Division server, LeaderState leader, FollowerInfo follower, boolean tls) {
     super(server, leader, follower);
@@ -34,9 +42,14 @@ final class CommitTeller extends GrpcLogAppender {
   @Override
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
+    Timestamp answered = getFollower().getLastRpcResponseTime();
+    unanswered = answered.equals(answeredAt) ? unanswered + 1 : 0;
+    answeredAt = answered;
+    if (unanswered > UNANSWERED_MAX) {
+      LockSupport.parkNanos(UNANSWERED_PAUSE_NANOS);
+    }
     if (!tls
-        && getFollower().getLastRpcResponseTime().elapsedTime().toLong(TimeUnit.NANOSECONDS)
-            > OwnerFilter.SILENCE_NANOS
+        && answered.elapsedTime().toLong(TimeUnit.NANOSECONDS) > OwnerFilter.SILENCE_NANOS
         && OwnerFilter.isAnotherUsers(getFollower().getPeer().getAddress())) {
       // Ratis asks again at once.
       LockSupport.parkNanos(OwnerFilter.SILENCE_NANOS);

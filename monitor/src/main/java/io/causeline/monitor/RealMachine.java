@@ -103,6 +103,7 @@ final class RealMachine implements Machine, AutoCloseable {
   public EngineConfig engineConfig(boolean forKeys) {
     var settings = new EngineConfig(memory.sliceBytes());
     settings.skipsWhenLate = true;
+    settings.slicesMove = true;
     settings.threads = config.threads();
     settings.executor = forKeys ? engine : this::link;
     if (forKeys) {

@@ -159,9 +159,10 @@ public final class GapBook {
     Map<Long, List<String>> rulesByStart = new TreeMap<>();
     for (InstalledRule rule : plan.edition().rules()) {
       String name = rule.rule().name();
-      long reach = rule.rule().reachMicros() + progress.skewSince(0);
-      long uncoveredFrom = Math.max(covered - reach, openSince.get(name, partition));
-      long from = Math.max(stretch.from(), Math.max(rule.installedAt(), uncoveredFrom));
+      long from =
+          Math.max(
+              stretch.from(),
+              Math.max(rule.installedAt(), uncoveredFrom(rule, partition, covered, openSince)));
       if (from <= stretch.to() && (stretch.rules().isEmpty() || stretch.rules().contains(name))) {
         rulesByStart.computeIfAbsent(from, unused -> new ArrayList<>()).add(name);
       }
@@ -180,6 +181,21 @@ public final class GapBook {
                 List.of());
           }
         });
+  }
+
+  /** Whether any violation of a trigger was settled by {@code covered}, and so has been told. */
+  public boolean isCovered(Unchecked trigger, long covered, OpenSince openSince) {
+    return plan.edition().rules().stream()
+        .anyMatch(
+            rule ->
+                rule.rule().name().equals(trigger.rule())
+                    && trigger.clock()
+                        < uncoveredFrom(rule, trigger.partition(), covered, openSince));
+  }
+
+  private long uncoveredFrom(InstalledRule rule, int partition, long covered, OpenSince openSince) {
+    long reach = rule.rule().reachMicros() + progress.skewSince(0);
+    return Math.max(covered - reach, openSince.get(rule.rule().name(), partition));
   }
 
   /** Flags what a partition had not yet judged when a rule ended, since checking trails the run. */

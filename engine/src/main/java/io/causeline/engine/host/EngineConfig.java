@@ -32,6 +32,9 @@ public final class EngineConfig {
   /** False where time is simulated, since its leaps would read as overload. */
   public boolean skipsWhenLate;
 
+  /** Whether a slice may have been linked by another monitor than its present owner. */
+  public boolean slicesMove;
+
   public StateMemory stateMemory = LongBuffer::allocate;
 
   /** How many tasks each half of the engine may give {@link #executor} at once. */

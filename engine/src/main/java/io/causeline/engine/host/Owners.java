@@ -1,5 +1,7 @@
 package io.causeline.engine.host;
 
+import java.util.List;
+
 /**
  * Which monitor does what at one moment, by name. Monitors may disagree about it for a while, which
  * costs time and never an answer.
@@ -12,4 +14,7 @@ public interface Owners {
   String ofPartition(int partition);
 
   boolean isLive(String monitor);
+
+  /** The monitors whose archives can be asked. */
+  List<String> live();
 }

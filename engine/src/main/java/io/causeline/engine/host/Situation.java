@@ -13,6 +13,7 @@ import java.util.Set;
  *
  * @param rosterTime every node that joined, and every rule that changed, by this time is here
  * @param checkedThrough by partition, as the ledger has it
+ * @param flaggedThrough the leader has put whatever was unchecked by this time under a gap
  * @param openLosses the ids of the gaps of declared losses that the ledger has as open
  * @param counts by rule name, as the ledger has them
  */
@@ -22,6 +23,7 @@ public record Situation(
     List<NodeState> roster,
     RuleEdition rules,
     List<Long> checkedThrough,
+    long flaggedThrough,
     OpenSince openSince,
     Map<String, RuleCounts> counts,
     Set<String> openLosses,

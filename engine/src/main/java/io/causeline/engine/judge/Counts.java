@@ -33,6 +33,13 @@ public final class Counts {
   private long[] current = new long[0];
   private long currentEnd;
 
+  /** A sum that {@link #take} gave, so that it can be written. */
+  public static Counts of(long[] sum) {
+    Counts counts = new Counts();
+    counts.bySlice.put(Slices.lastMicro(0), sum);
+    return counts;
+  }
+
   /** Returns the sum, which may be the first array. */
   public static long[] plus(long[] counts, long[] more, int sign) {
     long[] sum = counts.length < more.length ? Arrays.copyOf(counts, more.length) : counts;

@@ -305,7 +305,7 @@ final class TriggerLifecycle {
     long now = key.moment.frontier();
     // A skip touches every open match, just when the monitors can least afford long lists.
     boolean alike =
-        key.coverage.wasSkipped(now - Timing.PROMISE, now)
+        key.coverage.wasSkipped(trial.clock - Timing.RETRY, now)
             || ((doubt == Doubt.LOSS || doubt == Doubt.FORGOTTEN) && check.losesAllKeysAlike());
     if (limits.keys.isSpent(now)
         || doubt == Doubt.BUDGET

@@ -2,6 +2,7 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Counts;
 import io.causeline.engine.judge.Output;
 import io.causeline.engine.judge.Visit;
@@ -51,20 +52,20 @@ final class Collector {
       partition.pass.hasNews = false;
       collect(partition, partition.pass, situation, reports, cleared);
       long through = partition.pass.vouchesThrough();
-      Partition.Copy copy = partition.copy;
+      Copy copy = partition.copy;
       // Counts go with the time that they are for, so that a replay knows which have been stored.
-      long[] counted = partition.pass.scope.output.counts.take(partition.countedThrough, through);
+      Counts counts = partition.pass.scope.output.counts;
+      long[] stored = counts.take(0, Math.min(partition.countedThrough, through));
+      long[] counted = counts.take(0, through);
       tally.add(counted, 1);
       if (copy != null) {
-        copy.surplus = Counts.plus(copy.surplus, counted, 1);
+        copy.surplus = Counts.plus(Counts.plus(copy.surplus, stored, 1), counted, 1);
       }
       if (copy != null && partition.latePass != null) {
         collect(partition, partition.latePass, situation, reports, cleared);
         copy.lateCounts =
             Counts.plus(
-                copy.lateCounts,
-                partition.latePass.scope.output.counts.take(partition.countedThrough, through),
-                1);
+                copy.lateCounts, partition.latePass.scope.output.counts.take(0, through), 1);
       }
       if (through > partition.covered) {
         partition.covered = through;
@@ -93,9 +94,14 @@ final class Collector {
     Output output = pass.scope.output;
     reports.addAll(output.reports);
     cleared.addAll(output.cleared);
+    long covered = Math.max(partition.covered, situation.flaggedThrough());
+    // A replay or a late pass meets triggers that have long had their verdict or their gap.
+    if (!output.unchecked.isEmpty() && pass.judgedThrough() < covered - Timing.RETRY) {
+      output.unchecked.removeIf(trigger -> gaps.isCovered(trigger, covered, situation.openSince()));
+    }
     output.unchecked.forEach(gaps::add);
     output.unjudged.forEach(
-        stretch -> gaps.add(stretch, partition.number, partition.covered, situation.openSince()));
+        stretch -> gaps.add(stretch, partition.number, covered, situation.openSince()));
     output.reports.clear();
     output.cleared.clear();
     output.unchecked.clear();

@@ -25,7 +25,6 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.Definitions;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -56,8 +55,7 @@ public final class KeyOwner {
   private final Tally tally = new Tally(plan);
   private final Letters toSlices = new Letters();
   private final Letters toKeys = new Letters();
-  private final Questions questions = new Questions(directory, toSlices, toKeys);
-  private final Lateness lateness = new Lateness();
+  private final Questions questions;
   private final Queue<Letter> inbox = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final Overlaps overlaps = new Overlaps(partitions, toKeys);
@@ -71,11 +69,13 @@ public final class KeyOwner {
   private boolean storeIsBehind;
   private boolean hasWork;
   private long skips;
+  private long lastSkippedTo;
 
   public KeyOwner(EngineConfig config, Post post) {
     this.config = config;
     this.post = post;
-    passes = new Passes(config, roster, new Snapshots(plan, types));
+    questions = new Questions(directory, toSlices, toKeys, config.slicesMove);
+    passes = new Passes(config, roster, plan, new Snapshots(plan, types));
     lateChecking = new LateChecking(config, roster, passes, tally);
     supply = new Supply(Request.Purpose.CHECKING, config);
     lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config);
@@ -102,15 +102,15 @@ public final class KeyOwner {
     follow(situation);
     long checkedThrough = situation.checkedThrough().get(number);
     Map<String, LongSummaryStatistics> removed = new TreeMap<>();
-    Pass pass = null;
+    Partition restored = null;
     try {
-      pass =
+      restored =
           checkpoints.isEmpty()
               ? null
               : passes.restore(
                   checkpoints,
                   number,
-                  new Long2ObjectLinkedOpenHashMap<>(),
+                  checkedThrough,
                   (rule, clock) ->
                       removed
                           .computeIfAbsent(rule, unused -> new LongSummaryStatistics())
@@ -122,11 +122,13 @@ public final class KeyOwner {
         (rule, clocks) -> gaps.addRemoved(rule, clocks.getMin(), clocks.getMax(), number));
     partitions.put(
         number,
-        new Partition(
-            pass != null ? pass : passes.begin(number, checkedThrough, situation.rosterTime()),
-            checkedThrough));
+        restored != null
+            ? restored
+            : new Partition(
+                passes.begin(number, checkedThrough, situation.rosterTime()), checkedThrough));
+    partitions.values().forEach(each -> each.lateness.startsAfresh(situation.rosterTime()));
     hasWork = true;
-    return pass != null || checkpoints.isEmpty();
+    return restored != null || checkpoints.isEmpty();
   }
 
   public void release(int number) {
@@ -166,13 +168,8 @@ public final class KeyOwner {
     }
     questions.review(situation);
     List<Partition> all = List.copyOf(partitions.values());
-    if (config.skipsWhenLate && !all.isEmpty()) {
-      long covered = all.stream().mapToLong(partition -> partition.covered).min().orElseThrow();
-      skipTo(lateness.review(situation.rosterTime(), Math.max(covered, frontier()), frontier()));
-      for (Partition partition : all) {
-        partition.pass.answersOverdueBefore =
-            lateness.answersOverdueBefore(partition.covered, partition.pass.moment.frontier());
-      }
+    if (config.skipsWhenLate) {
+      skipWhereLate(all, situation.rosterTime());
     }
     jobs.run(dueJobs(all, situation));
     Findings findings = collector.collect(all, situation);
@@ -193,14 +190,26 @@ public final class KeyOwner {
   /** Puts aside, for late checking, all slices before this one that have not been taken. */
   public void skipTo(long slice) {
     List<Partition> all = List.copyOf(partitions.values());
-    List<Partition> behind =
-        all.stream().filter(partition -> partition.pass.nextSlice < slice).toList();
-    for (Partition partition : behind) {
+    all.forEach(partition -> skip(partition, slice, all));
+  }
+
+  private void skipWhereLate(List<Partition> all, long present) {
+    for (Partition partition : all) {
+      Lateness lateness = partition.lateness;
+      skip(partition, lateness.review(present, partition.covered, partition.frontier()), all);
+      partition.pass.answersOverdueBefore =
+          lateness.answersOverdueBefore(partition.covered, partition.pass.moment.frontier());
+    }
+  }
+
+  private void skip(Partition partition, long slice, List<Partition> all) {
+    if (partition.pass.nextSlice < slice) {
       lateChecking.beforeSkipping(partition, slice, all);
       gaps.addUnreadJoins(Slices.firstMicro(partition.pass.nextSlice), Slices.firstMicro(slice));
       partition.pass.skipTo(slice, SKIPPED);
+      skips += slice > lastSkippedTo ? 1 : 0;
+      lastSkippedTo = Math.max(lastSkippedTo, slice);
     }
-    skips += behind.isEmpty() ? 0 : 1;
   }
 
   private void follow(Situation situation) {
@@ -238,7 +247,7 @@ public final class KeyOwner {
 
   private List<Job> dueJobs(List<Partition> all, Situation situation) {
     List<Job> due = new ArrayList<>();
-    boolean timeToSpare = lateChecking.hasTimeToSpare(all, situation.rosterTime());
+    boolean timeToSpare = lateChecking.hasTimeToSpare(all, situation);
     for (Partition partition : all) {
       Delivery next = next(partition.pass, supply, situation);
       if (next != null) {
@@ -298,12 +307,7 @@ public final class KeyOwner {
 
   /** The earliest time that its partitions have reached; 0 if it has none. */
   public long frontier() {
-    return partitions.values().stream()
-        .mapToLong(
-            partition ->
-                Math.max(partition.pass.moment.frontier(), partition.pass.skippedThrough()))
-        .min()
-        .orElse(0);
+    return partitions.values().stream().mapToLong(Partition::frontier).min().orElse(0);
   }
 
   /** The earliest time of a slice whose cells it may still ask for; 0 if it has no partition. */

@@ -1,12 +1,14 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Slices;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,31 +36,33 @@ final class LateChecking {
     for (Remark remark : outline.remarks()) {
       if (remark.kind() == Remark.Kind.MISSING_PIECES
           && roster.endedAt(remark.node()) == Long.MAX_VALUE) {
-        Partition.Copy copy = lack(partition, Slices.lastMicro(outline.extent().lastSlice()), all);
+        // A late pass would go without these pieces too, so it starts again once they have come.
+        stop(partition);
+        Copy copy = lack(partition, Slices.lastMicro(outline.extent().lastSlice()), all);
         if (copy != null) {
           copy.nodes.add(remark.node());
         }
       }
     }
-    Partition.Copy copy = partition.copy;
+    Copy copy = partition.copy;
+    Pass late = partition.latePass;
     if (copy != null
-        && partition.latePass == null
-        && Slices.firstMicro(copy.slice)
+        && Slices.firstMicro(late == null ? copy.slice : late.nextSlice)
             < partition.pass.moment.frontier() - outline.retentionMicros()) {
+      stop(partition);
       partition.copy = null;
     }
   }
 
   void beforeSkipping(Partition partition, long toSlice, List<Partition> all) {
-    Partition.Copy copy = lack(partition, Slices.firstMicro(toSlice), all);
+    Copy copy = lack(partition, Slices.firstMicro(toSlice), all);
     if (copy != null) {
       copy.skipped = true;
     }
   }
 
   /** Returns null if there is no room for a copy. */
-  private Partition.@Nullable Copy lack(Partition partition, long until, List<Partition> all) {
-    stop(partition);
+  private @Nullable Copy lack(Partition partition, long until, List<Partition> all) {
     if (partition.copy == null) {
       long taken =
           all.stream()
@@ -67,17 +71,19 @@ final class LateChecking {
       if (taken + partition.pass.rows.arena().bytesHeld() > config.sliceBytes / 2) {
         return null;
       }
-      partition.copy = new Partition.Copy(passes.copyOf(partition.pass), partition.pass.nextSlice);
+      partition.copy = new Copy(passes.copyOf(partition.pass), partition.pass.nextSlice);
     }
     partition.copy.lastLackAt = until;
     return partition.copy;
   }
 
-  /** Late passes ask the same monitors as the present does, so they pause while that is behind. */
-  boolean hasTimeToSpare(List<Partition> all, long present) {
+  /** Late passes ask the same monitors as the present does, so they pause while any is behind. */
+  boolean hasTimeToSpare(List<Partition> all, Situation situation) {
+    long present = situation.rosterTime();
     return !config.skipsWhenLate
         || all.stream().noneMatch(each -> each.latePass != null)
-        || all.stream().allMatch(each -> present - each.pass.judgedThrough() < 2 * CALM_MICROS);
+        || (all.stream().allMatch(each -> present - each.pass.judgedThrough() < 2 * CALM_MICROS)
+            && present - Collections.min(situation.checkedThrough()) < Timing.NODE_SILENT);
   }
 
   /** A late pass has many slices at hand, and would otherwise ask all their questions at once. */
@@ -94,7 +100,7 @@ final class LateChecking {
 
   /** Starts or ends the partition's late pass, if either is due. */
   void review(Partition partition, long present) {
-    Partition.Copy copy = partition.copy;
+    Copy copy = partition.copy;
     Pass late = partition.latePass;
     long frontier = partition.pass.moment.frontier();
     if (copy == null) {
@@ -113,9 +119,7 @@ final class LateChecking {
       return;
     }
     copy.lateCounts = new long[0];
-    partition.latePass =
-        passes.restore(
-            List.of(copy.snapshot), partition.number, partition.suspects, (rule, clock) -> {});
+    partition.latePass = passes.restoreLate(partition, copy);
   }
 
   private boolean isGone(int node) {
@@ -124,7 +128,7 @@ final class LateChecking {
   }
 
   /** The late pass's counts take the place of the first one's. */
-  private void replace(Partition partition, Partition.Copy copy, Pass late) {
+  private void replace(Partition partition, Copy copy, Pass late) {
     tally.add(copy.surplus, -1);
     tally.add(copy.lateCounts, 1);
     passes.close(partition.pass);

@@ -4,12 +4,18 @@ import io.causeline.engine.host.Timing;
 import io.causeline.wire.Slices;
 
 /**
- * The one rule for overload. A monitor whose partitions are {@link Timing#OVERLOADED} behind, and
- * will not have caught up in as long again, puts the time in between aside and goes on from the
- * present. What an outage has made late gets the same time from its end.
+ * The one rule for a partition that is behind, whatever the cause. It may be {@link
+ * Timing#OVERLOADED} behind the present. One that has just started or resumed has that long to get
+ * there. When it cannot, it puts the time in between aside.
  */
 final class Lateness {
   private static final long MEASURED_OVER = 3 * Timing.RETRY / 2;
+
+  /** The present moves by more than this between two turns only if checking has stood still. */
+  private static final long LEAP = 2 * MEASURED_OVER;
+
+  /** A replay begins slowly, so it is trusted to gain at least this much in each second left. */
+  private static final int GAIN_MIN = 2;
 
   /** Monitors that fall behind together go on from the same slice, so it is linked only once. */
   private static final long SKIPS_TO_MULTIPLE_OF = 2 * Timing.RETRY;
@@ -17,74 +23,58 @@ final class Lateness {
   /** Keys that hold a partition up go without answers just before time would be put aside. */
   private static final long ANSWERS_OVERDUE = Timing.OVERLOADED - Timing.RETRY / 2;
 
-  /** After an outage, new keys do not wait for a longer backlog that will not be done in time. */
-  private static final long LONG_BACKLOG = 2 * Timing.OVERLOADED;
-
-  /** A takeover's replay is over once it has caught up, so it may take longer than overload may. */
-  private static final long TAKEOVER_REPLAY = 4 * Timing.OVERLOADED;
+  private record Sample(long at, long lag) {}
 
   private long resumedAt;
-  private long replayEndsBy;
+  private long deadline;
   private long lastPresent;
-  private long lastFrontier;
-  private long earlierAt;
-  private long earlierLag;
-  private long latestAt;
-  private long latestLag;
+  private long skippedTo;
+  private Sample earlier = new Sample(0, 0);
+  private Sample latest = earlier;
+
+  /** Gives it a new deadline. When partitions move, so do slices, and all must wait for those. */
+  void startsAfresh(long present) {
+    deadline = present + Timing.OVERLOADED;
+  }
 
   /**
    * Returns the slice to go on from, or 0.
    *
    * @param present the time up to which slices could be sealed
-   * @param covered the earliest time through which any partition has vouched
-   * @param frontier the earliest that any has reached, which in a replay is earlier still
+   * @param covered the time through which the partition has vouched
+   * @param frontier the time that it has reached, which in a replay is earlier
    */
   long review(long present, long covered, long frontier) {
     long lag = present - frontier;
-    // After an outage the present leaps, and with a restored partition the frontier goes back.
-    boolean leapt = present - lastPresent > 2 * MEASURED_OVER;
-    resumedAt = leapt ? present : resumedAt;
-    if (leapt || frontier < lastFrontier) {
-      latestAt = 0;
-    }
-    if (frontier < lastFrontier
-        && present > Math.max(resumedAt + Timing.OVERLOADED, replayEndsBy)) {
-      replayEndsBy = present + TAKEOVER_REPLAY;
+    if (present - lastPresent > LEAP) {
+      resumedAt = present;
+      startsAfresh(present);
+      latest = new Sample(present, lag);
+    } else if (present - latest.at >= MEASURED_OVER) {
+      earlier = latest;
+      latest = new Sample(present, lag);
     }
     lastPresent = present;
-    lastFrontier = frontier;
-    if (present - latestAt >= MEASURED_OVER) {
-      earlierAt = latestAt;
-      earlierLag = latestLag;
-      latestAt = present;
-      latestLag = lag;
-    }
-    if (earlierAt == 0 || present - covered < Timing.OVERLOADED) {
+    long excess = present - Math.max(covered, frontier) - Timing.OVERLOADED;
+    long timeLeft = Math.max(0, deadline - present);
+    if (excess < GAIN_MIN * timeLeft || present - resumedAt < 2 * MEASURED_OVER) {
       return 0;
     }
-    double gainPerMicro = (double) (earlierLag - lag) / (double) (present - earlierAt);
-    long graceLeft = resumedAt + Timing.OVERLOADED - present;
-    if (graceLeft > 0) {
-      boolean hopeless =
-          present - resumedAt >= 2 * MEASURED_OVER
-              && present - covered > LONG_BACKLOG
-              && gainPerMicro * graceLeft < (double) (lag - Timing.OVERLOADED);
-      return hopeless ? Slices.of(resumedAt) : 0;
-    }
-    // A replay begins slowly, while checkpoints are restored and slices are linked again.
-    boolean replayBegins = replayEndsBy - present > TAKEOVER_REPLAY - Timing.OVERLOADED;
-    long allowed = Math.max(Timing.OVERLOADED, replayEndsBy - present);
-    if (replayBegins || gainPerMicro * allowed >= (double) (lag - Timing.NODE_SILENT)) {
+    double gain = (double) (earlier.lag - lag) / (double) (present - earlier.at);
+    if (gain * (double) timeLeft > (double) (lag - Timing.OVERLOADED)) {
       return 0;
     }
-    earlierAt = 0;
-    latestAt = 0;
-    return Slices.of(present - present % SKIPS_TO_MULTIPLE_OF);
+    // It keeps what it has time for, so that the gap ends before the outage did.
+    long time = present - timeLeft;
+    skippedTo = time - time % SKIPS_TO_MULTIPLE_OF;
+    return Slices.of(skippedTo);
   }
 
-  /** A partition's keys that have waited for answers since before this time must go without. */
+  /** The partition's keys that have waited for answers since before this time must go without. */
   long answersOverdueBefore(long covered, long frontier) {
     long overdue = lastPresent - ANSWERS_OVERDUE;
-    return Math.max(covered, resumedAt) < overdue ? Math.min(overdue, frontier - Timing.RETRY) : 0;
+    boolean holdUp = Math.max(covered, resumedAt) < overdue;
+    return Math.max(
+        skippedTo - Timing.RETRY, holdUp ? Math.min(overdue, frontier - Timing.RETRY) : 0);
   }
 }

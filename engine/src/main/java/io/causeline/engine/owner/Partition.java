@@ -10,8 +10,6 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.report.OpenSince;
 import io.causeline.rules.Clause;
 import io.causeline.wire.Keys;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,6 +29,7 @@ final class Partition {
 
   final int number;
   final Long2ObjectLinkedOpenHashMap<String> suspects;
+  final Lateness lateness = new Lateness();
   Pass pass;
   @Nullable Pass latePass;
   @Nullable Copy copy;
@@ -49,36 +48,17 @@ final class Partition {
 
   private long censusAt;
 
-  /** A pass as it was before it first went without some records. */
-  static final class Copy {
-    final byte[] snapshot;
-    final long slice;
-
-    /** The nodes whose pieces were missing, and whether any slice was put aside. */
-    final IntSet nodes = new IntOpenHashSet();
-
-    boolean skipped;
-
-    /** The frontier at which the pass last went without some. */
-    long lastLackAt;
-
-    /** What the first pass has counted since, less what the late pass has. */
-    long[] surplus = new long[0];
-
-    long[] lateCounts = new long[0];
-
-    Copy(byte[] snapshot, long slice) {
-      this.snapshot = snapshot;
-      this.slice = slice;
-    }
-  }
-
   Partition(Pass pass, long checkedThrough) {
     this.pass = pass;
     number = pass.scope.partition;
     suspects = pass.scope.suspects;
     covered = checkedThrough;
     countedThrough = checkedThrough;
+  }
+
+  /** How far its first pass has come, with what that has just put aside. */
+  long frontier() {
+    return Math.max(pass.moment.frontier(), pass.skippedThrough());
   }
 
   /** States the gaps for what was still unjudged when a rule ended. */

@@ -5,7 +5,10 @@ import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.judge.Scope;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.order.Roster;
+import io.causeline.engine.plan.Plan;
 import io.causeline.engine.state.Arena;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -18,10 +21,12 @@ import java.util.function.BiConsumer;
 final class Passes {
   private final EngineConfig config;
   private final Roster roster;
+  private final Plan plan;
   private final Snapshots snapshots;
   private final ArrayDeque<Arena> spare = new ArrayDeque<>();
 
-  Passes(EngineConfig config, Roster roster, Snapshots snapshots) {
+  Passes(EngineConfig config, Roster roster, Plan plan, Snapshots snapshots) {
+    this.plan = plan;
     this.config = config;
     this.roster = roster;
     this.snapshots = snapshots;
@@ -51,9 +56,28 @@ final class Passes {
     return pass;
   }
 
-  /** Throws {@link WireException} if the snapshots cannot be read. */
-  Pass restore(
-      List<byte[]> saved,
+  /** Throws {@link WireException} if the checkpoints cannot be read. */
+  Partition restore(
+      List<byte[]> checkpoints, int number, long checkedThrough, BiConsumer<String, Long> removed) {
+    List<ByteReader> readers = checkpoints.stream().map(ByteReader::new).toList();
+    Pass pass = read(readers, number, new Long2ObjectLinkedOpenHashMap<>(), removed);
+    Partition partition = new Partition(pass, checkedThrough);
+    try {
+      readers.forEach(in -> partition.copy = Copy.read(partition.copy, plan, in));
+    } catch (WireException unreadable) {
+      close(pass);
+      throw unreadable;
+    }
+    return partition;
+  }
+
+  Pass restoreLate(Partition partition, Copy copy) {
+    List<ByteReader> readers = List.of(new ByteReader(copy.snapshot));
+    return read(readers, partition.number, partition.suspects, (rule, clock) -> {});
+  }
+
+  private Pass read(
+      List<ByteReader> saved,
       int partition,
       Long2ObjectLinkedOpenHashMap<String> suspects,
       BiConsumer<String, Long> removed) {
@@ -74,18 +98,20 @@ final class Passes {
   }
 
   byte[] copyOf(Pass pass) {
-    return snapshots.write(pass, true, false);
+    return snapshots.write(pass, true, false).toArray();
   }
 
   Checkpoint checkpoint(Partition partition, boolean whole) {
     Pass pass = partition.pass;
     boolean all = whole || !pass.rows.tracksChanges() || !pass.residences.tracksChanges();
+    ByteWriter out = snapshots.write(pass, all, true);
+    Copy.write(partition.copy, all, plan, out);
     return new Checkpoint(
         partition.number,
         all,
         pass.nextSlice,
         Math.min(partition.covered, pass.vouchesThrough()),
-        snapshots.write(pass, all, true));
+        out.toArray());
   }
 
   void close(Pass pass) {

@@ -60,13 +60,15 @@ final class Questions {
   private final Directory directory;
   private final Letters toSlices;
   private final Letters toKeys;
+  private final boolean slicesMove;
   private final Long2ObjectLinkedOpenHashMap<Part> byTicket = new Long2ObjectLinkedOpenHashMap<>();
   private final List<ExtentsWanted> extentsWanted = new ArrayList<>();
   private final Long2LongOpenHashMap extentsAskedAt = new Long2LongOpenHashMap();
   private long nextTicket;
   private long reviewedAt;
 
-  Questions(Directory directory, Letters toSlices, Letters toKeys) {
+  Questions(Directory directory, Letters toSlices, Letters toKeys, boolean slicesMove) {
+    this.slicesMove = slicesMove;
     this.directory = directory;
     this.toSlices = toSlices;
     this.toKeys = toKeys;
@@ -180,13 +182,21 @@ final class Questions {
     long patience = wanted.slices.size() <= FEW_QUESTIONS ? Timing.QUICK_RETRY : Timing.RETRY;
     for (int at = 0; at < Math.min(wanted.slices.size(), EXTENTS_ASKED_AT_ONCE); at++) {
       long slice = wanted.slices.getLong(at);
-      if (now - extentsAskedAt.get(slice) >= patience) {
+      long askedAt = extentsAskedAt.get(slice);
+      if (askedAt == 0 && slicesMove) {
+        // The slice's present owner would have to fetch and link what another may have at hand.
+        extentsAskedAt.put(slice, now - patience + Timing.QUICK_RETRY);
+        situation.owners().live().forEach(to -> request(Request.Purpose.FINDING_LINKER, slice, to));
+      } else if (now - askedAt >= patience) {
         extentsAskedAt.put(slice, now);
-        var request = new Request(Request.Purpose.FINDING_RECORDS, slice, 0);
-        request.write(toSlices.begin(situation.owners().ofSlice(slice), Messages.Part.REQUEST));
+        request(Request.Purpose.FINDING_RECORDS, slice, situation.owners().ofSlice(slice));
       }
     }
     return false;
+  }
+
+  private void request(Request.Purpose purpose, long slice, String monitor) {
+    new Request(purpose, slice, 0).write(toSlices.begin(monitor, Messages.Part.REQUEST));
   }
 
   private static void settle(Waiting waiting) {

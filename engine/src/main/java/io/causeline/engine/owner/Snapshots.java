@@ -50,7 +50,7 @@ final class Snapshots {
   }
 
   /** {@code saves} is false for a copy that later changes will not be added to. */
-  byte[] write(Pass pass, boolean whole, boolean saves) {
+  ByteWriter write(Pass pass, boolean whole, boolean saves) {
     ByteWriter out =
         new ByteWriter(
             whole ? (int) Math.min(1 << 30, pass.rows.arena().bytesHeld() + (1 << 16)) : 1 << 16);
@@ -66,18 +66,18 @@ final class Snapshots {
     pass.scope.output.counts.write(out, plan);
     pass.rows.write(out, whole, saves, scratch);
     pass.residences.write(out, whole, saves);
-    return out.toArray();
+    return out;
   }
 
   /**
-   * Makes a pass from a whole snapshot and the changes after it.
+   * Makes a pass from a whole snapshot and the changes after it. Each reader is left at the end of
+   * its snapshot.
    *
    * @param removed is told the rule and clock of each open trigger whose rule has gone since
    * @throws WireException if they are of another format, or damaged
    */
   Pass read(
-      List<byte[]> snapshots, int partition, PassMaker maker, BiConsumer<String, Long> removed) {
-    List<ByteReader> readers = snapshots.stream().map(ByteReader::new).toList();
+      List<ByteReader> readers, int partition, PassMaker maker, BiConsumer<String, Long> removed) {
     List<Head> heads = readers.stream().map(in -> readHead(in, partition)).toList();
     for (int at = 0; at < heads.size(); at++) {
       if (heads.get(at).follows != (at == 0 ? 0 : heads.get(at - 1).mark)) {

@@ -16,7 +16,9 @@ public record Request(Purpose purpose, long slice, long partitions) {
     /** It is linked only in spare time. */
     LATE_CHECKING,
     /** Only its {@link Extent} is wanted. */
-    FINDING_RECORDS
+    FINDING_RECORDS,
+    /** The same, but only from a monitor that has linked the whole slice. */
+    FINDING_LINKER
   }
 
   public void write(ByteWriter out) {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * indexes.
  */
 final class KeptSlices {
-  /** Nearly all questions are about the last few seconds. */
-  private static final long DECODED_MICROS = 3_000_000;
+  /** A takeover's replay, and checking that is behind, ask about this much of the past. */
+  private static final long DECODED_MICROS = Timing.OVERLOADED;
 
   private static final long CELLS_MICROS = Timing.PROMISE;
   private static final long TIDY_EVERY_MICROS = Slices.MICROS;
@@ -60,7 +60,7 @@ final class KeptSlices {
 
   void tidy(long now) {
     // Tidying looks at every slice, which an idle monitor need not do often.
-    long every = decodedSinceTidied < FEW_BYTES ? DECODED_MICROS : TIDY_EVERY_MICROS;
+    long every = decodedSinceTidied < FEW_BYTES ? 3 * Timing.RETRY : TIDY_EVERY_MICROS;
     if (now - tidiedAt < every && decodedSinceTidied < config.sliceBytes / 8) {
       return;
     }

@@ -151,6 +151,13 @@ public final class SliceOwner {
   }
 
   private void want(String monitor, Request request, long now) {
+    if (request.purpose() == Request.Purpose.FINDING_LINKER) {
+      KeptSlice slice = kept.get(request.slice());
+      if (slice != null && slice.sealed.holes().isEmpty() && slice.linkedAt != 0) {
+        slice.sealed.extent().write(letters.begin(monitor, Messages.Part.EXTENT));
+      }
+      return;
+    }
     Map<Asker, Wanted> askers =
         requests.computeIfAbsent(request.slice(), unused -> new LinkedHashMap<>());
     Asker asker = new Asker(monitor, request.purpose());
@@ -175,7 +182,15 @@ public final class SliceOwner {
   }
 
   private boolean serve(String monitor, Request request, Situation situation) {
-    KeptSlice slice = sealed(request.slice(), situation);
+    // Late checking leaves a thread free, or with only one thread waits until that is idle.
+    boolean late = request.purpose() == Request.Purpose.LATE_CHECKING;
+    int threads = late ? Math.max(1, config.threads - 1) : config.threads;
+    KeptSlice slice = kept.get(request.slice());
+    // A slice that is sealed anew answers no question until it is linked.
+    if (late && linking >= threads && slice != null && !slice.sealed.holes().isEmpty()) {
+      return false;
+    }
+    slice = sealed(request.slice(), situation);
     if (slice == null) {
       return false;
     }
@@ -188,13 +203,7 @@ public final class SliceOwner {
     }
     byte[] message = slice.cellsMessage(request);
     if (message == null) {
-      // Late checking leaves a thread free, or with only one thread waits until that is idle.
-      link(
-          slice,
-          request.purpose() == Request.Purpose.CHECKING
-              ? config.threads
-              : Math.max(1, config.threads - 1),
-          situation.now());
+      link(slice, threads, situation.now());
       return false;
     }
     post.toKeyOwner(monitor, message);

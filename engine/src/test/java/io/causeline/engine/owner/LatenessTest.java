@@ -17,6 +17,7 @@ class LatenessTest {
   private final Lateness lateness = new Lateness();
   private long present = START;
   private long frontier = START;
+  private long wentOnFrom;
 
   /**
    * Checks at some share of the run's pace for a minute. Returns the lag at its first skip, or 0.
@@ -27,7 +28,8 @@ class LatenessTest {
       frontier = Math.min(present, frontier + (long) (pace * TURN));
       long slice = lateness.review(present, frontier, frontier);
       if (slice != 0) {
-        assertThat(Slices.firstMicro(slice)).isBetween(present - 2 * Timing.RETRY, present);
+        assertThat(Slices.firstMicro(slice)).isBetween(present - Timing.OVERLOADED, present);
+        wentOnFrom = Slices.firstMicro(slice);
         return present - frontier;
       }
     }
@@ -39,6 +41,7 @@ class LatenessTest {
   void oneThatFallsBehindSkipsBeforeThePromiseIsBroken(double pace) {
     assertThat(lagAtSkip(1)).isZero();
     assertThat(lagAtSkip(pace)).isBetween(Timing.OVERLOADED, Timing.OVERDUE);
+    assertThat(wentOnFrom).isGreaterThanOrEqualTo(present - 2 * Timing.RETRY);
   }
 
   @Test
@@ -61,7 +64,7 @@ class LatenessTest {
       slice = lateness.review(present, frontier, frontier);
     }
 
-    assertThat(slice).isEqualTo(Slices.of(end));
+    assertThat(slice).isBetween(Slices.of(end - Timing.NODE_SILENT), Slices.of(end));
     assertThat(present - end).isLessThan(Timing.NODE_SILENT);
   }
 
@@ -75,20 +78,12 @@ class LatenessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1.5, false", "1.0, true"})
-  void aTakeoversReplayGoesOnForAsLongAsItGains(double pace, boolean skips) {
-    Lateness lateness = new Lateness();
-    long tick = 100_000;
-    long present = 1_000_000_000;
-    for (int turn = 0; turn < 200; turn++, present += tick) {
-      lateness.review(present, present, present);
-    }
-    long frontier = present - 15_000_000;
-    boolean skipped = false;
-    for (int turn = 0; turn < 400 && !skipped; turn++, present += tick) {
-      skipped = lateness.review(present, frontier, frontier) != 0;
-      frontier = Math.min(present, frontier + (long) (pace * tick));
-    }
-    assertThat(skipped).isEqualTo(skips);
+  @CsvSource({"2.1, false", "1.5, true"})
+  void aTakeoversReplayHasTheSameDeadline(double pace, boolean skips) {
+    frontier -= 2 * Timing.OVERLOADED;
+    long deadline = present + TURN + Timing.OVERLOADED;
+
+    assertThat(lagAtSkip(pace) != 0).isEqualTo(skips);
+    assertThat(!skips || present <= deadline).isTrue();
   }
 }

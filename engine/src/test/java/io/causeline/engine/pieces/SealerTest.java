@@ -74,6 +74,11 @@ class SealerTest implements PieceSource {
     Owners nobody =
         new Owners() {
           @Override
+          public List<String> live() {
+            return List.of();
+          }
+
+          @Override
           public String ofSlice(long slice) {
             return "";
           }
@@ -95,6 +100,7 @@ class SealerTest implements PieceSource {
             roster,
             RuleEdition.NONE,
             List.of(),
+            0,
             OpenSince.UNKNOWN,
             Map.of(),
             Set.of(),

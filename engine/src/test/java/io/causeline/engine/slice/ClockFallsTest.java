@@ -141,7 +141,7 @@ class ClockFallsTest implements PieceSource, Post, Owners {
     var rules = new RuleEdition(1, List.of(), List.of());
     return owner.tick(
         new Situation(
-            now, now, roster, rules, List.of(), OpenSince.UNKNOWN, Map.of(), Set.of(), this));
+            now, now, roster, rules, List.of(), 0, OpenSince.UNKNOWN, Map.of(), Set.of(), this));
   }
 
   @Override
@@ -182,6 +182,11 @@ class ClockFallsTest implements PieceSource, Post, Owners {
   @Override
   public String ofPartition(int partition) {
     return "";
+  }
+
+  @Override
+  public List<String> live() {
+    return List.of();
   }
 
   @Override

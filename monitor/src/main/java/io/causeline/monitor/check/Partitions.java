@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class Partitions {
   private static final long CHECKPOINT_MICROS = Timing.PROMISE / 2;
 
-  /** Busy keys all change in either period, so a longer one saves bytes and lengthens a replay. */
-  private static final long LARGE_CHECKPOINT_MICROS = Timing.PROMISE * 8 / 10;
+  /** Much state means a high rate, at which a takeover has little time to spare for its replay. */
+  private static final long LARGE_CHECKPOINT_MICROS = Timing.PROMISE * 3 / 10;
 
   private static final long LARGE_BYTES = 256 << 10;
   private static final long IDLE_CHECKPOINT_MICROS = 60_000_000;

@@ -3,6 +3,7 @@ package io.causeline.monitor.check;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
 import io.causeline.ledger.View;
+import io.causeline.monitor.leader.Watchdog;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
 import java.util.function.Supplier;
@@ -44,6 +45,7 @@ final class Situations {
         view.roster(),
         rules,
         view.checkedThrough(),
+        view.cursors().getOrDefault(Watchdog.CURSOR, 0L),
         view.openSince(),
         view.counts(),
         view.openLosses(),

@@ -37,6 +37,9 @@ public final class Keeper {
   /** How long a new owner waits for the last checkpoint of the old one. */
   private static final long HANDOVER_MICROS = Timing.RETRY * 3 / 2;
 
+  /** One that is still a worker has not failed, and is worth more patience. */
+  private static final long WORKERS_HANDOVER_MICROS = Timing.AGENT_RESENDS;
+
   /** How long it waits for a missing member, if no live one has a recent chain. */
   private static final long MEMBERS_AWAITED_MICROS = Timing.AGENT_RESENDS;
 
@@ -149,9 +152,12 @@ public final class Keeper {
     for (var restore : restores.entrySet()) {
       restore(chains, restore.getKey(), restore.getValue(), live, view);
     }
+    // A takeover needs the network and the processor more than backups do.
+    boolean mayPull =
+        restores.isEmpty() && live.stream().noneMatch(peer -> isTakingOver(peer, view));
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       if (!restores.containsKey(partition)) {
-        backUp(chains, partition, live);
+        backUp(chains, partition, live, mayPull);
       }
     }
     return restores.isEmpty() && pulls.isEmpty() ? TICK_MICROS : RESTORING_TICK_MICROS;
@@ -177,7 +183,14 @@ public final class Keeper {
     return written;
   }
 
-  private void backUp(Chains chains, int partition, List<Peers.Peer> live) {
+  private static boolean isTakingOver(Peers.Peer peer, View view) {
+    long frontier = peer.standing().judging().frontier();
+    return view.workers().contains(peer.name())
+        && frontier > 0
+        && frontier < view.overallCheckedThrough();
+  }
+
+  private void backUp(Chains chains, int partition, List<Peers.Peer> live, boolean mayPull) {
     Assignment assigned = assignment.get();
     boolean keeps = assigned.keepers(partition).contains(around.peers().self());
     if (assigned.owns(partition) || !keeps) {
@@ -188,8 +201,7 @@ public final class Keeper {
       }
       return;
     }
-    // A monitor that has just taken over needs the network more.
-    Pull pull = pull(chains, partition, live, restores.isEmpty());
+    Pull pull = pull(chains, partition, live, mayPull);
     if (pull != null && pull.isComplete()) {
       pulls.remove(partition);
       if (intactLinks(chains, pull) != null && pull.target.isLaterThan(chains.tip(partition))) {
@@ -206,8 +218,16 @@ public final class Keeper {
   private void restore(
       Chains chains, int partition, Restore restore, List<Peers.Peer> live, View view) {
     long waited = around.monotonic().getAsLong() - restore.begunAt;
-    boolean handingOver = live.stream().anyMatch(it -> it.standing().judging().holds(partition));
-    if (!around.isCurrent(view) || (handingOver && waited < HANDOVER_MICROS)) {
+    boolean handingOver =
+        live.stream()
+            .anyMatch(
+                peer ->
+                    peer.standing().judging().holds(partition)
+                        && waited
+                            < (view.workers().contains(peer.name())
+                                ? WORKERS_HANDOVER_MICROS
+                                : HANDOVER_MICROS));
+    if (!around.isCurrent(view) || handingOver) {
       return;
     }
     Pull pull = pull(chains, partition, live, true);

@@ -12,8 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides which monitors share the checking. Every verdict waits for every worker, so one that is
@@ -21,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
  * only after it has been fit for a while, since each change moves partitions.
  */
 public final class Staffing {
+  private static final Logger LOG = LoggerFactory.getLogger(Staffing.class);
+
   private static final long CALM_MICROS = 3_000_000;
 
   /** A monitor that was too slow stays out for this long, and twice as long each further time. */
@@ -28,12 +35,14 @@ public final class Staffing {
 
   private static final long REST_MICROS_MAX = 600_000_000;
 
+  private static final long STUMBLE_MICROS = Timing.NODE_SILENT;
   private static final long LATE_MICROS = 2_000_000;
 
   /** A worker that is this busy is too slow, if the median worker is at most a third as busy. */
   private static final int SATURATED_PERCENT = 90;
 
   private final Map<String, Long> fitSince = new HashMap<>();
+  private final Map<String, Long> unfitSince = new HashMap<>();
   private final Map<String, Long> slowSince = new HashMap<>();
   private final Map<String, Rest> rests = new HashMap<>();
   private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
@@ -61,7 +70,25 @@ public final class Staffing {
     List<String> workers = choose(view.workers(), live, strain(view, live), now);
     if (leads && !workers.isEmpty() && !workers.equals(view.workers()) && write.isDone()) {
       write = ledger.assign(workers);
+      for (String name : view.workers()) {
+        if (!workers.contains(name)) {
+          LOG.info("{} no longer shares the checking: {}", name, whyOut(name, live.get(name)));
+        }
+      }
     }
+  }
+
+  private String whyOut(String name, @Nullable Standing standing) {
+    if (standing == null) {
+      return "it is not heard";
+    } else if (!standing.able()) {
+      return "it is starting, or out of touch with the ledger or most monitors";
+    } else if (standing.diskFails()) {
+      return "its disk fails";
+    }
+    return slowSince.containsKey(name)
+        ? "it is much slower than the others"
+        : "it and another monitor do not hear each other";
   }
 
   private static Strain strain(View view, Map<String, Standing> live) {
@@ -84,13 +111,33 @@ public final class Staffing {
     }
     restSlowOnes(workers, fit, strain, now);
     removeBadlyLinked(workers, fit);
+    unfitSince.keySet().removeIf(name -> fit.containsKey(name) || !live.containsKey(name));
+    live.keySet().stream()
+        .filter(name -> !fit.containsKey(name))
+        .forEach(name -> unfitSince.putIfAbsent(name, now));
     fitSince.keySet().retainAll(fit.keySet());
     fit.keySet().forEach(name -> fitSince.putIfAbsent(name, now));
     List<String> chosen = new ArrayList<>(fit.keySet());
     chosen.removeIf(
         name -> !workers.contains(name) && strain != Strain.IDLE && !hasBeenCalm(name, now));
     // With most of the workers gone, as after a restart of all, waiting would cost more.
-    return 2 * chosen.size() > fit.size() ? chosen : List.copyOf(fit.keySet());
+    List<String> best = 2 * chosen.size() > fit.size() ? chosen : List.copyOf(fit.keySet());
+    return best.size() >= Standing.COPIES ? best : withStumblingWorkers(best, workers, live, now);
+  }
+
+  /**
+   * The last few workers are busy, so one of them is easily late with a heartbeat or a write. The
+   * others could not carry its work, and moving it costs more than waiting for a moment.
+   */
+  private List<String> withStumblingWorkers(
+      List<String> best, List<String> workers, Map<String, Standing> live, long now) {
+    Set<String> kept = new TreeSet<>(best);
+    for (String name : workers) {
+      if (live.containsKey(name) && now - unfitSince.getOrDefault(name, now) < STUMBLE_MICROS) {
+        kept.add(name);
+      }
+    }
+    return List.copyOf(kept);
   }
 
   private boolean hasBeenCalm(String name, long now) {

@@ -88,6 +88,12 @@ public final class Assignment implements Owners {
     return storing.contains(monitor) && workers.contains(monitor);
   }
 
+  /** One that was taken out for being slow still has its archive. */
+  @Override
+  public List<String> live() {
+    return storing.stream().sorted().toList();
+  }
+
   /** The live monitors that take pieces, in the order in which they should hold a slice's. */
   public List<String> holders(long slice) {
     List<String> holders = SliceOrder.of(slice, partitions.members());

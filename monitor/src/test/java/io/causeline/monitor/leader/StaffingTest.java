@@ -71,6 +71,15 @@ class StaffingTest {
     assertThat(after(1)).containsExactly("b", "c", "d", "e");
   }
 
+  @Test
+  void oneOfTheLastThreeWorkersStaysThroughAShortFault() {
+    live.remove("d");
+    live.remove("e");
+    live.put("b", Standing.STARTING);
+    assertThat(after(5)).containsExactly("a", "b", "c");
+    assertThat(after(1)).containsExactly("a", "c");
+  }
+
   private void stands(String name, int load, String... unheard) {
     live.put(
         name,

@@ -174,6 +174,7 @@ final class SimMonitor {
     public EngineConfig engineConfig(boolean forKeys) {
       var config = new EngineConfig(64 << 20);
       config.skipsWhenLate = true;
+      config.slicesMove = true;
       config.recordsWorthAThread = 0;
       config.executor = this::link;
       config.searchMicros = Workload.SEARCH_MICROS;

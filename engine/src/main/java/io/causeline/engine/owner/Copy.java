@@ -1,0 +1,85 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.judge.Counts;
+import io.causeline.engine.plan.Plan;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.WireException;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's pass as it was before it first went without some records. Late checking starts from
+ * it. Checkpoints carry it, so the partition's next owner checks late too.
+ */
+final class Copy {
+  /** How a checkpoint holds the snapshot. */
+  private enum Stored {
+    NONE,
+    HERE,
+    IN_AN_EARLIER_ONE
+  }
+
+  final byte[] snapshot;
+  final long slice;
+
+  /** The nodes whose pieces were missing, and whether any slice was put aside. */
+  final IntSet nodes = new IntOpenHashSet();
+
+  boolean skipped;
+
+  /** The frontier at which the pass last went without some. */
+  long lastLackAt;
+
+  /** What the first pass has counted since. */
+  long[] surplus = new long[0];
+
+  long[] lateCounts = new long[0];
+
+  private boolean saved;
+
+  Copy(byte[] snapshot, long slice) {
+    this.snapshot = snapshot;
+    this.slice = slice;
+  }
+
+  static void write(@Nullable Copy copy, boolean whole, Plan plan, ByteWriter out) {
+    if (copy == null) {
+      out.int8(Stored.NONE.ordinal());
+      return;
+    }
+    if (copy.saved && !whole) {
+      out.int8(Stored.IN_AN_EARLIER_ONE.ordinal());
+    } else {
+      out.int8(Stored.HERE.ordinal()).blob(copy.snapshot);
+    }
+    copy.saved = true;
+    out.varint(copy.slice).varint(copy.lastLackAt).int8(copy.skipped ? 1 : 0);
+    out.varint(copy.nodes.size());
+    copy.nodes.forEach(out::varint);
+    Counts.of(copy.surplus).write(out, plan);
+  }
+
+  /** {@code earlier} is what the checkpoint before this one held. */
+  static @Nullable Copy read(@Nullable Copy earlier, Plan plan, ByteReader in) {
+    Stored stored = in.oneOf(Stored.values());
+    if (stored == Stored.NONE) {
+      return null;
+    } else if (stored == Stored.IN_AN_EARLIER_ONE && earlier == null) {
+      throw new WireException("a checkpoint lacks the one before it");
+    }
+    Copy copy =
+        new Copy(
+            stored == Stored.HERE ? in.blob() : Objects.requireNonNull(earlier).snapshot,
+            in.varint());
+    copy.lastLackAt = in.varint();
+    copy.skipped = in.int8() != 0;
+    copy.nodes.addAll(in.list(ByteReader::count));
+    Counts counts = new Counts();
+    counts.read(in, plan);
+    copy.surplus = counts.take(0, Long.MAX_VALUE);
+    return copy;
+  }
+}
