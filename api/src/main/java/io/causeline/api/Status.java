@@ -42,10 +42,16 @@ public record Status(
   /**
    * How a rule has fared.
    *
-   * @param since when it was installed
+   * @param since when its counts began. Switches do not change it, nor do edits that keep a clause
+   * @param clausesSince for each clause, when it was last new or switched on
    * @param neverMatched the text of each of its patterns that no event has matched
    */
-  public record Rule(String name, Instant since, RuleCounts counts, List<String> neverMatched) {}
+  public record Rule(
+      String name,
+      Instant since,
+      List<Instant> clausesSince,
+      RuleCounts counts,
+      List<String> neverMatched) {}
 
   /**
    * A member of the cluster.

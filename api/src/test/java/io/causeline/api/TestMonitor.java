@@ -59,7 +59,11 @@ final class TestMonitor implements Backend, AutoCloseable {
   public Status status() {
     var rule =
         new Status.Rule(
-            "paid", Samples.START, new RuleCounts(10, 7, 2, 1, List.of(), List.of(), 1), List.of());
+            "paid",
+            Samples.START,
+            List.of(Samples.START),
+            new RuleCounts(10, 7, 2, 1, List.of(), List.of(), 1),
+            List.of());
     var monitor =
         new Status.Monitor(
             self.name(), "1.0", true, true, true, state, Map.of("lagMs", 250, "recordsTotal", 9));

@@ -1,9 +1,7 @@
 package io.causeline.cli;
 
 import io.causeline.api.ApiClient;
-import io.causeline.api.Status;
 import io.causeline.rules.Explanation;
-import io.causeline.rules.Rule;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
@@ -22,14 +20,24 @@ record CheckedRules(Path file, String text, RuleSet rules) {
     return new CheckedRules(file, text, rules);
   }
 
-  /** Replaces the cluster's rule file, and names each rule that this removes. */
+  /** Replaces the cluster's rule file, and says what this keeps and forgets. */
   void install(ApiClient client) {
-    List<String> before = client.status().rules().stream().map(Status.Rule::name).toList();
+    List<String> changes = RuleChanges.on(client, rules);
     long version = client.applyRules(file.toString(), text).version();
     Out.line("Installed " + file + " as version " + version);
-    List<String> kept = rules.rules().stream().map(Rule::name).toList();
-    before.stream()
-        .filter(name -> !kept.contains(name))
-        .forEach(name -> Out.line("Removed the rule " + name + ", which the file does not have"));
+    changes.stream()
+        .filter(line -> !line.endsWith(RuleChanges.NEW))
+        .map(Text::safe)
+        .forEach(Out::line);
+  }
+
+  /** Says what {@link #install} would keep and forget. */
+  void preview(ApiClient client) {
+    List<String> changes = RuleChanges.on(client, rules);
+    Out.line(
+        changes.isEmpty()
+            ? "Nothing was installed. " + file + " would change no rule"
+            : "Nothing was installed. With " + file + ":");
+    changes.stream().map(Text::safe).forEach(Out::line);
   }
 }

@@ -276,8 +276,7 @@ class ClusterIT {
   void clearsTheRulesOnlyWhenAskedTo() throws Exception {
     String text = "rule r {\n  when A sends Ping must cause B stops within 1s\n}\n";
     Path windows = Files.writeString(scratch.resolve("crlf.rules"), text.replace("\n", "\r\n"));
-    assertThat(causeline("up", "--rules", windows).succeeded())
-        .contains("Removed the rule paid-release");
+    assertThat(causeline("up", "--rules", windows).succeeded()).contains("paid-release: removed");
     assertThat(causeline("rules", "show").succeeded()).isEqualTo(text);
 
     causeline("rules", "clear").succeeded();

@@ -176,6 +176,11 @@ public final class Engine {
             Math.max(rules.version() + 1, newest), List.copyOf(installed), List.copyOf(ended));
   }
 
+  /** As {@link #install(List, List)}, for an edition that has its own version. */
+  public void install(RuleEdition edition) {
+    rules = edition;
+  }
+
   /** Sets the nodes, and the time. No node that is missing here has a record up to that time. */
   public void roster(List<NodeState> nodes, long rosterTime) {
     roster = nodes;

@@ -12,6 +12,7 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
 import io.causeline.report.Gap;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
@@ -128,5 +129,100 @@ class RuleChangeTest {
     assertThat(scene.reports()).isEmpty();
     assertThat(scene.isUnderGap("confirmed", 7, released)).isTrue();
     assertThat(scene.engine.stateBytes()).isZero();
+  }
+
+  private static final String TWO_CLAUSES =
+      """
+      rule shipped {
+        when Dock sends Release(shipment: s)
+        FIRST
+        must be preceded by Payment(p) sends Ack(shipment: s) where p > 0 within 48h
+        must be followed by Truck(s) sends Confirm(shipment: s) within 1h
+      }
+      """;
+
+  @ParameterizedTest(name = "with a takeover: {0}")
+  @ValueSource(booleans = {false, true})
+  void anEditKeepsTheEventsAndOpenMatchesOfTheOtherClauses(boolean takeover) throws RuleException {
+    Scene scene = new Scene(TWO_CLAUSES.replace("FIRST", ""));
+    Entity dock = scene.east.start("Dock", 1);
+    Sent paidEarly = scene.west.start("Payment", 9).wakes().sends(new Ack(9));
+    for (long shipment = 7; shipment <= 8; shipment++) {
+      Sent ack = scene.west.start("Payment", shipment).wakes().sends(new Ack(shipment));
+      scene.west.start("Truck", shipment).receives(dock.receives(ack).sends(new Release(shipment)));
+    }
+    Entity truck = scene.west.start("Truck", 9);
+    scene.pass(ofSeconds(2));
+    scene.checkpoint(true);
+
+    scene.apply(
+        TWO_CLAUSES.replace(
+            "FIRST", "must not cause Dock(d) sends Confirm(shipment: s) within 1s"));
+    scene.east.takePlan();
+    scene.west.takePlan();
+    scene.pass(ofSeconds(2));
+    if (takeover) {
+      scene.restartMonitors();
+    }
+    truck.receives(dock.receives(paidEarly).sends(new Release(9))).sends(new Confirm(9));
+    dock.wakes().sends(new Release(10));
+    scene.pass(ofHours(2));
+
+    assertThat(scene.reports())
+        .extracting(report -> report.bindings().get("s") + " breaks " + report.clause())
+        .containsExactlyInAnyOrder("7 breaks 3", "8 breaks 3", "10 breaks 2", "10 breaks 3");
+    assertThat(scene.counts("shipped").unchecked()).isZero();
+    assertThat(scene.counts("shipped").open()).isZero();
+    assertThat(scene.gaps()).allMatch(gap -> gap.reason().contains("being installed"));
+  }
+
+  @Test
+  void onlyTheOpenMatchesOfAClauseThatIsRemovedGoUnchecked() throws RuleException {
+    Scene scene =
+        new Scene(TWO_CLAUSES.replace("FIRST", "must cause any sends Ack(shipment: s) within 2h"));
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    Instant released = scene.now();
+    scene.pass(ofSeconds(2));
+
+    scene.apply(TWO_CLAUSES.replace("FIRST", ""));
+    scene.pass(ofHours(3));
+
+    assertThat(scene.reports())
+        .hasSize(2)
+        .noneMatch(report -> report.clauseText().contains("cause"));
+    assertThat(scene.isUnderGap("shipped", 7, released)).isTrue();
+    assertThat(scene.counts("shipped").unchecked()).isEqualTo(1);
+    assertThat(scene.counts("shipped").open()).isZero();
+  }
+
+  private static final class Renamed {
+    record Ack(long shipmentId) {}
+
+    record Release(long shipmentId) {}
+  }
+
+  @Test
+  void alternativesOverARenamedFieldDecideBothVersions() throws RuleException {
+    Scene scene =
+        new Scene(
+            """
+            rule paid {
+              when Dock sends Release(shipment: s) or Dock sends Release(shipmentId: s)
+              must be preceded by any sends Ack(shipment: s) or any sends Ack(shipmentId: s) within 1m
+            }
+            """);
+    Entity dock = scene.east.start("Dock", 1);
+    Entity payment = scene.west.start("Payment", 1);
+
+    dock.receives(payment.wakes().sends(new Ack(1))).sends(new Renamed.Release(1));
+    dock.receives(payment.wakes().sends(new Renamed.Ack(2))).sends(new Release(2));
+    dock.wakes().sends(new Release(3));
+    dock.wakes().sends(new Renamed.Release(4));
+    scene.pass(ofSeconds(2));
+
+    assertThat(shipments(scene.reports())).containsExactlyInAnyOrder(3L, 4L);
+    assertThat(scene.counts("paid").held()).isEqualTo(2);
+    assertThat(scene.counts("paid").errors()).isEmpty();
+    assertThat(scene.gaps()).isEmpty();
   }
 }

@@ -3,9 +3,8 @@ package io.causeline.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.Checkpoint;
-import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.EngineConfig;
-import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.RuleEdition;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
@@ -19,7 +18,6 @@ import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
-import io.causeline.rules.Rule;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
@@ -63,8 +61,7 @@ final class Scene {
 
   private final List<Node> nodes;
   private final Context context = new Context();
-  private List<InstalledRule> installed = List.of();
-  private final List<EndedRule> ended = new ArrayList<>();
+  private RuleEdition edition = RuleEdition.NONE;
   private final Map<String, Report> reports = new LinkedHashMap<>();
   private final Map<String, Gap> gaps = new LinkedHashMap<>();
   private final Set<String> cleared = new HashSet<>();
@@ -73,7 +70,6 @@ final class Scene {
   private final Map<Integer, List<byte[]>> checkpoints = new HashMap<>();
   private OpenSince openSince = OpenSince.UNKNOWN;
   private CapturePlan plan = CapturePlan.EMPTY;
-  private int serial;
   private long now = START;
   private final Queue<InTransit> inTransit = new ArrayDeque<>();
 
@@ -107,19 +103,8 @@ final class Scene {
   private void apply(String text, long at) throws RuleException {
     RuleSet rules = RuleCompiler.compile("test.rules", text);
     plan = rules.capturePlan(plan.version() + 1);
-    List<InstalledRule> before = installed;
-    installed = new ArrayList<>();
-    for (Rule rule : rules.rules()) {
-      installed.add(
-          before.stream()
-              .filter(old -> old.rule().fingerprint().equals(rule.fingerprint()))
-              .findAny()
-              .orElseGet(() -> new InstalledRule(rule, ++serial, plan.version(), at)));
-    }
-    before.stream()
-        .filter(old -> !installed.contains(old))
-        .forEach(old -> ended.add(new EndedRule(old, at)));
-    engine.install(installed, ended);
+    edition = edition.next(rules.rules(), plan.version(), at);
+    engine.install(edition);
   }
 
   Sent fromOutside(Object message) {

@@ -1,9 +1,12 @@
 package io.causeline.ledger;
 
 import io.causeline.ledger.RuleSet.Installed;
+import io.causeline.report.InstalledClause;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The rule file and its recent past. Each change gives a new book. */
 record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int lastSerial) {
@@ -20,11 +23,10 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
     List<Installed> rules = new ArrayList<>();
     for (RuleSet.Definition rule : definitions) {
       Installed old = find(rule.name()).orElse(null);
-      if (old != null && (!old.on() || old.fingerprint().equals(rule.fingerprint()))) {
-        rules.add(restated(old, rule.fingerprint(), old.on()));
+      if (old != null && old.fingerprint().equals(rule.fingerprint())) {
+        rules.add(restated(old, old.on(), old.clausesOf(rule.clauses())));
       } else {
-        rules.add(
-            new Installed(rule.name(), rule.fingerprint(), ++serial, lastVersion + 1, now, true));
+        rules.add(edited(old, rule, ++serial, now));
       }
     }
     boolean same = text.equals(current.text()) && rules.equals(current.rules());
@@ -38,11 +40,22 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
       return this;
     }
     List<Installed> rules = new ArrayList<>(current.rules());
+    List<String> fingerprints = old.clauses().stream().map(InstalledClause::fingerprint).toList();
+    // Events went unrecorded while it was off, so its clauses start afresh. Its counts go on.
+    var clauses =
+        InstalledClause.after(List.of(), fingerprints, lastSerial + 1, lastVersion + 1, now);
     rules.set(
         rules.indexOf(old),
         on
-            ? new Installed(name, old.fingerprint(), lastSerial + 1, lastVersion + 1, now, true)
-            : restated(old, old.fingerprint(), false));
+            ? new Installed(
+                name,
+                old.fingerprint(),
+                lastSerial + 1,
+                lastVersion + 1,
+                old.installedAt(),
+                true,
+                clauses)
+            : restated(old, false, old.clauses()));
     return next(current.text(), rules, on ? lastSerial + 1 : lastSerial, now);
   }
 
@@ -56,7 +69,11 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
   /** Whether no rule that is on has seen records made under an earlier version. */
   boolean startsAfresh() {
     return current.rules().stream()
-        .allMatch(rule -> !rule.on() || rule.since() == current.version());
+        .filter(Installed::on)
+        .allMatch(
+            rule ->
+                rule.since() == current.version()
+                    && rule.clauses().stream().allMatch(clause -> clause.since() == rule.since()));
   }
 
   RuleBook skipping(int numbers) {
@@ -67,8 +84,26 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
     return current.rules().stream().filter(rule -> rule.name().equals(name)).findFirst();
   }
 
-  private static Installed restated(Installed old, String fingerprint, boolean on) {
-    return new Installed(old.name(), fingerprint, old.serial(), old.since(), old.installedAt(), on);
+  private Installed edited(@Nullable Installed old, RuleSet.Definition rule, int serial, long now) {
+    List<InstalledClause> before = old == null ? List.of() : old.clauses();
+    var clauses = InstalledClause.after(before, rule.clauses(), serial, lastVersion + 1, now);
+    long installedAt =
+        old == null || Collections.disjoint(before, clauses) ? now : old.installedAt();
+    boolean off = old != null && !old.on();
+    // The gap of a rule that is off is known by its serial.
+    return new Installed(
+        rule.name(),
+        rule.fingerprint(),
+        old != null && off ? old.serial() : serial,
+        lastVersion + 1,
+        installedAt,
+        !off,
+        clauses);
+  }
+
+  private static Installed restated(Installed old, boolean on, List<InstalledClause> clauses) {
+    return new Installed(
+        old.name(), old.fingerprint(), old.serial(), old.since(), old.installedAt(), on, clauses);
   }
 
   private RuleBook next(String text, List<Installed> rules, int serial, long now) {

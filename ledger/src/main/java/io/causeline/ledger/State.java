@@ -197,11 +197,11 @@ final class State {
   private void install(RuleBook next, GapWriter gaps, Database.Writing writing) {
     Map<String, RuleCounts> counts = new HashMap<>(head.counts);
     for (Installed old : rules.current().rules()) {
-      Installed kept = next.find(old.name()).filter(r -> r.serial() == old.serial()).orElse(null);
-      if (kept == null) {
+      Installed kept = next.find(old.name()).orElse(null);
+      if (kept == null || kept.installedAt() != old.installedAt()) {
         counts.remove(old.name());
       }
-      if (kept == null && !old.on()) {
+      if (!old.on() && (kept == null || kept.on())) {
         gaps.add(offGap(old, head.time, Times.instant(head.time)));
       } else if (kept != null && old.on() && !kept.on()) {
         long unchecked = Math.max(old.installedAt(), Collections.min(head.checkedThrough));

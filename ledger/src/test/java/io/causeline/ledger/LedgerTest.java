@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.causeline.ledger.RuleSet.Definition;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.InstalledClause;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.Report;
@@ -182,11 +183,14 @@ class LedgerTest {
     ledger.switchRule("a", false).get();
     Gap off = ledger.archive().gapsAfter(0, 10).get(0).value();
     assertThat(off.to()).isNull();
-    RuleSet.Installed back = ledger.switchRule("a", true).get().rules().get(0);
+    RuleSet on = ledger.switchRule("a", true).get();
+    RuleSet.Installed back = on.rules().get(0);
+    assertThat(back.installedAt()).isEqualTo(one.appliedAt());
+    assertThat(ledger.view().counts()).isEqualTo(Map.of("a", counts));
     assertThat(List.of(back.serial(), back.since())).containsExactly(4, 4);
     Gap closed = ledger.archive().gap(off.id()).orElseThrow();
     assertThat(closed.from()).isEqualTo(off.from());
-    assertThat(closed.to()).isEqualTo(Times.instant(back.installedAt()));
+    assertThat(closed.to()).isEqualTo(Times.instant(on.appliedAt()));
     assertThatThrownBy(() -> ledger.switchRule("c", false).get())
         .hasCauseInstanceOf(RefusedException.class);
   }
@@ -314,5 +318,24 @@ class LedgerTest {
 
     assertThat(ledger.archive().report(Samples.id(0)).orElseThrow().matches())
         .containsExactly("0-1", "0-2", "0-3", "0-4", "0-5");
+  }
+
+  @Test
+  void anEditKeepsTheClausesThatItLeavesAloneAndTheRulesCounts() throws Exception {
+    RuleSet one =
+        ledger.applyRules("one", List.of(new Definition("a", "1", List.of("x", "y")))).get();
+    var counts = Map.of("a", new RuleCounts(2, 1, 1, 0, List.of(), List.of()));
+    ledger.submit(new Findings(List.of(), List.of(), List.of(), Map.of(), counts)).get();
+
+    RuleSet two =
+        ledger.applyRules("two", List.of(new Definition("a", "2", List.of("z", "x")))).get();
+
+    assertThat(two.rules().get(0).clauses())
+        .containsExactly(
+            new InstalledClause("z", 2, 2, two.appliedAt()), one.rules().get(0).clauses().get(0));
+    assertThat(ledger.view().counts()).isEqualTo(counts);
+    ledger.switchRule("a", false).get();
+    assertThat(ledger.switchRule("a", true).get().rules().get(0).clauses())
+        .allMatch(clause -> clause.serial() == 3 && clause.since() == 4);
   }
 }

@@ -37,17 +37,35 @@ final class MonitorBackend implements Backend {
   @Override
   public CompletableFuture<RuleSet> applyRules(String name, String text) {
     try {
-      List<RuleSet.Definition> rules =
-          RuleCompiler.compile(name, text).rules().stream()
-              .map(rule -> new RuleSet.Definition(rule.name(), rule.fingerprint()))
-              .toList();
+      List<RuleSet.Definition> rules = definitions(name, text);
       if (rules.isEmpty()) {
         throw Refusal.badInput(name + " holds no rule; to remove all rules, use 'rules clear'");
       }
-      return ledger().applyRules(text, rules);
+      return nameClauses().thenCompose(unused -> ledger().applyRules(text, rules));
     } catch (RuleException e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Rules that release 0.1.0 stored name no clauses, so an edit could not tell which it keeps. */
+  private CompletableFuture<RuleSet> nameClauses() {
+    RuleSet stored = ledger().view().rules();
+    try {
+      return stored.rules().stream().anyMatch(rule -> rule.clauses().isEmpty())
+          ? ledger().applyRules(stored.text(), definitions("", stored.text()))
+          : CompletableFuture.completedFuture(stored);
+    } catch (RuleException notBeingChecked) {
+      return CompletableFuture.completedFuture(stored);
+    }
+  }
+
+  private static List<RuleSet.Definition> definitions(String name, String text)
+      throws RuleException {
+    return RuleCompiler.compile(name, text).rules().stream()
+        .map(
+            rule ->
+                new RuleSet.Definition(rule.name(), rule.fingerprint(), rule.clauseFingerprints()))
+        .toList();
   }
 
   @Override

@@ -116,7 +116,12 @@ final class StatusPage {
             .distinct()
             .filter(text -> !counts.matched().contains(text))
             .toList();
-    return new Status.Rule(name, Times.instant(installed.installedAt()), counts, neverMatched);
+    return new Status.Rule(
+        name,
+        Times.instant(installed.installedAt()),
+        installed.clauses().stream().map(clause -> Times.instant(clause.installedAt())).toList(),
+        counts,
+        neverMatched);
   }
 
   private Status.Monitor monitor(String name, View view, long now) {

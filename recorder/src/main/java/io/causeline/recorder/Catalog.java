@@ -194,11 +194,8 @@ final class Catalog {
         paths.addAll(capture.fields());
       }
     }
-    for (String shown : plan.shown()) {
-      if (!new FieldPath(type, shown).isAbsent()) {
-        paths.add(shown);
-      }
-    }
+    paths.addAll(plan.shown());
+    paths.removeIf(path -> new FieldPath(type, path).isAbsent());
     List<String> names = List.copyOf(paths);
     FieldPath[] fields = new FieldPath[names.size()];
     boolean[] hashed = new boolean[names.size()];

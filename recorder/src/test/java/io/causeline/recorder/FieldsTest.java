@@ -90,8 +90,9 @@ class FieldsTest {
 
   @Test
   void readsInheritedPrivateFieldsAndOnlyTheMethodsNamed() {
+    // A field that the class lacks is not sent at all.
     assertThat(read(new Derived(), "id total() total broken() shipment_id shipmentId"))
-        .containsExactly(42L, 7L, UNREADABLE, UNREADABLE, 9L, 9L);
+        .containsExactly(42L, 7L, null, UNREADABLE, 9L, 9L);
   }
 
   @Test

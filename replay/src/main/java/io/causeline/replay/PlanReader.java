@@ -55,6 +55,7 @@ final class PlanReader {
     List<String> shown = plan.shown().stream().filter(type.fields()::contains).toList();
     Set<String> fields = new LinkedHashSet<>();
     captures.forEach(capture -> fields.addAll(capture.fields()));
+    fields.retainAll(type.fields());
     fields.addAll(shown);
     List<String> types = captures.stream().map(Capture::type).distinct().toList();
     String name = TypeNames.simpleName(type.classNames().get(0));

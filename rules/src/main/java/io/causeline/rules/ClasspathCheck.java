@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
@@ -136,6 +137,14 @@ public final class ClasspathCheck {
       List<ClassInfo> instances =
           instances(pattern.message(), pattern.verb.getText().equals("persists"));
       for (FieldContext field : pattern.message().field()) {
+        if (isOfAnotherVersion(field.fieldPath(), pattern, instances)) {
+          warn(
+              field,
+              "these classes lack '"
+                  + field.fieldPath().getText()
+                  + "', so this alternative serves only another version of them");
+          continue;
+        }
         Holds holds = field(field.fieldPath(), instances).holds();
         if (holds != null && field.term().name() != null) {
           variables.put(field.term().getText(), holds);
@@ -152,6 +161,24 @@ public final class ClasspathCheck {
       }
     }
     return variables;
+  }
+
+  /** In a rolling deploy, a renamed field is written in two alternatives. One version has each. */
+  private boolean isOfAnotherVersion(
+      FieldPathContext field, PatternContext pattern, List<ClassInfo> instances) {
+    Predicate<FieldPathContext> exists =
+        path -> instances.stream().anyMatch(type -> fields.read(type, parts(path)).holds() != null);
+    return field.segment().size() == 1
+        && !exists.test(field)
+        && pattern.getParent().getRuleContexts(PatternContext.class).stream()
+            .map(PatternContext::message)
+            .filter(
+                other ->
+                    other != null
+                        && other.type().getText().equals(pattern.message().type().getText()))
+            .filter(other -> other.field().size() == pattern.message().field().size())
+            .anyMatch(
+                other -> other.field().stream().map(FieldContext::fieldPath).allMatch(exists));
   }
 
   private void comparison(SumContext variable, SumContext other, Map<String, Holds> variables) {

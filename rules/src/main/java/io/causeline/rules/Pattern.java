@@ -3,7 +3,9 @@ package io.causeline.rules;
 import io.causeline.wire.EventKind;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,5 +39,17 @@ public record Pattern(
       }
     }
     return bound;
+  }
+
+  /** Whether the other names the same events and values, as after a field is renamed. */
+  public boolean differsByFieldNames(Pattern other) {
+    return kind == other.kind
+        && actor.equals(other.actor)
+        && Objects.equals(type, other.type)
+        && terms().equals(other.terms());
+  }
+
+  private Set<Term> terms() {
+    return fields.stream().map(FieldPattern::term).collect(Collectors.toSet());
   }
 }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param when the sequence of events; the last is the trigger
  * @param whenTokens the {@code when} without comments or spacing, for report ids
  * @param fingerprint changes when the rule's tokens, or a declaration that it uses, change
+ * @param clauseFingerprints in the clauses' order. Each changes only with its clause, the {@code
+ *     when}, the history, or a declaration that one of those uses
  * @param text the rule as its author laid it out, with the comments inside it
  */
 public record Rule(
@@ -23,6 +25,7 @@ public record Rule(
     String whenTokens,
     List<Clause> clauses,
     String fingerprint,
+    List<String> clauseFingerprints,
     String text) {
   public Rule {
     variables = List.copyOf(variables);

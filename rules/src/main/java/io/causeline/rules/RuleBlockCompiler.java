@@ -75,9 +75,14 @@ final class RuleBlockCompiler {
             source.tokens(trigger(syntax)),
             clauses,
             "",
+            List.of(),
             "");
     List<ActorPattern> through = clauses.stream().flatMap(c -> c.through().stream()).toList();
     String fingerprint = digest(source.tokens(syntax) + declarations(rule.patterns(), through));
+    String shared =
+        rule.whenTokens() + (history == null ? "" : "\n" + source.tokens(syntax.history()));
+    List<Selector> sharedSelectors = new ArrayList<>(when);
+    sharedSelectors.addAll(history == null ? List.of() : history.selectors());
     return new Rule(
         name,
         rule.variables(),
@@ -87,6 +92,7 @@ final class RuleBlockCompiler {
         rule.whenTokens(),
         clauses,
         fingerprint,
+        clauses.stream().map(clause -> fingerprint(shared, sharedSelectors, clause)).toList(),
         source.verbatim(syntax));
   }
 
@@ -99,6 +105,14 @@ final class RuleBlockCompiler {
     Set<Integer> shared = when.get(0).alwaysBound();
     when.forEach(selector -> shared.retainAll(selector.alwaysBound()));
     return List.copyOf(shared);
+  }
+
+  private String fingerprint(String sharedTokens, List<Selector> shared, Clause clause) {
+    List<Pattern> patterns =
+        Stream.concat(shared.stream(), clause.selectors().stream())
+            .flatMap(selector -> selector.alternatives().stream())
+            .toList();
+    return digest(sharedTokens + "\n" + clause.tokens() + declarations(patterns, clause.through()));
   }
 
   private void when(RuleBlockContext syntax) {

@@ -77,6 +77,12 @@ class ClasspathCheckTest {
   }
 
   @Test
+  void takesAFieldOfAnotherVersionBesideTheOneThatReplacesIt() throws RuleException {
+    assertThat(check("any sends Command(reason: r) or any sends Command(why: r)"))
+        .anyMatch(warning -> warning.cause().contains("lack 'why'"));
+  }
+
+  @Test
   void refusesAClasspathWithNoClasses() {
     assertThatThrownBy(() -> ClasspathCheck.check("test.rules", "", "no/such.jar"))
         .hasMessageContaining("no classes in no/such.jar");

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param name the class's simple name, or a built-in message's name in parentheses
  * @param types the plan's type names, as rules spell them, that the class matches; empty where the
  *     event is one that no rule names
- * @param fields the paths of the values that follow each record of this shape
+ * @param fields the paths of the values that follow each record of this shape. A field that the
+ *     class does not have is left out
  * @param standsFor null, unless the records are no real sends. What is persisted or left unhandled
  *     is recorded as a send that nobody receives, since it has the same place in the order
  */

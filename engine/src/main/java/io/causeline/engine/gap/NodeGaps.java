@@ -4,6 +4,7 @@ import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.Gap;
+import io.causeline.report.InstalledClause;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import java.util.HashMap;
@@ -134,14 +135,14 @@ final class NodeGaps {
       case MISSING_PIECES -> addHole(remark, node);
       case LOST_EVENTS -> addDeclared(node + ": " + remark.reason(), List.of(node), remark);
       case UNMONITORED_PEER -> addDeclared(remark.reason(), null, remark);
-      case PLAN_USED ->
-          installed.stream()
+      case PLAN_USED -> {
+        for (InstalledRule rule : remark.node() == 0 ? List.<InstalledRule>of() : installed) {
+          rule.clauses().stream()
               .filter(
-                  rule ->
-                      remark.node() != 0
-                          && rule.since() > remark.number()
-                          && remark.to() >= rule.installedAt())
-              .forEach(rule -> addOldPlan(rule, node, remark));
+                  clause -> clause.since() > remark.number() && remark.to() >= clause.installedAt())
+              .forEach(clause -> addOldPlan(List.of(rule.rule().name()), clause, node, remark));
+        }
+      }
       default -> {}
     }
   }
@@ -182,23 +183,22 @@ final class NodeGaps {
   }
 
   /** Flags the time that a node took to start capturing for a new rule. */
-  private void addOldPlan(InstalledRule rule, String node, Remark used) {
-    List<String> name = List.of(rule.rule().name());
-    if (used.to() > rule.installedAt() + SECOND) {
+  private void addOldPlan(List<String> name, InstalledClause clause, String node, Remark used) {
+    if (used.to() > clause.installedAt() + SECOND) {
       String reason = node + " did not yet run this version of the rule";
       state(
-          Ids.of("blind", rule.since(), used.node()),
+          Ids.of("blind", clause.since(), used.node()),
           name,
-          rule.installedAt(),
+          clause.installedAt(),
           used.to(),
           reason,
           List.of(node));
     } else {
       String reason = "the rule was being installed or switched on";
       state(
-          Ids.of("blind", rule.since()),
+          Ids.of("blind", clause.since()),
           name,
-          rule.installedAt(),
+          clause.installedAt(),
           used.to(),
           reason,
           List.of(node));

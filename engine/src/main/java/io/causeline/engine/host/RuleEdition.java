@@ -1,6 +1,12 @@
 package io.causeline.engine.host;
 
+import io.causeline.report.InstalledClause;
+import io.causeline.rules.Rule;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * One version of the rules.
@@ -10,4 +16,42 @@ import java.util.List;
  */
 public record RuleEdition(int version, List<InstalledRule> rules, List<EndedRule> ended) {
   public static final RuleEdition NONE = new RuleEdition(0, List.of(), List.of());
+
+  /**
+   * The edition that follows, for a host with no ledger. A rule that is switched off is left out of
+   * {@code on}.
+   */
+  public RuleEdition next(List<Rule> on, int nextVersion, long now) {
+    int serial =
+        IntStream.concat(
+                rules.stream().mapToInt(InstalledRule::serial),
+                ended.stream().mapToInt(EndedRule::serial))
+            .max()
+            .orElse(0);
+    List<InstalledRule> installed = new ArrayList<>();
+    for (Rule rule : on) {
+      InstalledRule old = named(rules, rule.name()).orElse(null);
+      List<InstalledClause> before = old == null ? List.of() : old.clauses();
+      var clauses =
+          InstalledClause.after(before, rule.clauseFingerprints(), ++serial, nextVersion, now);
+      installed.add(
+          old == null || Collections.disjoint(before, clauses)
+              ? new InstalledRule(rule, serial, now, clauses)
+              : new InstalledRule(
+                  rule,
+                  clauses.equals(before) ? old.serial() : serial,
+                  old.installedAt(),
+                  clauses));
+    }
+    List<EndedRule> allEnded = new ArrayList<>(ended);
+    for (InstalledRule old : rules) {
+      var kept = named(installed, old.rule().name()).map(InstalledRule::clauses).orElse(List.of());
+      EndedRule.of(old, kept, now).ifPresent(allEnded::add);
+    }
+    return new RuleEdition(nextVersion, installed, allEnded);
+  }
+
+  private static Optional<InstalledRule> named(List<InstalledRule> rules, String name) {
+    return rules.stream().filter(rule -> rule.rule().name().equals(name)).findAny();
+  }
 }

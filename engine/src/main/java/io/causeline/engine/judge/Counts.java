@@ -75,7 +75,7 @@ public final class Counts {
   }
 
   public void write(ByteWriter out, Plan plan) {
-    for (Check check : plan.checks()) {
+    for (Check check : plan.checksEver()) {
       out.text(check.trigger.name);
       bySlice.forEach(
           (end, counts) -> {

@@ -14,7 +14,7 @@ public final class Limits {
   private final int chainEventsPerSecond;
   private final Budget followingUnheard;
   private final Budget followingOthers;
-  private final Map<Check, OfClause> byCheck = new ConcurrentHashMap<>();
+  private final Map<Integer, OfClause> byCheck = new ConcurrentHashMap<>();
 
   /** Keys that gaps may name. Past it, a gap names only their key ranges. */
   final Budget keys = new Budget(10_000, 15);
@@ -55,7 +55,7 @@ public final class Limits {
 
   OfClause of(Check check) {
     return byCheck.computeIfAbsent(
-        check,
+        check.index,
         unused ->
             new OfClause(
                 new Budget(chainEventsPerSecond, 3),

@@ -57,8 +57,8 @@ final class Trial {
 
   /** The code of a note that belongs to this trigger and clause. It is the same on any monitor. */
   long code(NoteKind kind, long subject) {
-    long ofClause = Keys.combine(check.installed.serial(), check.clause.number());
-    return Keys.combine(Keys.combine(Keys.combine(ofClause, record), kind.ordinal()), subject);
+
+    return Keys.combine(Keys.combine(Keys.combine(check.code, record), kind.ordinal()), subject);
   }
 
   /** What a trigger notes. */

@@ -159,8 +159,8 @@ public final class Visit {
 
   private void noteNews() {
     visit++;
-    if (visitOf.length < key.plan.checksEver()) {
-      visitOf = Arrays.copyOf(visitOf, key.plan.checksEver());
+    if (visitOf.length < key.plan.checksEver().size()) {
+      visitOf = Arrays.copyOf(visitOf, key.plan.checksEver().size());
       hasNews = new boolean[visitOf.length];
       oldestTrigger = new long[visitOf.length];
     }

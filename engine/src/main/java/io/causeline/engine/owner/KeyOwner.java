@@ -220,7 +220,7 @@ public final class KeyOwner {
       plan.install(situation.rules());
       gaps.rulesChanged();
       tally.rulesChanged();
-      if (!plan.checks().containsAll(before)) {
+      if (before.stream().anyMatch(check -> plan.slot(check.trigger.id).retired)) {
         allPasses().forEach(pass -> pass.oweSweep(Visit.LOSSES));
       }
     }

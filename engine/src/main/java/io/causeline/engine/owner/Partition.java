@@ -94,7 +94,7 @@ final class Partition {
     censusAt = through;
     List<Check> lifelong =
         plan.checks().stream().filter(check -> check.rule.reachMicros() == Clause.FOREVER).toList();
-    long[] oldest = new long[plan.checksEver()];
+    long[] oldest = new long[plan.checksEver().size()];
     Arrays.fill(oldest, through);
     for (long key : lifelong.isEmpty() ? new long[0] : pass.rows.keysWithTrigger()) {
       pass.rows.load(key, visit.row);

@@ -99,8 +99,20 @@ final class Tally {
     byRule.merge(rule, more, RuleCounts::plus);
   }
 
+  /**
+   * The last verdicts of a clause that has ended count unless its rule's counts have begun anew.
+   */
+  private boolean isCounted(Check check) {
+    return !check.trigger.retired
+        || plan.edition().rules().stream()
+            .noneMatch(
+                rule ->
+                    rule.rule().name().equals(check.rule.name())
+                        && rule.installedAt() > check.installed.installedAt());
+  }
+
   Map<String, RuleCounts> take() {
-    for (Check check : plan.checks()) {
+    for (Check check : plan.checksEver()) {
       int at = check.index * Counts.KINDS;
       if (at < byCheck.length) {
         var counts =
@@ -112,7 +124,7 @@ final class Tally {
                 List.of(),
                 List.of(),
                 byCheck[at + 4]);
-        if (!counts.equals(RuleCounts.NONE)) {
+        if (!counts.equals(RuleCounts.NONE) && isCounted(check)) {
           add(check.rule.name(), counts);
         }
       }

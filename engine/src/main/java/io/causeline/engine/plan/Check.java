@@ -1,11 +1,12 @@
 package io.causeline.engine.plan;
 
-import io.causeline.engine.host.InstalledRule;
+import io.causeline.report.InstalledClause;
 import io.causeline.rules.ActorPattern;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Pattern;
 import io.causeline.rules.Relation;
 import io.causeline.rules.Rule;
+import io.causeline.wire.Keys;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +18,11 @@ public final class Check {
   /** Numbers checks densely, for arrays. */
   public final int index;
 
-  public final InstalledRule installed;
+  public final InstalledClause installed;
+
+  /** It stands for the clause in a trigger's notes, and is the same on every monitor. */
+  public final long code;
+
   public final Rule rule;
   public final Clause clause;
   public final Relation relation;
@@ -45,7 +50,8 @@ public final class Check {
 
   Check(
       int index,
-      InstalledRule installed,
+      Rule rule,
+      InstalledClause installed,
       Clause clause,
       List<Slot> when,
       Slot target,
@@ -58,7 +64,8 @@ public final class Check {
     this.unless = unless;
     this.historyFrom = historyFrom;
     historyUntil = historyFrom == null ? null : historyFrom.historyUntil;
-    rule = installed.rule();
+    this.rule = rule;
+    code = Keys.combine(installed.serial(), Keys.code(installed.fingerprint()));
     relation = clause.relation();
     earlier = List.copyOf(when.subList(0, when.size() - 1));
     trigger = when.get(when.size() - 1);

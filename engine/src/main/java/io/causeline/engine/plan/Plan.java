@@ -2,6 +2,7 @@ package io.causeline.engine.plan;
 
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
+import io.causeline.report.InstalledClause;
 import io.causeline.rules.Clause;
 import io.causeline.rules.History;
 import io.causeline.rules.Pattern;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,18 +21,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The installed rules as checks and slots. A rule that stays keeps its slots, and so its state. Any
- * thread may read it, but not during {@link #install}.
+ * The installed rules as checks and slots. A clause that stays keeps the numbers of its check and
+ * its slots, and so its state. Any thread may read it, but not during {@link #install}.
  */
 public final class Plan {
   private final List<Slot> slots = new ArrayList<>();
   private final Map<String, Slot> byName = new HashMap<>();
-  private final Map<Integer, List<Check>> bySerial = new HashMap<>();
+  private final List<Check> byIndex = new ArrayList<>();
   private Slot[] byId = new Slot[0];
   private RuleEdition edition = RuleEdition.NONE;
   private List<Check> checks = List.of();
   private Set<String> steppedKinds = Set.of();
-  private int checksEver;
 
   /** By the type's number. Threads may race to fill it, and then only do the work twice. */
   @SuppressWarnings("VolatileArray")
@@ -45,25 +44,25 @@ public final class Plan {
     routes = new Route[0][];
     for (Slot slot : slots) {
       slot.retired = true;
-      slot.rules = new ArrayList<>();
+      slot.rules.clear();
       slot.since = Integer.MAX_VALUE;
     }
     for (InstalledRule rule : rules.rules()) {
-      Set<Slot> used = new LinkedHashSet<>();
-      for (Check check : bySerial.computeIfAbsent(rule.serial(), unused -> compile(rule))) {
+
+      for (Check check : compile(rule)) {
         checks.add(check);
         if (check.hasSteps) {
           steppedKinds.add(check.steppedKind());
         }
-        used.addAll(check.earlier);
+        List<Slot> used = new ArrayList<>(check.earlier);
         Stream.of(check.trigger, check.target, check.unless, check.historyFrom, check.historyUntil)
             .filter(Objects::nonNull)
             .forEach(used::add);
-      }
-      for (Slot slot : used) {
-        slot.retired = false;
-        slot.rules.add(rule.rule().name());
-        slot.since = Math.min(slot.since, rule.since());
+        for (Slot slot : used) {
+          slot.retired = false;
+          slot.rules.add(rule.rule().name());
+          slot.since = Math.min(slot.since, check.installed.since());
+        }
       }
     }
     byId = slots.toArray(Slot[]::new);
@@ -73,7 +72,11 @@ public final class Plan {
     Rule rule = installed.rule();
     List<Check> compiled = new ArrayList<>();
     for (Clause clause : rule.clauses()) {
-      String prefix = installed.serial() + "/" + clause.number() + "/";
+      InstalledClause state = installed.clauses().get(clause.number() - 1);
+      // Every slice names every slot, so only enough of the fingerprint to tell a rule's apart.
+      String prefix = state.serial() + "/" + state.fingerprint().substring(0, 12) + "/";
+      Slot before = byName.get(prefix + "target");
+      int index = before == null || before.check == null ? byIndex.size() : before.check.index;
       var filing =
           new Slot.Filing(clause.indexKey(), rule.variables().size(), Keys.code(rule.name()));
       List<Slot> when = new ArrayList<>();
@@ -91,8 +94,13 @@ public final class Plan {
           clause.unless() == null
               ? null
               : slot(prefix + "unless", Slot.Part.UNLESS, clause.unless(), filing, lookBack);
-      compiled.add(
-          new Check(checksEver++, installed, clause, when, target, unless, history(rule, filing)));
+      var check =
+          new Check(index, rule, state, clause, when, target, unless, history(rule, filing));
+      if (index == byIndex.size()) {
+        byIndex.add(check);
+      }
+      byIndex.set(index, check);
+      compiled.add(check);
     }
     return compiled;
   }
@@ -115,14 +123,25 @@ public final class Plan {
     return from;
   }
 
+  /**
+   * An edit may number a clause's variables anew, so its slots are made again under their old
+   * numbers. A history's slots share no variable with anything, and stay.
+   */
   private Slot slot(
       String name, Slot.Part part, Selector selector, Slot.Filing filing, long lookBack) {
-    Slot slot = byName.get(name);
-    if (slot == null) {
-      slot = new Slot(slots.size() + 1, name, part, selector, filing, lookBack);
-      slots.add(slot);
-      byName.put(name, slot);
+    Slot old = byName.get(name);
+    if (old != null && old.check == null) {
+      return old;
     }
+    var slot =
+        new Slot(old == null ? slots.size() + 1 : old.id, name, part, selector, filing, lookBack);
+    if (old == null) {
+      slots.add(slot);
+    } else {
+      slot.hasMatched = old.hasMatched;
+      slots.set(old.id - 1, slot);
+    }
+    byName.put(name, slot);
     return slot;
   }
 
@@ -143,12 +162,25 @@ public final class Plan {
     List<Route> fitting = new ArrayList<>();
     for (Slot slot : slots) {
       for (Pattern pattern : slot.selector.alternatives()) {
-        if (!slot.retired && Route.fits(slot, pattern, type)) {
+        if (!slot.retired
+            && Route.fits(slot, pattern, type)
+            && !isForAnotherVersion(slot, pattern, type)) {
           fitting.add(new Route(slot, pattern, type));
         }
       }
     }
     return fitting.toArray(Route[]::new);
+  }
+
+  /** Whether the class lacks a field of this alternative, and has those of one that replaces it. */
+  private static boolean isForAnotherVersion(Slot slot, Pattern pattern, RecordType type) {
+    return !hasFields(type, pattern)
+        && slot.selector.alternatives().stream()
+            .anyMatch(other -> pattern.differsByFieldNames(other) && hasFields(type, other));
+  }
+
+  private static boolean hasFields(RecordType type, Pattern pattern) {
+    return pattern.fields().stream().allMatch(field -> type.fields().contains(field.path()));
   }
 
   public Slot slot(int id) {
@@ -172,8 +204,9 @@ public final class Plan {
     return checks;
   }
 
-  public int checksEver() {
-    return checksEver;
+  /** By their index, with those that have ended. */
+  public List<Check> checksEver() {
+    return byIndex;
   }
 
   /** The kinds of actor whose steps some window counts. */

@@ -2,8 +2,9 @@ package io.causeline.engine.plan;
 
 import io.causeline.rules.Clause;
 import io.causeline.rules.Selector;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One use of a selector, under which matching events are filed by key. */
@@ -50,7 +51,7 @@ public final class Slot {
   public @Nullable Slot historyUntil;
 
   /** The names of the rules that use it. */
-  public List<String> rules = new ArrayList<>();
+  public final Set<String> rules = new LinkedHashSet<>();
 
   public int since = Integer.MAX_VALUE;
   public boolean retired;

@@ -82,15 +82,31 @@ public final class Rulebook {
         at >= 0 && next.appliedAt() > view.overallCheckedThrough();
         at--) {
       var earlier = view.earlierRules().get(at);
-      Map<String, Long> reaches = reaches(earlier.text());
+      Map<String, Rule> compiled = rulesOf(earlier.text());
       for (Installed rule : earlier.rules()) {
-        if (rule.on()
-            && next.rules().stream()
-                .noneMatch(kept -> kept.on() && kept.serial() == rule.serial())) {
-          long reach = reaches.getOrDefault(rule.name(), Clause.FOREVER);
+        Installed kept =
+            next.rules().stream()
+                .filter(later -> later.on() && later.name().equals(rule.name()))
+                .findAny()
+                .orElse(null);
+        Rule text = compiled.get(rule.name());
+        if (!rule.on() || (kept != null && kept.serial() == rule.serial())) {
+          continue;
+        }
+        if (text == null) {
           ended.add(
               new EndedRule(
-                  rule.name(), rule.serial(), rule.installedAt(), reach, next.appliedAt()));
+                  rule.name(),
+                  rule.serial(),
+                  rule.installedAt(),
+                  Clause.FOREVER,
+                  next.appliedAt()));
+        } else {
+          EndedRule.of(
+                  installed(text, rule),
+                  kept == null ? List.of() : kept.clauses(),
+                  next.appliedAt())
+              .ifPresent(ended::add);
         }
       }
       next = earlier;
@@ -101,10 +117,10 @@ public final class Rulebook {
   /**
    * Empty for a file that only another release can read: any of its triggers may have been open.
    */
-  private Map<String, Long> reaches(String text) {
+  private Map<String, Rule> rulesOf(String text) {
     try {
       return RuleCompiler.compile(SOURCE, text).rules().stream()
-          .collect(toMap(Rule::name, Rule::reachMicros));
+          .collect(toMap(Rule::name, rule -> rule));
     } catch (RuleException e) {
       counters.bug(e);
       return Map.of();
@@ -119,9 +135,14 @@ public final class Rulebook {
     for (Rule rule : compiled.rules()) {
       Installed state = installed.get(rule.name());
       if (state != null && state.on()) {
-        on.add(new InstalledRule(rule, state.serial(), state.since(), state.installedAt()));
+        on.add(installed(rule, state));
       }
     }
     return List.copyOf(on);
+  }
+
+  private static InstalledRule installed(Rule rule, Installed state) {
+    return new InstalledRule(
+        rule, state.serial(), state.installedAt(), state.clausesOf(rule.clauseFingerprints()));
   }
 }

@@ -23,7 +23,11 @@ class RulebookTest {
             file(2, on("kept", 2), on("changed", 3), on("off", 4)),
             file(3, on("kept", 2), on("changed", 5), on("off", 4)));
     RuleSet latest =
-        file(4, on("kept", 2), on("changed", 5), new Installed("off", "", 4, 1, 0, false));
+        file(
+            4,
+            on("kept", 2),
+            on("changed", 5),
+            new Installed("off", "", 4, 1, 0, false, List.of()));
     var rulebook = new Rulebook(Runnable::run, new Counters());
 
     rulebook.follow(view(latest, earlier, 250));
@@ -37,7 +41,7 @@ class RulebookTest {
   }
 
   private static Installed on(String name, int serial) {
-    return new Installed(name, "", serial, 1, 0, true);
+    return new Installed(name, "", serial, 1, 0, true, List.of());
   }
 
   private static RuleSet file(int version, Installed... rules) {
