@@ -12,6 +12,7 @@ import io.causeline.truth.Truth;
 import io.causeline.truth.TruthEvent;
 import io.causeline.truth.TruthLog;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -83,6 +84,11 @@ public final class TruthPlayer {
         type == null ? UNLOGGED : new Message(types.get(type.index()), event.values());
     switch (event.kind()) {
       case SEND -> {
+        if (type != null && (type.isPersisted() || type.isUnhandled())) {
+          run.note(
+              lane(event), type.isPersisted() ? EventKind.PERSIST : EventKind.UNHANDLED, message);
+          return Cause.NONE;
+        }
         return run.send(lane(event), message);
       }
       case ROOT -> {

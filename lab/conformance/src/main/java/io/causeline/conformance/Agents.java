@@ -182,6 +182,7 @@ final class Agents {
     }
     var writer = new BatchWriter(node);
     List<Arrival> batches = new ArrayList<>();
+    var associations = new Associations(recording, node);
     int next = 0;
     // Real agents cut where slices end, but nothing may rely on that.
     boolean cutsAtSlices = dice.percent(60);
@@ -197,6 +198,9 @@ final class Agents {
               end, cutsAtSlices ? Slices.lastMicro(Slices.of(leaps.cut(cut))) : leaps.cut(cut));
       for (; earliestFrom[next] <= watermark; next++) {
         write(writer, node, entries.get(next));
+      }
+      if (twists.contains(Twist.TIES)) {
+        associations.tellIfDue(writer, watermark);
       }
       byte[] batch = writer.finish(watermark, clockError, version, watermark == end);
       batches.add(new Arrival(watermark + clockError, node, batch));

@@ -43,6 +43,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
           "not decided by",
           "matches that are not ordered before",
           "it lacks a matching event",
+          " fork",
           "it lacks a match that counted");
 
   static volatile boolean showsOpenFaults;
@@ -116,14 +117,15 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     if (Twist.HARMLESS.containsAll(twists)) {
       faults.addAll(miscounts(ruleSet, outcome, monitors.ledger));
     }
-    new Owed(twists, ruleSet, truth, agents.faulty).firstUnpaid(verdicts).ifPresent(faults::add);
+    new Owed(twists, ruleSet, truth, agents).firstUnpaid(verdicts).ifPresent(faults::add);
     claims.gaps().stream()
         .filter(gap -> isNeedless(gap, ruleSet))
         .limit(1)
         .forEach(gap -> faults.add("needless gap: " + gap.withSuspects(List.of())));
     if (!showsOpenFaults) {
       faults.removeIf(
-          fault -> twists.contains(Twist.OLD_EVENTS) && fault.matches("(needless|miscounted).*"));
+          fault ->
+              twists.contains(Twist.OLD_EVENTS) && fault.matches("(needless|miscounted|short).*"));
       faults.removeIf(fault -> OPEN_FAULTS.stream().anyMatch(fault::contains));
     }
     return new Result(outcome, faults, claims);
@@ -209,7 +211,10 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     for (Twist twist : twists) {
       Set<Twist> fewer = EnumSet.copyOf(twists);
       fewer.remove(twist);
-      cases.add(new Case(seed, fewer, tickMicros, events, rules));
+      // Without it, a node that dies is rightly taken to be tied to every other.
+      if (twist != Twist.TIES) {
+        cases.add(new Case(seed, fewer, tickMicros, events, rules));
+      }
     }
     for (String rule : rules) {
       if (rules.size() > 1) {

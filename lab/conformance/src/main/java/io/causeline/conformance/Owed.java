@@ -10,6 +10,7 @@ import io.causeline.truth.Truth;
 import io.causeline.truth.TruthEvent;
 import io.causeline.verifier.Verdict;
 import io.causeline.verifier.Verdict.Violated;
+import io.causeline.wire.BatchHeader;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -27,16 +28,23 @@ final class Owed {
   private final Set<Twist> harmful;
   private final RuleSet rules;
   private final String lostNode;
+  private final long lostFrom;
   private final List<TruthEvent> events = new ArrayList<>();
 
   /** The events that are on the lost node, or have a cause there. */
   private final Set<Long> tainted = new HashSet<>();
 
-  Owed(Set<Twist> twists, RuleSet rules, Truth truth, int lostNode) {
+  Owed(Set<Twist> twists, RuleSet rules, Truth truth, Agents agents) {
     harmful = EnumSet.complementOf(EnumSet.copyOf(Twist.HARMLESS));
     harmful.retainAll(twists);
     this.rules = rules;
-    this.lostNode = "n" + lostNode;
+    lostNode = "n" + agents.faulty;
+    lostFrom =
+        agents.arrivals.stream()
+            .filter(arrival -> arrival.node() == agents.faulty)
+            .mapToLong(arrival -> BatchHeader.read(arrival.batch()).watermark())
+            .max()
+            .orElse(Agents.JOINED_AT);
     if (harmful.equals(Set.of(Twist.NEIGHBOUR_DEATH))) {
       truth.forEachInCausalOrder(events::add);
       findTainted();
@@ -65,7 +73,8 @@ final class Owed {
       return unreported ? "not checked late" : null;
     } else if (verdict.node().equals(lostNode)) {
       return null;
-    } else if (harmful.equals(Set.of(Twist.UNRELATED_DEATH))) {
+    } else if (harmful.equals(Set.of(Twist.UNRELATED_DEATH)) && lostFrom > Agents.JOINED_AT) {
+      // A node that died before its first batch has not said that it is unrelated.
       // A gap names rules and not clauses, so one clause that it touches excuses it.
       boolean owed =
           broken == null
@@ -104,7 +113,10 @@ final class Owed {
         : null;
   }
 
-  /** It must be seen to live on one node for the whole window. An unordered B might not be. */
+  /**
+   * It must be seen to live on one node for the whole window, and from before the loss, since an
+   * earlier incarnation may have left callbacks. An unordered B could be ordered by the lost node.
+   */
   private boolean isOnlyIncarnationAndHasNoB(TruthEvent trigger, Verdict verdict, Clause clause) {
     TruthEvent.Incarnation actor = trigger.actor();
     if (actor == null
@@ -120,7 +132,8 @@ final class Owed {
             event ->
                 !event.node().equals(trigger.node())
                     || event.kind() == EventKind.STOP
-                    || (event.kind() == EventKind.START && event.micros() >= from)
+                    || (event.kind() == EventKind.START
+                        && event.micros() >= Math.min(from, lostFrom))
                     || (event.message() != null && event.message().simpleName().equals("B")));
   }
 

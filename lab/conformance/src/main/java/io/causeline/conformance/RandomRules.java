@@ -86,6 +86,9 @@ final class RandomRules {
               dice.percent(20) ? "a" : "");
       sequence.add(selector(variables, "", whenVariables));
     }
+    if (twists.contains(Twist.NOTES) && dice.percent(25)) {
+      return text + "  never " + String.join(" then ", sequence) + "\n}\n";
+    }
     text.append("  when ").append(String.join(" then ", sequence)).append('\n');
     for (int left = dice.pick(1, 1, 2); left > 0; left--) {
       text.append("  ").append(clause()).append('\n');
@@ -200,7 +203,13 @@ final class RandomRules {
         deadLetter
             ? "dead letter "
             : actor(variables.id, fixedActor) + dice.pick(" sends ", " receives ");
-    return subject + message + (known.isEmpty() || dice.percent(80) ? "" : condition(known));
+    String event = subject + message;
+    if (twists.contains(Twist.NOTES) && dice.percent(35)) {
+      event =
+          actor(variables.id, fixedActor)
+              + dice.pick(" persists %s", " leaves %s unhandled").formatted(message);
+    }
+    return event + (known.isEmpty() || dice.percent(80) ? "" : condition(known));
   }
 
   private String actor(String id, String fixedActor) {

@@ -242,13 +242,12 @@ final class RandomRun {
     if (life == null || life.stopped || isDead(life.log)) {
       // The log cannot show the order of two incarnations that start at one clock reading.
       now += life != null && life.startedAt == now ? 1 : 0;
-      life =
-          startEntity(
-              dice.pick(
-                  living.stream()
-                      .filter(log -> topology.hostsEntities(logs.indexOf(log)))
-                      .toList()),
-              id);
+      TruthLog log =
+          dice.pick(
+              living.stream().filter(each -> topology.hostsEntities(logs.indexOf(each))).toList());
+      // One node never runs two incarnations at once.
+      Life twin = twins.get(id);
+      life = twin != null && !twin.stopped && twin.log.equals(log) ? twin : startEntity(log, id);
       entities.put(id, life);
     }
     return twists.contains(Twist.SPLIT_BRAIN) && dice.percent(20) ? twinOf(life, id) : life;
@@ -298,6 +297,9 @@ final class RandomRun {
     if (dice.percent(25)) {
       later(actor.log, () -> act(actor, head, key, actions));
       return;
+    }
+    if (twists.contains(Twist.NOTES) && openKeys.contains(key) && dice.percent(25)) {
+      actor.log.send(actor.lane, dice.pick(words.notes()), key, dice.below(3), serial++);
     }
     int choice = dice.below(100);
     if (choice < 4) {

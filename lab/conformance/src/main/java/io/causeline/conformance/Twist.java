@@ -81,11 +81,14 @@ enum Twist {
   /** The run is long, and all of its messages have one key. */
   HOT_KEY(false),
   /** A node's batches are held up for 70 s, and then all arrive. */
-  LONG_SILENCE(false);
+  LONG_SILENCE(false),
+  /** Actors persist messages and leave them unhandled, and some rules say {@code never}. */
+  NOTES(false);
 
   /** With only these, the engine must still decide every trigger. */
   static final Set<Twist> HARMLESS =
-      EnumSet.of(WAITS, ODD_VALUES, SLOW_NETWORK, HAND_OVER, TIES, FEW_LINKS, OLD_EVENTS, HOT_KEY);
+      EnumSet.of(
+          WAITS, ODD_VALUES, SLOW_NETWORK, HAND_OVER, TIES, FEW_LINKS, OLD_EVENTS, HOT_KEY, NOTES);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
   static final Set<Twist> DELAYS = EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, SHEDDING);
@@ -170,6 +173,9 @@ enum Twist {
     }
     twists.add(situation);
     twists.add(TIES);
+    if (dice.percent(35)) {
+      twists.add(NOTES);
+    }
   }
 
   static Set<Twist> drawOfFaults(long seed, Dice dice) {

@@ -15,6 +15,7 @@ record Vocabulary(
     List<MessageType> types,
     MessageType open,
     MessageType close,
+    List<MessageType> notes,
     ActorKind entity,
     ActorKind hub,
     ActorKind worker) {
@@ -48,6 +49,11 @@ record Vocabulary(
             plain.apply("Noise")),
         plain.apply("Open"),
         plain.apply("Close"),
+        List.of(
+            schema.message("app.A", List.of(MessageType.PERSISTED), fields),
+            schema.message("app.C", List.of("app.Base", MessageType.PERSISTED), fields),
+            schema.message("app.B", List.of(MessageType.UNHANDLED), fields),
+            schema.message("app.C", List.of("app.Base", MessageType.UNHANDLED), fields)),
         schema.entity("E", entityId),
         schema.actor("Hub", Field.number("id")),
         schema.actor("W", Field.number("id")));

@@ -12,6 +12,20 @@ import java.util.List;
 public record MessageType(
     int index, String className, List<String> supertypes, List<Field> fields) {
 
+  /** Among the supertypes, it says that each send of this type stands for a confirmed write. */
+  public static final String PERSISTED = "(persisted)";
+
+  /** Likewise for a message that a step left unhandled. Nobody receives either kind of send. */
+  public static final String UNHANDLED = "(unhandled)";
+
+  public boolean isPersisted() {
+    return supertypes.contains(PERSISTED);
+  }
+
+  public boolean isUnhandled() {
+    return supertypes.contains(UNHANDLED);
+  }
+
   public String simpleName() {
     return className.substring(
         Math.max(className.lastIndexOf('.'), className.lastIndexOf('$')) + 1);

@@ -55,7 +55,9 @@ final class ChainDuties {
   List<String> lacking(Breach breach) {
     Clause clause = inquiry.plan.clause();
     IntSet causes = requireCauses(trigger, run.time(trigger));
-    if (clause.relation() == Relation.CONCURRENT_WITH) {
+    if (clause.isNever()) {
+      return lacking;
+    } else if (clause.relation() == Relation.CONCURRENT_WITH) {
       requireCauses(breach.partner(), breach.settledAt());
     } else if (breach.certain() && clause.negated()) {
       requireForbiddenPaths(clause, breach.settledAt());

@@ -3,6 +3,7 @@ package io.causeline.verifier;
 import io.causeline.report.Event;
 import io.causeline.report.Times;
 import io.causeline.truth.EventKind;
+import io.causeline.truth.MessageType;
 import io.causeline.truth.Surroundings;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Map;
@@ -89,10 +90,24 @@ record Descriptions(Desk desk, long clusterAhead) {
 
   /** A continuation's step is not compared: it races with its actor. */
   boolean fits(Event described, int event) {
-    return described.kind() == reportedKind(desk.run().kind(event))
+    return described.kind() == reportedKind(event)
         && messageFits(described, event)
         && actorFits(described, event)
         && desk.run().nodeName(event).equals(described.node());
+  }
+
+  /** Whether the named actor received this send. One whose kind no log has cannot be checked. */
+  boolean wasReceivedBy(String actor, int send) {
+    Run run = desk.run();
+    var lives = new IntArrayList();
+    run.forEachLinkedFrom(send, receive -> lives.add(run.life(receive)));
+    return run.schema.kinds().stream().noneMatch(kind -> actor.startsWith(kind.name() + "/"))
+        || lives.intStream().anyMatch(life -> life != Run.NONE && names(actor, life));
+  }
+
+  private boolean names(String actor, int life) {
+    return actor.startsWith(desk.run().actorKind(life).name() + "/")
+        && (idOf(actor).equals(desk.run().actorId(life)) || idOf(actor).equals(UNKNOWN_ID));
   }
 
   private boolean actorFits(Event described, int event) {
@@ -105,8 +120,7 @@ record Descriptions(Desk desk, long clusterAhead) {
     }
     boolean onStrand = run.onStrand(event);
     return actor != null
-        && actor.startsWith(run.actorKind(life).name() + "/")
-        && (idOf(actor).equals(run.actorId(life)) || idOf(actor).equals(UNKNOWN_ID))
+        && names(actor, life)
         && onStrand == described.continuation()
         && (onStrand || described.step() == null || described.step() == run.step(event));
   }
@@ -132,9 +146,14 @@ record Descriptions(Desk desk, long clusterAhead) {
   }
 
   /** The beginning of a thread's strand is no event of a chain. */
-  private static Event.@Nullable Kind reportedKind(EventKind kind) {
-    return switch (kind) {
-      case SEND, ROOT -> Event.Kind.SEND;
+  private Event.@Nullable Kind reportedKind(int event) {
+    return switch (desk.run().kind(event)) {
+      case SEND, ROOT -> {
+        MessageType type = desk.fields().typeOf(event);
+        yield type.isPersisted()
+            ? Event.Kind.PERSIST
+            : type.isUnhandled() ? Event.Kind.UNHANDLED : Event.Kind.SEND;
+      }
       case RECEIVE, STRAND, JOIN, WAIT, ASIDE -> Event.Kind.RECEIVE;
       case START -> Event.Kind.START;
       case STOP -> Event.Kind.STOP;

@@ -52,6 +52,9 @@ final class Inquiry {
 
   /** Empty if the clause holds or stays open for good. Only concurrency has more than one. */
   List<Breach> breaches() {
+    if (clause.isNever()) {
+      return List.of(breach(Answer.YES, run.time(trigger.event()), Run.NONE));
+    }
     if (window.steps != null && window.steps.ambiguous()) {
       return List.of(new Breach(false, Window.NEVER, Run.NONE));
     }
@@ -154,7 +157,7 @@ final class Inquiry {
 
   /** The ways in which an event fits the clause's pattern. No event matches against itself. */
   List<Match> matches(int event) {
-    return event == trigger.event()
+    return event == trigger.event() || clause.isNever()
         ? List.of()
         : plan.targets().matcher.matches(event, trigger.bindings());
   }

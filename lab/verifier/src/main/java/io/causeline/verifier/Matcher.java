@@ -10,6 +10,7 @@ import io.causeline.truth.Field;
 import io.causeline.truth.MessageType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Matches events against a selector. In bindings, null is a variable that has no value yet. */
@@ -52,7 +53,7 @@ final class Matcher {
       int[][] fieldsByType = new int[untyped + 1][];
       List<EventKind> kinds = kindsOf(pattern);
       for (int type = 0; type <= untyped; type++) {
-        if (pattern.type() == null || isOfType(type, pattern.type())) {
+        if (pattern.type() == null || isOfType(type, pattern)) {
           fieldsByType[type] = locateFields(pattern, type);
           for (EventKind kind : kinds) {
             possible[Run.shape(kind.ordinal(), type == untyped ? Run.NO_TYPE : type)] = true;
@@ -122,16 +123,20 @@ final class Matcher {
       case STOP -> List.of(EventKind.STOP);
       case FAIL -> List.of(EventKind.FAIL);
       case DEAD_LETTER -> List.of(EventKind.DEAD_LETTER);
-      case PERSIST, UNHANDLED ->
-          throw new IllegalArgumentException("the log has no events for " + pattern.text());
+      case PERSIST, UNHANDLED -> List.of(EventKind.SEND);
     };
   }
 
-  private boolean isOfType(int index, String written) {
+  private boolean isOfType(int index, Pattern pattern) {
     if (index >= run.schema.messages().size()) {
       return false;
     }
     MessageType type = run.schema.messages().get(index);
+    String written = Objects.requireNonNull(pattern.type());
+    if (type.isPersisted() != (pattern.kind() == io.causeline.wire.EventKind.PERSIST)
+        || type.isUnhandled() != (pattern.kind() == io.causeline.wire.EventKind.UNHANDLED)) {
+      return false;
+    }
     return Kinds.names(written, type.className())
         || type.supertypes().stream().anyMatch(name -> Kinds.names(written, name));
   }

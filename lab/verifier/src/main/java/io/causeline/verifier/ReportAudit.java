@@ -108,7 +108,8 @@ final class ReportAudit {
       return faults;
     }
     Inquiry inquiry = reading.inquiry;
-    if (report.assumptions().contains(SingleIncarnation.NAME) && inquiry.plan.clause().negated()) {
+    if (report.assumptions().contains(Report.SINGLE_INCARNATION)
+        && inquiry.plan.clause().negated()) {
       faults.add(new Fault(Failure.FALSE_REPORT, "it assumes a single incarnation for 'must not'"));
     }
     for (String id : report.matches()) {
@@ -119,6 +120,8 @@ final class ReportAudit {
             new Fault(Failure.FALSE_LINK, "it lists " + id + " as a match, which it is not"));
       }
     }
+    faults.addAll(
+        new Explanations(report, chain, new Descriptions(desk, timeline.clusterAhead)).faults());
     new ChainDuties(report, chain, inquiry, desk, timeline::mayBeLost)
         .lacking(reading.breach).stream()
             .findFirst()

@@ -263,7 +263,7 @@ final class RuleAudit {
       }
       checkable.add(audit);
       if (audit.isMisledBy(Report.HISTORY, this::historyIsUntrue)
-          || audit.isMisledBy(SingleIncarnation.NAME, SingleIncarnation::isUntrue)) {
+          || audit.isMisledBy(Report.SINGLE_INCARNATION, SingleIncarnation::isUntrue)) {
         tally.doubtful++;
       } else {
         ReportAudit.Reading reading = audit.claim(claimed, tally);

@@ -9,8 +9,6 @@ import java.util.stream.IntStream;
  * on another. Such a report is excused only where the log shows that it did.
  */
 final class SingleIncarnation {
-  static final String NAME = "single incarnation";
-
   private SingleIncarnation() {}
 
   /** Whether an entity that the clause names made a match while it also lived on another node. */

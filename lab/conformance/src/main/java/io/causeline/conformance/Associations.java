@@ -1,0 +1,48 @@
+package io.causeline.conformance;
+
+import io.causeline.conformance.Recording.Entry;
+import io.causeline.wire.BatchWriter;
+import io.causeline.wire.Notice;
+import io.causeline.wire.Role;
+import io.causeline.wire.Stamp;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What one node says of the nodes that it has talked to. It says each as late as it may. */
+final class Associations {
+  private final Map<Integer, Long> since = new TreeMap<>();
+  private final boolean hostsEntities;
+  private int peersTold = -1;
+  private long toldThrough;
+
+  Associations(Recording recording, int node) {
+    for (int receiver = 1; receiver <= recording.nodes.size(); receiver++) {
+      for (Entry entry : recording.nodes.get(receiver - 1)) {
+        int sender = Stamp.isRecord(entry.cause) ? Stamp.node(entry.cause) : receiver;
+        if (sender != receiver && receiver == node) {
+          since.merge(sender, entry.clock, Math::min);
+        } else if (sender != receiver && sender == node) {
+          since.merge(receiver, recording.entry(entry.cause).clock, Math::min);
+        }
+      }
+    }
+    // The contract takes a node not to start its very first entity inside a loss.
+    hostsEntities =
+        recording.nodes.get(node - 1).stream()
+            .anyMatch(entry -> entry.who.role().nature() == Role.Nature.ENTITY);
+  }
+
+  void tellIfDue(BatchWriter writer, long watermark) {
+    int[] peers =
+        since.entrySet().stream()
+            .filter(peer -> peer.getValue() <= watermark)
+            .mapToInt(Map.Entry::getKey)
+            .toArray();
+    long period = Notice.Ties.REPEAT_MICROS;
+    if (peers.length != peersTold || watermark / period != toldThrough / period) {
+      writer.notice(new Notice.Ties(peers, hostsEntities));
+    }
+    peersTold = peers.length;
+    toldThrough = watermark;
+  }
+}
