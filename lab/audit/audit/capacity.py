@@ -101,4 +101,8 @@ def measure(model: Cluster) -> Capacity:
             if (rate := triggers_a_second(history, since, since + STRETCH_SECONDS)) > best:
                 best, best_at = rate, second
         trial.recorder.stopping.set()
-    return Capacity(round(best * MESSAGES_PER_TRIGGER), best)
+    capacity = Capacity(round(best * MESSAGES_PER_TRIGGER), best)
+    # A collapse would pass for a small capacity, and make the burst too easy.
+    if capacity.messages < RAMP_TOP * WARM_UP_SECONDS / RAMP_SECONDS:
+        raise AssertionError(f"the monitors checked only {capacity.messages} messages a second")
+    return capacity
