@@ -23,7 +23,10 @@ public final class ByteReader {
   }
 
   public ByteReader reset(byte[] other, int at) {
-    bytes = other;
+    // Storing a reference costs the collector's barrier, and it is nearly always the same one.
+    if (bytes != other) {
+      bytes = other;
+    }
     position = at;
     return this;
   }
@@ -64,7 +67,21 @@ public final class ByteReader {
     return Long.reverseBytes((long) WORDS.get(bytes, position - Long.BYTES));
   }
 
+  /** Numbers vary in length at random, so a loop over their bytes would often be mispredicted. */
   public long varint() {
+    long word = position <= bytes.length - Long.BYTES ? (long) WORDS.get(bytes, position) : -1;
+    long ends = ~word & 0x8080_8080_8080_8080L;
+    if (ends == 0) {
+      return varintByBytes();
+    }
+    position += Long.numberOfTrailingZeros(ends) + 1 >>> 3;
+    long bits = word & (ends ^ ends - 1);
+    bits = bits & 0x007F_007F_007F_007FL | (bits & 0x7F00_7F00_7F00_7F00L) >>> 1;
+    bits = bits & 0x0000_3FFF_0000_3FFFL | (bits & 0x3FFF_0000_3FFF_0000L) >>> 2;
+    return bits & 0x0FFF_FFFFL | bits >>> 32 << 28;
+  }
+
+  private long varintByBytes() {
     byte[] from = bytes;
     int at = position;
     long value = 0;

@@ -8,6 +8,7 @@ import io.causeline.engine.protocol.Request;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Definitions;
 import io.causeline.wire.Keys;
+import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Objects;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One slice's cells for some partitions, as they came from the slice's owner. */
 final class Delivery {
+  /** A partition has first receives, cells and edges. */
+  private static final int ARRAYS = 3;
+
   final Request.Purpose purpose;
   final Outline outline;
   final long partitions;
@@ -41,12 +45,20 @@ final class Delivery {
     noFallWithin = in.signed();
     partitions = in.int64();
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      if (has(partition)) {
-        int length = in.count();
-        offsets[partition] = in.position();
-        in.skip(length);
+      offsets[partition] = in.position();
+      for (int array = 0; has(partition) && array < ARRAYS; array++) {
+        in.skip(wordCount(in) * Long.BYTES);
       }
     }
+  }
+
+  /** Reads the length of the next array of words. */
+  static int wordCount(ByteReader in) {
+    long count = in.int64();
+    if (count < 0 || count > in.remaining() / Long.BYTES) {
+      throw new WireException("input ends too early");
+    }
+    return (int) count;
   }
 
   boolean has(int partition) {

@@ -35,9 +35,9 @@ final class Worker {
 
   /** Reads a counted array of words, and returns how many there are. */
   int read(ByteReader in) {
-    int count = in.count();
+    int count = Delivery.wordCount(in);
     if (words.length < count) {
-      words = new long[Math.min(2 * count, in.remaining())];
+      words = new long[2 * count];
       nexts = new int[words.length];
     }
     in.words(words, 0, count);

@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One pattern, fitted to the records of one type. */
@@ -37,6 +39,14 @@ public final class Route {
   private final int[] key;
   private final int[] conditionNeeds;
   private final @Nullable Condition where;
+
+  /** For each term: the place of the first term with its variable, or -1 for a literal. */
+  private final int[] firstPlaces;
+
+  private final int[] keyPlaces;
+
+  /** Whether its terms are only variables, all of which the type has, so that codes decide. */
+  public final boolean isPlain;
 
   Route(Slot slot, Pattern pattern, RecordType type) {
     this.slot = slot;
@@ -68,6 +78,18 @@ public final class Route {
         where == null
             ? new int[0]
             : where.variables().stream().mapToInt(Integer::intValue).toArray();
+    firstPlaces = IntStream.of(variables).map(this::firstPlaceOf).toArray();
+    keyPlaces = IntStream.of(key).map(this::firstPlaceOf).toArray();
+    isPlain =
+        where == null
+            && Stream.of(places, firstPlaces, keyPlaces)
+                .flatMapToInt(IntStream::of)
+                .allMatch(place -> place >= 0 && place < Long.SIZE);
+  }
+
+  private int firstPlaceOf(int variable) {
+    int term = IntArrayList.wrap(variables).indexOf(variable);
+    return variable == LITERAL || term < 0 ? -1 : places[term];
   }
 
   static boolean fits(Slot slot, Pattern pattern, RecordType type) {
@@ -129,6 +151,29 @@ public final class Route {
       case FALSE -> Answer.NO;
       case ERROR -> Answer.UNKNOWN;
     };
+  }
+
+  /** The places that a plain route reads, as bits. */
+  public long placesRead() {
+    return IntStream.of(places).mapToLong(place -> 1L << place).reduce(0, (a, b) -> a | b);
+  }
+
+  /** As {@link #bind} for a plain route, given each value's {@link Keys#code}. */
+  public boolean matches(long[] codes) {
+    for (int term = 0; term < places.length; term++) {
+      if (codes[places[term]] != codes[firstPlaces[term]]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public long keyHash(long[] codes) {
+    long hash = keyPlaces.length == 0 ? slot.emptyKeyHash : 0;
+    for (int place : keyPlaces) {
+      hash = Keys.combine(hash, codes[place]);
+    }
+    return hash;
   }
 
   public boolean hasKey(@Nullable Object[] bindings) {

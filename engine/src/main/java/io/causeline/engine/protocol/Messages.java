@@ -27,10 +27,10 @@ public final class Messages {
     EXTENT,
     /**
      * To a key's owner, alone in its message: a purpose, an {@link Outline}, a {@link Legend} as a
-     * blob, the skew within which no clock falls, the partitions as bits, and for each a blob. That
-     * has three counted arrays of words: each first receive of an earlier slice's send, as its key,
-     * the send, its record and its actor; each key with a {@link Cell}, and each start or stop of
-     * an entity as its actor, record and tick.
+     * blob, the skew within which no clock falls, the partitions as bits, and for each three arrays
+     * of words, each after a word with its length: each first receive of an earlier slice's send,
+     * as its key, the send, its record and its actor; each key with a {@link Cell}, and each start
+     * or stop of an entity as its actor, record and tick.
      */
     CELLS
   }

@@ -3,7 +3,6 @@ package io.causeline.engine.slice;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
-import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Use;
 import io.causeline.rules.Clause;
 import io.causeline.wire.ByteReader;
@@ -11,16 +10,29 @@ import io.causeline.wire.ByteWriter;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.stream.Stream;
 
-/** Finds the witnesses of a slice's events, and writes their {@link Cell}s by partition. */
+/**
+ * Writes a slice's {@link Cell}s by partition, in two passes. A draft takes what the event's own
+ * record holds, while its piece is in the cache. The witnesses follow when all pieces are decoded.
+ *
+ * <pre>
+ * a draft: position and needs | key | a cell with no witnesses
+ * </pre>
+ */
 final class CellWriter {
   private static final int CAUSES_WARMED = 8;
+  private static final int DRAFT_CELL = 2;
+  private static final long NEEDS_PARENT = 1L << 32;
+  private static final long NEEDS_SENDERS = 1L << 33;
+  private static final long NEEDS_FIRST_RECEIVE = 1L << 34;
+  private static final long NEEDS_STEPS = 1L << 35;
+  private static final long NEEDS_VALUES = 1L << 36;
+  private static final int RECEIVE_WORDS = 3;
 
   private final long[][] cells = new long[Keys.PARTITIONS][256];
   private final int[] ends = new int[Keys.PARTITIONS];
@@ -29,12 +41,21 @@ final class CellWriter {
   private final ByteWriter values = new ByteWriter();
   private final CauseWalk walk = new CauseWalk();
   private final StepsBack stepsBack = new StepsBack();
-  private final Events events;
-
-  /** By position, good only for a marked record: one more than that of its first receive, or 0. */
-  private int[] firstReceives = new int[0];
-
   private final int[] warmed = new int[64];
+
+  /** For each receive of a send that has a record of its own: that, its own, and its actor. */
+  private final LongArrayList receives = new LongArrayList();
+
+  private Plan plan = new Plan();
+
+  /** By the slot's id. */
+  private long[] needsOfSlots = new long[0];
+
+  private long[] drafts = new long[1024];
+  private int draftsEnd;
+
+  /** By position, good only for an event: the end of its first receive's words, or 0. */
+  private int[] firstReceives = new int[0];
 
   /** It keeps the compiler from dropping the reads that warm the cache. */
   long warmth;
@@ -42,146 +63,172 @@ final class CellWriter {
   OpenWitnesses open = new OpenWitnesses();
   Long2LongMap keysOfUnreceived = new Long2LongOpenHashMap();
 
-  CellWriter(Events events) {
-    this.events = events;
+  CellWriter() {
     Arrays.setAll(incarnations, unused -> new LongArrayList());
   }
 
-  void reset() {
+  void reset(Plan rules, int records) {
+    plan = rules;
+    needsOfSlots = new long[rules.slots().size() + 1];
+    rules.slots().forEach(slot -> needsOfSlots[slot.id] = needsOf(slot));
     Arrays.fill(ends, 0);
+    draftsEnd = 0;
+    receives.clear();
+    firstReceives = firstReceives.length < records ? new int[records + records / 8] : firstReceives;
     open = new OpenWitnesses();
     keysOfUnreceived = new Long2LongOpenHashMap(keysOfUnreceived.size());
     Stream.of(incarnations).forEach(LongArrayList::clear);
+  }
+
+  private static long needsOf(Slot slot) {
+    return (slot.needsOrder() || slot.needsSenders ? NEEDS_PARENT : 0)
+        | (slot.needsSenders ? NEEDS_SENDERS : 0)
+        | (slot.needsFirstReceive ? NEEDS_FIRST_RECEIVE : 0)
+        | (slot.steps != Clause.NONE ? NEEDS_STEPS : 0)
+        | (slot.needsValues ? NEEDS_VALUES : 0);
   }
 
   void addIncarnationEdge(Records records, int position) {
     Edges.add(incarnations[Keys.partition(records.actor(position))], records, position);
   }
 
-  long[] incarnationEdges() {
-    LongArrayList all = new LongArrayList();
-    Stream.of(incarnations).forEach(all::addAll);
-    return all.toLongArray();
+  void addReceive(Records records, int position) {
+    receives.add(records.cause(position));
+    receives.add(records.id(position));
+    receives.add(records.actor(position));
+  }
+
+  void draft(Records records, int position, long key, long[] uses, int useCount) {
+    long needs = 0;
+    for (int use = 0; use < useCount; use++) {
+      needs |= needsOfSlots[Use.slot(uses[use])];
+      needs |= (uses[use] & Use.UNSURE) != 0 ? NEEDS_VALUES : 0;
+    }
+    values.clear();
+    if ((needs & NEEDS_VALUES) != 0) {
+      records.copyValues(position, in, values);
+    }
+    int valueWords = Cell.wordsFor(values.size());
+    long flags = Cell.NEW | (records.onStrand(position) ? Cell.ON_STRAND : 0);
+    long head = Cell.head(records.typeNumber(position), useCount, valueWords, 0, flags);
+    int cell = draftsEnd + DRAFT_CELL;
+    draftsEnd = cell + Cell.length(head);
+    if (draftsEnd > drafts.length) {
+      drafts = Arrays.copyOf(drafts, 2 * draftsEnd);
+    }
+    long[] out = drafts;
+    out[cell - 2] = needs | position;
+    out[cell - 1] = key;
+    out[cell] = head;
+    out[cell + Cell.ID] = records.id(position);
+    out[cell + Cell.CLOCK] = records.clock(position);
+    out[cell + Cell.ACTOR] = records.actor(position);
+    for (int use = 0; use < useCount; use++) {
+      out[cell + Cell.USES + use] = uses[use];
+    }
+    Cell.pack(values.int64(0).bytes(), out, cell + Cell.USES + useCount, valueWords);
+    firstReceives[position] = 0;
   }
 
   /**
-   * @param receives the records that receive a send which has a record of its own
+   * Gives each draft its witnesses.
+   *
    * @param earlierThrough no record of an earlier slice has a later clock
    */
-  void addEvents(Records records, Plan plan, IntArrayList receives, long earlierThrough) {
+  void complete(Records records, long earlierThrough) {
     stepsBack.earlierThrough = earlierThrough;
-    findFirstReceives(records, receives);
-    for (int event = 0; event < events.size(); event++) {
-      if (event % warmed.length == 0) {
-        warm(records, event, Math.min(events.size(), event + warmed.length));
+    findFirstReceives(records.table);
+    for (int cell = DRAFT_CELL; cell < draftsEnd; ) {
+      for (int end = warm(records, cell); cell < end; cell = nextDraft(cell)) {
+        complete(records, cell);
       }
-      add(records, plan, event);
     }
   }
 
-  /** Reads what some events will need, a hop at a time, so that their cache misses overlap. */
-  private void warm(Records records, int from, int to) {
-    int walking = to - from;
-    events.positions.getElements(from, warmed, 0, walking);
+  private int nextDraft(int cell) {
+    return cell + Cell.length(drafts[cell]) + DRAFT_CELL;
+  }
+
+  /**
+   * Reads the causes of some drafts, a hop at a time, so that their cache misses overlap. It
+   * returns the first draft that it has left out.
+   */
+  private int warm(Records records, int first) {
+    int walking = 0;
+    int cell = first;
+    for (; cell < draftsEnd && walking < warmed.length; cell = nextDraft(cell)) {
+      warmed[walking] = (int) drafts[cell - 2];
+      walking += (drafts[cell - 2] & NEEDS_PARENT) == 0 ? 0 : 1;
+    }
     for (int at = 0; at < walking; at++) {
-      warmth += records.warm(warmed[at]) + firstReceives[warmed[at]];
+      warmth += records.mark(warmed[at]) + firstReceives[warmed[at]];
     }
     for (int hop = 0; hop < CAUSES_WARMED && walking > 0; hop++) {
       int next = 0;
       for (int at = 0; at < walking; at++) {
-        long cause = records.cause(warmed[at]);
-        warmed[next] = Stamp.isRecord(cause) ? records.table.position(cause) : PieceTable.ELSEWHERE;
-        next += warmed[next] == PieceTable.ELSEWHERE ? 0 : 1;
+        int cause = records.causeAt(warmed[at]);
+        warmed[next] = cause;
+        next += ~cause >>> 31;
       }
       walking = 0;
       for (int at = 0; at < next; at++) {
         warmed[walking] = warmed[at];
-        walking += records.mark(warmed[at]) == 0 ? 1 : 0;
+        walking += records.mark(warmed[at]) - 1 >>> 31;
+      }
+    }
+    return cell;
+  }
+
+  /** By partition: each key with its cell. */
+  long[][] cells() {
+    long[][] copies = new long[Keys.PARTITIONS][];
+    Arrays.setAll(copies, partition -> Arrays.copyOf(cells[partition], ends[partition]));
+    return copies;
+  }
+
+  /** By partition: its entities' {@link Edges}. */
+  long[][] edges() {
+    return Stream.of(incarnations).map(LongArrayList::toLongArray).toArray(long[][]::new);
+  }
+
+  private void findFirstReceives(PieceTable table) {
+    long[] words = receives.elements();
+    for (int end = receives.size(); end > 0; end -= RECEIVE_WORDS) {
+      long send = words[end - 3];
+      int position = table.position(send);
+      if (position != PieceTable.ELSEWHERE) {
+        firstReceives[position] = end;
+      } else if (table.isEarlier(send)) {
+        open.addReceive(send, words[end - 2], words[end - 1]);
       }
     }
   }
 
-  /** Each partition's blob, as {@link Messages.Part#CELLS} has it. */
-  byte[][] finish() {
-    byte[][] blobs = new byte[Keys.PARTITIONS][];
-    for (int partition = 0; partition < blobs.length; partition++) {
-      LongArrayList edges = incarnations[partition];
-      values.clear();
-      values.varint(ends[partition]).words(cells[partition], 0, ends[partition]);
-      blobs[partition] =
-          values.varint(edges.size()).words(edges.elements(), 0, edges.size()).toArray();
-    }
-    return blobs;
-  }
-
-  private void findFirstReceives(Records records, IntArrayList receives) {
-    if (firstReceives.length < records.table.size()) {
-      firstReceives = new int[records.table.size() + records.table.size() / 8];
-    }
-    for (int event = 0; event < events.size(); event++) {
-      firstReceives[events.positions.getInt(event)] = 0;
-    }
-    for (int at = receives.size() - 1; at >= 0; at--) {
-      int receive = receives.getInt(at);
-      int send = records.table.position(records.cause(receive));
-      if (send != PieceTable.ELSEWHERE) {
-        firstReceives[send] = receive + 1;
-      } else if (records.table.isEarlier(records.cause(receive))) {
-        open.addReceive(records.cause(receive), records.id(receive), records.actor(receive));
-      }
-    }
-  }
-
-  private void add(Records records, Plan plan, int event) {
-    int position = events.positions.getInt(event);
-    long key = events.keys.getLong(event);
-    long[] uses = events.uses.elements();
-    int firstUse = event == 0 ? 0 : events.useEnds.getInt(event - 1);
-    int endUse = events.useEnds.getInt(event);
-    boolean needsParent = false;
-    boolean countsSteps = false;
-    boolean needsValues = false;
-    boolean needsSenders = false;
-    boolean needsFirstReceive = false;
-    for (int use = firstUse; use < endUse; use++) {
-      Slot slot = plan.slot(Use.slot(uses[use]));
-      needsParent |= slot.needsOrder() || slot.needsSenders;
-      needsValues |= slot.needsValues || (uses[use] & Use.UNSURE) != 0;
-      needsSenders |= slot.needsSenders;
-      needsFirstReceive |= slot.needsFirstReceive;
-      countsSteps |= slot.steps != Clause.NONE;
-    }
-    int senderRoom = needsSenders ? Cell.SENDERS_MAX : 0;
-    if (needsParent) {
+  private void complete(Records records, int draft) {
+    long[] from = drafts;
+    long needs = from[draft - 2];
+    int position = (int) needs;
+    long key = from[draft - 1];
+    long bare = from[draft];
+    int senderRoom = (needs & NEEDS_SENDERS) != 0 ? Cell.SENDERS_MAX : 0;
+    if ((needs & NEEDS_PARENT) != 0) {
       walk.begin(records, position, key, senderRoom);
     } else {
       walk.reset(key, 0, 0);
     }
-    for (int use = firstUse; countsSteps && use < endUse && !records.onStrand(position); use++) {
-      int steps = plan.slot(Use.slot(uses[use])).steps;
-      if (steps != Clause.NONE) {
-        uses[use] = stepsBack.addTo(uses[use], records, position, steps, walk.parentAt);
-      }
+    if ((needs & NEEDS_STEPS) != 0 && (bare & Cell.ON_STRAND) == 0) {
+      addStepsBack(records, position, draft);
     }
     int senderCount = walk.unfinished ? senderRoom : walk.senderCount;
-    int receive = needsFirstReceive ? firstReceives[position] - 1 : -1;
+    boolean needsReceive = (needs & NEEDS_FIRST_RECEIVE) != 0;
+    int receive = needsReceive ? firstReceives[position] : 0;
     boolean awaitsReceive =
-        needsFirstReceive && receive < 0 && records.kind(position).event() == EventKind.SEND;
-    long flags =
-        Cell.NEW
-            | walk.flags
-            | (records.onStrand(position) ? Cell.ON_STRAND : 0)
-            | (receive >= 0 || awaitsReceive ? Cell.HAS_FIRST_RECEIVE : 0);
+        needsReceive && receive == 0 && records.kind(position).event() == EventKind.SEND;
     if (awaitsReceive) {
-      keysOfUnreceived.put(records.id(position), key);
+      keysOfUnreceived.put(from[draft + Cell.ID], key);
     }
-    values.clear();
-    if (needsValues) {
-      records.copyValues(position, in, values);
-    }
-    int valueWords = Cell.wordsFor(values.size());
-    long head =
-        Cell.head(records.type(position).number, endUse - firstUse, valueWords, senderCount, flags);
+    long flags = walk.flags | (receive != 0 || awaitsReceive ? Cell.HAS_FIRST_RECEIVE : 0);
+    long head = bare | Cell.head(0, 0, 0, senderCount, flags);
 
     int partition = Keys.partition(key);
     int at = ends[partition] + 1;
@@ -190,29 +237,33 @@ final class CellWriter {
       cells[partition] = Arrays.copyOf(cells[partition], 2 * ends[partition]);
     }
     long[] out = cells[partition];
-    out[at - 1] = key;
+    int beforeWitnesses = Cell.firstReceiveAt(head);
+    System.arraycopy(from, draft - 1, out, at - 1, beforeWitnesses + 1);
     out[at] = head;
-    out[at + Cell.ID] = records.id(position);
-    out[at + Cell.CLOCK] = records.clock(position);
-    out[at + Cell.ACTOR] = records.actor(position);
     out[at + Cell.PARENT] = walk.parent;
     if (walk.unfinished) {
       open.addWalk(key, walk, senderCount - walk.senderCount, at);
     }
-    at += Cell.USES;
-    for (int use = firstUse; use < endUse; use++) {
-      out[at++] = uses[use];
-    }
+    at += beforeWitnesses;
     if ((flags & Cell.HAS_FIRST_RECEIVE) != 0) {
-      out[at++] = receive < 0 ? Stamp.NONE : records.id(receive);
-      out[at++] = receive < 0 ? 0 : records.actor(receive);
+      out[at++] = receive == 0 ? Stamp.NONE : receives.getLong(receive - 2);
+      out[at++] = receive == 0 ? 0 : receives.getLong(receive - 1);
     }
     for (int sender = 0; sender < senderCount; sender++) {
       // A sender that is still to be found stands as the event's own actor, which proves nothing.
-      out[at++] = sender < walk.senderCount ? walk.senders[2 * sender] : Stamp.NONE;
-      out[at++] =
-          sender < walk.senderCount ? walk.senders[2 * sender + 1] : records.actor(position);
+      boolean found = sender < walk.senderCount;
+      out[at++] = found ? walk.senders[2 * sender] : Stamp.NONE;
+      out[at++] = found ? walk.senders[2 * sender + 1] : from[draft + Cell.ACTOR];
     }
-    Cell.pack(values.int64(0).bytes(), out, at, valueWords);
+    System.arraycopy(from, draft + beforeWitnesses, out, at, Cell.valueWords(head));
+  }
+
+  private void addStepsBack(Records records, int position, int draft) {
+    for (int at = draft + Cell.USES; at < draft + Cell.firstReceiveAt(drafts[draft]); at++) {
+      int steps = plan.slot(Use.slot(drafts[at])).steps;
+      if (steps != Clause.NONE) {
+        drafts[at] = stepsBack.addTo(drafts[at], records, position, steps, walk.parentAt);
+      }
+    }
   }
 }

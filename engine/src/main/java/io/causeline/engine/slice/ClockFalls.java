@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +48,11 @@ final class ClockFalls {
   private final long from;
   private Finding finding;
 
-  ClockFalls(Sealed sealed, boolean whole, int clockError, long[] edges) {
+  ClockFalls(Sealed sealed, boolean whole, int clockError, long[][] byPartition) {
     extent = sealed.extent();
-    this.edges = edges;
+    LongArrayList all = new LongArrayList();
+    Stream.of(byPartition).forEach(own -> all.addElements(all.size(), own));
+    edges = all.toLongArray();
     long[] actors = new long[edges.length / Edges.WORDS];
     Arrays.setAll(actors, at -> edges[at * Edges.WORDS]);
     byActor =

@@ -12,6 +12,7 @@ import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import io.causeline.wire.WireException;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes pieces into {@link Records}. One thread uses it. */
@@ -25,8 +26,8 @@ final class Decoder {
   /** By the reader's number for a role, doubled, and one more for actors that came with no id. */
   private @Nullable RoleTypes[] roles = new RoleTypes[0];
 
-  /** By the actor's number. */
-  private RoleTypes[] roleOfActor = new RoleTypes[0];
+  /** By the actor's number, its place in {@link #roles}. */
+  private int[] roleOfActor = new int[0];
 
   /** The types of one role's records, by shape and kind. */
   private final class RoleTypes {
@@ -91,7 +92,7 @@ final class Decoder {
       actor = into.actorNumber(last);
       step = reader.step(into.step(last));
     }
-    RecordType type = roleOfActor[actor].current();
+    RecordType type = Objects.requireNonNull(roles[roleOfActor[actor]]).current();
     // An entity starts because a relay needs it, and relays order nothing.
     boolean uncaused = type.kind == RecordKind.START && type.role.nature() == Role.Nature.ENTITY;
     into.put(position, reader, uncaused ? Stamp.NONE : reader.cause(), type, actor, step);
@@ -124,7 +125,7 @@ final class Decoder {
     if (actor >= roleOfActor.length) {
       roleOfActor = Arrays.copyOf(roleOfActor, 2 * actor + 64);
     }
-    roleOfActor[actor] = role;
+    roleOfActor[actor] = number;
     return actor;
   }
 }

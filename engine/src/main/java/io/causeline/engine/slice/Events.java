@@ -7,50 +7,31 @@ import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.Use;
 import io.causeline.wire.ByteReader;
+import io.causeline.wire.Keys;
 import io.causeline.wire.Values;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The records of a slice that fit a pattern. A record is one event for each key that it has. */
+/** Finds the patterns that a record fits. A record is one event for each key that it has. */
 final class Events {
   private static final int SEVERAL_KEYS = 1;
   private static final int MARK_MASK = (1 << 11) - 1;
 
+  private final CellWriter cells;
   private final ByteReader in = new ByteReader(new byte[0]);
-  private final Set<Route> matched = Collections.newSetFromMap(new IdentityHashMap<>());
-  private final LongArrayList keysOfRoutes = new LongArrayList();
-  private final LongArrayList usesOfRoutes = new LongArrayList();
-  private @Nullable Object[] values = new Object[8];
-  private @Nullable Object[] bindings = new Object[8];
+  private final long[] codes = new long[Long.SIZE];
 
-  /** By type, which of its first 64 routes have matched in this slice. */
-  private long[] matchedRoutes = new long[0];
+  /** For each route that the record has matched. */
+  private long[] keys = new long[0];
 
-  final IntArrayList positions = new IntArrayList();
-  final LongArrayList keys = new LongArrayList();
-  final LongArrayList uses = new LongArrayList();
+  private long[] uses = new long[0];
+  private int count;
+  private long[] usesOfKey = new long[0];
 
-  /** For each event, where its uses end. */
-  final IntArrayList useEnds = new IntArrayList();
-
-  void reset() {
-    Arrays.fill(matchedRoutes, 0);
-    matched.clear();
-    positions.clear();
-    keys.clear();
-    uses.clear();
-    useEnds.clear();
-  }
-
-  int size() {
-    return positions.size();
+  Events(CellWriter cells) {
+    this.cells = cells;
   }
 
   /**
@@ -66,20 +47,31 @@ final class Events {
     return Math.max(SEVERAL_KEYS + 1, (int) (key >>> 20) & MARK_MASK);
   }
 
-  void match(Records records, int position, RecordType type, Route[] routes, Remarks remarks) {
-    readValues(records, position, type, routes);
-    keysOfRoutes.clear();
-    usesOfRoutes.clear();
+  void match(Records records, int position, Handling handling, Remarks remarks) {
+    Route[] routes = handling.routes;
+    if (keys.length < routes.length) {
+      keys = new long[routes.length];
+      uses = new long[routes.length];
+      usesOfKey = new long[routes.length];
+    }
+    count = 0;
+    boolean readable = readCodes(records, position, handling.placesRead);
+    @Nullable Object[] values = null;
     int unreadableSlot = 0;
     for (int at = 0; at < routes.length; at++) {
       Route route = routes[at];
-      if (bindings.length < route.slot.variables) {
-        bindings = new Object[route.slot.variables];
+      if (readable && route.isPlain) {
+        if (route.matches(codes)) {
+          handling.matched[at] = true;
+          note(route.keyHash(codes), route.slot.id);
+        }
+        continue;
       }
-      Arrays.fill(bindings, 0, route.slot.variables, Route.UNBOUND);
+      values = values != null ? values : readValues(records, position, handling.type);
+      @Nullable Object[] bindings = Route.unbound(route.slot.variables);
       Answer answer = route.bind(values, bindings);
       if (answer == Answer.YES) {
-        noteMatch(type, at, route);
+        handling.matched[at] = true;
         note(route.keyHash(bindings), route.slot.id);
       } else if (answer == Answer.UNKNOWN) {
         // A history's events are used by their time alone, so one in doubt is of no use.
@@ -99,73 +91,78 @@ final class Events {
         }
       }
     }
-    if (!keysOfRoutes.isEmpty()) {
-      int first = size();
-      file(position);
-      records.mark(position, size() > first + 1 ? SEVERAL_KEYS : markOf(keys.getLong(first)));
+    if (count > 0) {
+      records.mark(position, file(records, position) > 1 ? SEVERAL_KEYS : markOf(keys[0]));
     }
   }
 
-  private void readValues(Records records, int position, RecordType type, Route[] routes) {
-    int fields = type.fields().size();
-    values = values.length <= fields ? new Object[fields + 1] : values;
-    records.seekFields(position, in);
-    for (int field = 1; field <= fields; field++) {
-      values[field] = Values.read(in);
+  /** Returns false if one of the values at these places is unreadable. */
+  private boolean readCodes(Records records, int position, long places) {
+    boolean readable = true;
+    if ((places & 1) != 0) {
+      codes[0] = Values.readCode(records.seekActorId(position, in));
+      readable = codes[0] != Keys.UNREADABLE;
     }
-    for (Route route : routes) {
-      if (route.needsActorId()) {
-        values[0] = Values.read(records.seekActorId(position, in));
-        return;
+    records.seekFields(position, in);
+    for (int place = 1; place < Long.SIZE && places >>> place != 0; place++) {
+      if ((places >>> place & 1) == 0) {
+        Values.skip(in);
+      } else {
+        codes[place] = Values.readCode(in);
+        readable &= codes[place] != Keys.UNREADABLE;
       }
     }
+    return readable;
   }
 
-  private void noteMatch(RecordType type, int at, Route route) {
-    if (type.number >= matchedRoutes.length) {
-      matchedRoutes = Arrays.copyOf(matchedRoutes, 2 * type.number);
+  private @Nullable Object[] readValues(Records records, int position, RecordType type) {
+    @Nullable Object[] values = new Object[1 + type.fields().size()];
+    values[0] = Values.read(records.seekActorId(position, in));
+    records.seekFields(position, in);
+    for (int field = 1; field < values.length; field++) {
+      values[field] = Values.read(in);
     }
-    if (at >= Long.SIZE || (matchedRoutes[type.number] & 1L << at) == 0) {
-      matchedRoutes[type.number] |= at < Long.SIZE ? 1L << at : 0;
-      matched.add(route);
-    }
+    return values;
   }
 
   /** An event that matches two alternatives is still one event. A slot's routes come together. */
   private void note(long key, long use) {
-    for (int at = usesOfRoutes.size() - 1;
-        at >= 0 && Use.slot(usesOfRoutes.getLong(at)) == Use.slot(use);
-        at--) {
-      if (keysOfRoutes.getLong(at) == key) {
-        usesOfRoutes.set(at, usesOfRoutes.getLong(at) | use);
+    for (int at = count - 1; at >= 0 && Use.slot(uses[at]) == Use.slot(use); at--) {
+      if (keys[at] == key) {
+        uses[at] |= use;
         return;
       }
     }
-    keysOfRoutes.add(key);
-    usesOfRoutes.add(use);
+    keys[count] = key;
+    uses[count++] = use;
   }
 
-  private void file(int position) {
-    long[] routeKeys = keysOfRoutes.elements();
-    long[] routeUses = usesOfRoutes.elements();
-    for (int first = 0; first < keysOfRoutes.size(); first++) {
-      if (routeUses[first] != 0) {
-        int end = Math.min(keysOfRoutes.size(), first + Cell.USES_MAX);
-        for (int at = first; at < end; at++) {
-          if (routeUses[at] != 0 && routeKeys[at] == routeKeys[first]) {
-            uses.add(routeUses[at]);
-            routeUses[at] = 0;
+  /** Begins a cell for each key, and returns how many there are. */
+  private int file(Records records, int position) {
+    int filed = 0;
+    for (int first = 0; first < count; first++) {
+      if (uses[first] != 0) {
+        int own = 0;
+        for (int at = first; at < Math.min(count, first + Cell.USES_MAX); at++) {
+          if (uses[at] != 0 && keys[at] == keys[first]) {
+            usesOfKey[own++] = uses[at];
+            uses[at] = 0;
           }
         }
-        positions.add(position);
-        keys.add(routeKeys[first]);
-        useEnds.add(uses.size());
+        cells.draft(records, position, keys[first], usesOfKey, own);
+        filed++;
       }
     }
+    return filed;
   }
 
-  void remarkOnMatches(Remarks remarks) {
-    matched.stream()
+  static void remarkOnMatches(List<Handling> handlings, Remarks remarks) {
+    handlings.stream()
+        .flatMap(
+            handling ->
+                IntStream.range(0, handling.routes.length)
+                    .filter(at -> handling.matched[at])
+                    .mapToObj(at -> handling.routes[at]))
         .map(
             route -> {
               int alternative = route.slot.selector.alternatives().indexOf(route.pattern);

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,8 @@ final class KeptSlice {
   final Int2ObjectMap<Records> decodedPieces = new Int2ObjectOpenHashMap<>();
 
   byte @Nullable [] outline;
-  byte[][] cells = new byte[0][];
+  long[][] cells = new long[0][];
+  long[][] edges = new long[0][];
   long cellBytes;
 
   /** Whether the cells are held back for the {@link WitnessExchange}. */
@@ -78,6 +80,7 @@ final class KeptSlice {
     records = linked.records();
     outline = linked.outline();
     cells = linked.cells();
+    edges = linked.edges();
     cellBytes = linked.cellBytes();
     keysOfUnreceived = linked.keysOfUnreceived();
     falls = linked.falls();
@@ -86,7 +89,8 @@ final class KeptSlice {
 
   void dropCells() {
     outline = null;
-    cells = new byte[0][];
+    cells = new long[0][];
+    edges = new long[0][];
     lateReceives = new LongArrayList[0];
     falls = null;
     cellBytes = 0;
@@ -101,27 +105,24 @@ final class KeptSlice {
         IntStream.range(0, cells.length)
             .filter(at -> (request.partitions() & 1L << at) != 0)
             .toArray();
-    byte[][] receives = IntStream.of(wanted).mapToObj(this::lateReceivesOf).toArray(byte[][]::new);
-    int size = outline.length + 32;
-    for (int at = 0; at < wanted.length; at++) {
-      size += receives[at].length + cells[wanted[at]].length + 8;
+    ByteWriter head = Messages.begin(new ByteWriter(outline.length + 32), Messages.Part.CELLS);
+    head.int8(request.purpose().ordinal()).raw(outline, 0, outline.length);
+    head.signed(falls.noneWithin()).int64(request.partitions());
+    // The message is large, so it is made in its exact size and never copied.
+    int size = head.size();
+    for (int partition : wanted) {
+      size += arraysOf(partition).mapToInt(words -> (1 + words.length) * Long.BYTES).sum();
     }
-    ByteWriter out = new ByteWriter(size);
-    Messages.begin(out, Messages.Part.CELLS).int8(request.purpose().ordinal());
-    out.raw(outline, 0, outline.length).signed(falls.noneWithin()).int64(request.partitions());
-    for (int at = 0; at < wanted.length; at++) {
-      byte[] own = cells[wanted[at]];
-      out.varint((long) receives[at].length + own.length);
-      out.raw(receives[at], 0, receives[at].length).raw(own, 0, own.length);
+    ByteWriter out = new ByteWriter(size).raw(head);
+    for (int partition : wanted) {
+      arraysOf(partition).forEach(words -> out.int64(words.length).words(words, 0, words.length));
     }
-    return out.toArray();
+    return out.bytes();
   }
 
-  private byte[] lateReceivesOf(int partition) {
-    long[] words = partition < lateReceives.length ? lateReceives[partition].toLongArray() : NONE;
-    return new ByteWriter(8 + Long.BYTES * words.length)
-        .varint(words.length)
-        .words(words, 0, words.length)
-        .toArray();
+  private Stream<long[]> arraysOf(int partition) {
+    long[] receives =
+        partition < lateReceives.length ? lateReceives[partition].toLongArray() : NONE;
+    return Stream.of(receives, cells[partition], edges[partition]);
   }
 }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * What linking a slice gives.
  *
  * @param outline an {@link Outline} and its {@link Legend}, as {@link Messages.Part#CELLS} has them
- * @param cells by partition
+ * @param cells by partition, as are {@code edges}
  * @param keysOfUnreceived by record, the key of each send whose first receive is yet to be found
  * @param lacking the nodes of which a piece was missing, or could not be read
  */
@@ -19,7 +19,8 @@ record Linked(
     Records records,
     RecordIndex index,
     byte[] outline,
-    byte[][] cells,
+    long[][] cells,
+    long[][] edges,
     OpenWitnesses open,
     ClockFalls falls,
     Long2LongMap keysOfUnreceived,
@@ -29,6 +30,7 @@ record Linked(
   long cellBytes() {
     return outline.length
         + falls.heapBytes()
-        + Stream.of(cells).mapToLong(blob -> blob.length).sum();
+        + Stream.of(cells, edges).flatMap(Stream::of).mapToLong(words -> words.length).sum()
+            * Long.BYTES;
   }
 }

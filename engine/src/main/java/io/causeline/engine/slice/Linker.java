@@ -5,7 +5,6 @@ import io.causeline.engine.pieces.Sealed;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
-import io.causeline.engine.plan.Route;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.Outline;
@@ -24,21 +23,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one sealed slice at a time. One thread uses it. */
 final class Linker {
   private final Decoder decoder;
-  private final Events events = new Events();
-  private final CellWriter cells = new CellWriter(events);
+  private final CellWriter cells = new CellWriter();
+  private final Events events = new Events(cells);
   private final ByteReader in = new ByteReader(new byte[0]);
   private final LongArrayList indexKeys = new LongArrayList();
   private final IntArrayList indexPositions = new IntArrayList();
-  private final IntArrayList receives = new IntArrayList();
-
   private final IntArrayList stepped = new IntArrayList();
-  private final List<RecordType> typesSeen = new ArrayList<>();
+  private final List<Handling> typesSeen = new ArrayList<>();
 
   /** By the type's number, for the slice at hand. */
   private @Nullable Handling[] handlings = new Handling[0];
@@ -50,31 +46,6 @@ final class Linker {
   private long messages;
   private int planVersionNeeded;
 
-  /** What is done with the records of one type. */
-  private static final class Handling {
-    final RecordType type;
-    final Route[] routes;
-    final String[] steppedKinds;
-    final boolean boundsIncarnation;
-    long firstClock = Long.MAX_VALUE;
-    long lastClock;
-
-    Handling(RecordType type, Plan plan) {
-      this.type = type;
-      routes = plan.routes(type);
-      boundsIncarnation = type.boundsIncarnation();
-      steppedKinds =
-          type.role.kinds().stream()
-              .filter(kind -> type.kind == RecordKind.STEP && plan.steppedKinds().contains(kind))
-              .toArray(String[]::new);
-    }
-
-    void noteClock(long clock) {
-      firstClock = Math.min(firstClock, clock);
-      lastClock = Math.max(lastClock, clock);
-    }
-  }
-
   Linker(RecordTypes types) {
     decoder = new Decoder(types);
   }
@@ -85,7 +56,7 @@ final class Linker {
    */
   @Nullable Linked link(
       Sealed sealed, PieceTable table, Records records, Plan plan, PieceSource source) {
-    begin(table, records);
+    begin(table, records, plan);
     IntList lacking = new IntArrayList(sealed.extent().lacking());
     sealed.holes().forEach(remarks::add);
     sealed.pieces().forEach(piece -> remarks.addHeader(piece.header(), plan.edition().version()));
@@ -110,18 +81,19 @@ final class Linker {
       return null;
     }
     long earlierThrough = lacking.isEmpty() ? sealed.extent().latestEarlier() : Long.MAX_VALUE;
-    cells.addEvents(records, plan, receives, earlierThrough);
+    cells.complete(records, earlierThrough);
     var index =
         new RecordIndex(
             indexKeys.elements(), indexPositions.elements(), indexKeys.size(), table.size());
     byte[] outline = outline(sealed.extent(), lacking, plan, source.retentionMicros());
-    var falls =
-        new ClockFalls(sealed, lacking.isEmpty(), remarks.clockError(), cells.incarnationEdges());
+    long[][] edges = cells.edges();
+    var falls = new ClockFalls(sealed, lacking.isEmpty(), remarks.clockError(), edges);
     return new Linked(
         records,
         index,
         outline,
-        cells.finish(),
+        cells.cells(),
+        edges,
         cells.open,
         falls,
         cells.keysOfUnreceived,
@@ -129,14 +101,11 @@ final class Linker {
         messages);
   }
 
-  private void begin(PieceTable table, Records records) {
+  private void begin(PieceTable table, Records records, Plan plan) {
     records.reset(table, 0, table.pieces.length);
-    events.reset();
-    cells.reset();
+    cells.reset(plan, table.size());
     indexKeys.clear();
     indexPositions.clear();
-    receives.clear();
-
     stepped.clear();
     typesSeen.clear();
     lastStepSeen.clear();
@@ -150,7 +119,7 @@ final class Linker {
   private void read(Records records, int start, int end, Plan plan) {
     long firstId = records.id(start);
     for (int position = end - 1; position >= start; position--) {
-      Handling handling = handling(records.type(position), plan);
+      Handling handling = handling(records, position, plan);
       long cause = records.cause(position);
       long previous = records.previous(position);
       if (Stamp.isRecord(cause) && cause != previous) {
@@ -165,7 +134,7 @@ final class Linker {
       if (Stamp.isRecord(cause)
           && records.causeIndex(position) == 0
           && !records.onStrand(position)) {
-        receives.add(position);
+        cells.addReceive(records, position);
       }
       if (handling.type.kind == RecordKind.STEP) {
         messages++;
@@ -178,22 +147,25 @@ final class Linker {
         cells.addIncarnationEdge(records, position);
       }
       if (handling.routes.length > 0) {
-        events.match(records, position, handling.type, handling.routes, remarks);
+        events.match(records, position, handling, remarks);
       }
     }
   }
 
-  private Handling handling(RecordType type, Plan plan) {
+  private Handling handling(Records records, int position, Plan plan) {
+    int number = records.typeNumber(position);
+    Handling handling = number < handlings.length ? handlings[number] : null;
+    return handling != null ? handling : addHandling(records.type(position), plan);
+  }
+
+  private Handling addHandling(RecordType type, Plan plan) {
     if (type.number >= handlings.length) {
       handlings = Arrays.copyOf(handlings, 2 * type.number);
     }
-    Handling handling = handlings[type.number];
-    if (handling == null) {
-      handling = new Handling(type, plan);
-      handlings[type.number] = handling;
-      typesSeen.add(type);
-      planVersionNeeded = Math.max(planVersionNeeded, type.planVersion());
-    }
+    Handling handling = new Handling(type, plan);
+    handlings[type.number] = handling;
+    typesSeen.add(handling);
+    planVersionNeeded = Math.max(planVersionNeeded, type.planVersion());
     return handling;
   }
 
@@ -220,13 +192,12 @@ final class Linker {
   }
 
   private byte[] outline(Extent sealed, IntList lacking, Plan plan, long retentionMicros) {
-    events.remarkOnMatches(remarks);
+    Events.remarkOnMatches(typesSeen, remarks);
     List<RecordType> routed = new ArrayList<>();
-    for (RecordType type : typesSeen) {
-      Handling handling = Objects.requireNonNull(handlings[type.number]);
+    for (Handling handling : typesSeen) {
       remarkOnIds(handling);
       if (handling.routes.length > 0) {
-        routed.add(type);
+        routed.add(handling.type);
       }
     }
     long[] prints = new long[(stepped.size() + 1) / 2];

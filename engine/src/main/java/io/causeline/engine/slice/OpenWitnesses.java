@@ -8,9 +8,6 @@ import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.LongBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -102,14 +99,12 @@ final class OpenWitnesses {
   }
 
   /** Writes what a reply has found into the cells, and returns how many entries it had. */
-  int takeReply(ByteReader in, byte[][] cells) {
+  int takeReply(ByteReader in, long[][] cells) {
     int found = 0;
-    LongBuffer[] words = new LongBuffer[cells.length];
     for (int number = in.count(); number > 0; number = in.count(), found++) {
       long place = places.getLong(number - 1);
       int partition = (int) (place >>> Integer.SIZE);
-      words[partition] = words[partition] == null ? wordsOf(cells[partition]) : words[partition];
-      takeWalk(in, (number - 1) * WALK_WORDS, words[partition], (int) place);
+      takeWalk(in, (number - 1) * WALK_WORDS, cells[partition], (int) place);
     }
     for (int number = in.count(); number > 0; number = in.count(), found++) {
       long key = in.int64();
@@ -126,28 +121,20 @@ final class OpenWitnesses {
     return found;
   }
 
-  private void takeWalk(ByteReader in, int walk, LongBuffer words, int cell) {
+  private void takeWalk(ByteReader in, int walk, long[] words, int cell) {
     long parent = in.int64();
     walks.set(walk + 3, in.int64());
     long state = in.int64();
     int room = (int) walks.getLong(walk + 2) & ROOM_MASK;
     int senders = (int) state & ROOM_MASK;
-    long head = words.get(cell);
-    words.put(cell, head & ~CauseWalk.FLAGS | state & CauseWalk.FLAGS);
-    words.put(cell + Cell.PARENT, parent);
+    long head = words[cell];
+    words[cell] = head & ~CauseWalk.FLAGS | state & CauseWalk.FLAGS;
+    words[cell + Cell.PARENT] = parent;
     for (int word = 0; word < 2 * senders; word++) {
-      words.put(cell + Cell.valuesAt(head) - 2 * room + word, in.int64());
+      words[cell + Cell.valuesAt(head) - 2 * room + word] = in.int64();
     }
     walks.set(walk + 1, (state & UNFINISHED) == 0 ? Stamp.NONE : parent);
     walks.set(walk + 2, state & CauseWalk.FLAGS | room - senders);
-  }
-
-  private static LongBuffer wordsOf(byte[] blob) {
-    ByteReader in = new ByteReader(blob);
-    int bytes = in.count() * Long.BYTES;
-    return ByteBuffer.wrap(blob, in.position(), bytes)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .asLongBuffer();
   }
 
   /** Drops, from both lists, the entries whose record has been set to none. */

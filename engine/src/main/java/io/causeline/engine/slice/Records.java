@@ -153,8 +153,18 @@ final class Records {
     return ahead == 0 ? PieceTable.ELSEWHERE : position + ahead;
   }
 
+  /** The position of the cause, or {@link PieceTable#ELSEWHERE}. */
+  int causeAt(int position) {
+    long cause = cause(position);
+    return Stamp.isRecord(cause) ? table.position(cause) : PieceTable.ELSEWHERE;
+  }
+
+  int typeNumber(int position) {
+    return Cell.type(word(position, 3));
+  }
+
   RecordType type(int position) {
-    return types.get(Cell.type(word(position, 3)));
+    return types.get(typeNumber(position));
   }
 
   RecordKind kind(int position) {
@@ -188,13 +198,6 @@ final class Records {
 
   long id(int position) {
     return table.id(piece(position), position);
-  }
-
-  /** Brings a record's actor and values into the cache, and returns a number of no meaning. */
-  long warm(int position) {
-    byte[] batch = bytesOf(position);
-    int offset = (int) stepsAndOffsets[position - first] & OFFSET_MASK;
-    return batch[Math.min(offset, batch.length - 1)];
   }
 
   ByteReader seekActorId(int position, ByteReader in) {

@@ -5,11 +5,11 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -43,17 +43,15 @@ public final class Residences {
   private final LongArrayList changed = new LongArrayList();
   private boolean tracksChanges;
 
+  /** It keeps the compiler from dropping the reads that warm the cache. */
+  long warmth;
+
   /** Takes a slice's starts and stops: for each an actor, its record and its tick. */
   public void add(long[] edges, int end, IntToLongFunction endedAt, Losses losses) {
-    int[] order = new int[end / EDGE_WORDS];
-    Arrays.setAll(order, edge -> edge * EDGE_WORDS);
-    IntArrays.unstableSort(
-        order,
-        (one, other) ->
-            Stamp.clock(edges[one + 2]) != Stamp.clock(edges[other + 2])
-                ? Long.compare(edges[one + 2], edges[other + 2])
-                : Long.compare(edges[one + 1], edges[other + 1]));
-    for (int at : order) {
+    for (int at = 0; at < end; at += EDGE_WORDS) {
+      warmth += homes.get(edges[at]);
+    }
+    for (int at : inOrder(edges, end)) {
       long actor = edges[at];
       int node = Stamp.node(edges[at + 1]);
       long clock = Stamp.clock(edges[at + 2]);
@@ -76,6 +74,29 @@ public final class Residences {
       }
     }
     tracksChanges &= changed.size() < 4L * homes.size() + 100_000;
+  }
+
+  /** Only one entity's edges must be in order, and few have two, so the rest are not sorted. */
+  private static int[] inOrder(long[] edges, int end) {
+    int[] order = new int[end / EDGE_WORDS];
+    byte[] seen = new byte[HashCommon.nextPowerOfTwo(16 * order.length + 1)];
+    for (int at = 0; at < end; at += EDGE_WORDS) {
+      int slot = (int) edges[at] & seen.length - 1;
+      seen[slot] = (byte) Math.min(2, seen[slot] + 1);
+    }
+    int alone = 0;
+    for (int at = 0, shared = order.length; at < end; at += EDGE_WORDS) {
+      order[seen[(int) edges[at] & seen.length - 1] == 1 ? alone++ : --shared] = at;
+    }
+    IntArrays.unstableSort(
+        order,
+        alone,
+        order.length,
+        (one, other) ->
+            Stamp.clock(edges[one + 2]) != Stamp.clock(edges[other + 2])
+                ? Long.compare(edges[one + 2], edges[other + 2])
+                : Long.compare(edges[one + 1], edges[other + 1]));
+    return order;
   }
 
   public boolean hasOverlapped(long actor) {

@@ -1,0 +1,45 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.Route;
+import io.causeline.wire.RecordKind;
+import java.util.stream.Stream;
+
+/** What is done with the records of one type in one slice, and what has been seen of them. */
+final class Handling {
+  final RecordType type;
+  final Route[] routes;
+
+  /** For each route, whether a record has matched it. */
+  final boolean[] matched;
+
+  /** The places among a record's values that its plain routes read, as bits. */
+  final long placesRead;
+
+  final String[] steppedKinds;
+  final boolean boundsIncarnation;
+  long firstClock = Long.MAX_VALUE;
+  long lastClock;
+
+  Handling(RecordType type, Plan plan) {
+    this.type = type;
+    routes = plan.routes(type);
+    matched = new boolean[routes.length];
+    placesRead =
+        Stream.of(routes)
+            .filter(route -> route.isPlain)
+            .mapToLong(Route::placesRead)
+            .reduce(0, (one, other) -> one | other);
+    boundsIncarnation = type.boundsIncarnation();
+    steppedKinds =
+        type.role.kinds().stream()
+            .filter(kind -> type.kind == RecordKind.STEP && plan.steppedKinds().contains(kind))
+            .toArray(String[]::new);
+  }
+
+  void noteClock(long clock) {
+    firstClock = Math.min(firstClock, clock);
+    lastClock = Math.max(lastClock, clock);
+  }
+}
