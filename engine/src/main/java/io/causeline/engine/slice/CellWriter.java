@@ -198,7 +198,7 @@ final class CellWriter {
       int position = table.position(send);
       if (position != PieceTable.ELSEWHERE) {
         firstReceives[position] = end;
-      } else if (table.isEarlier(send)) {
+      } else if (table.isEarlier(send) && WitnessExchange.mayFind(table, send)) {
         open.addReceive(send, words[end - 2], words[end - 1]);
       }
     }
@@ -219,7 +219,8 @@ final class CellWriter {
     if ((needs & NEEDS_STEPS) != 0 && (bare & Cell.ON_STRAND) == 0) {
       addStepsBack(records, position, draft);
     }
-    int senderCount = walk.unfinished ? senderRoom : walk.senderCount;
+    boolean goesOn = walk.unfinished && WitnessExchange.mayFind(records.table, walk.parent);
+    int senderCount = goesOn ? senderRoom : walk.senderCount;
     boolean needsReceive = (needs & NEEDS_FIRST_RECEIVE) != 0;
     int receive = needsReceive ? firstReceives[position] : 0;
     boolean awaitsReceive =
@@ -241,7 +242,7 @@ final class CellWriter {
     System.arraycopy(from, draft - 1, out, at - 1, beforeWitnesses + 1);
     out[at] = head;
     out[at + Cell.PARENT] = walk.parent;
-    if (walk.unfinished) {
+    if (goesOn) {
       open.addWalk(key, walk, senderCount - walk.senderCount, at);
     }
     at += beforeWitnesses;

@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.Sealed;
 import io.causeline.engine.protocol.Messages;
@@ -11,6 +12,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +67,10 @@ final class KeptSlice {
 
   long linkedAt;
 
+  private record Sending(Request request, long at) {}
+
+  private final Map<String, Sending> lastSent = new HashMap<>();
+
   KeptSlice(Sealed sealed) {
     this.sealed = sealed;
     table = new PieceTable(sealed.pieces());
@@ -93,7 +100,18 @@ final class KeptSlice {
     edges = new long[0][];
     lateReceives = new LongArrayList[0];
     falls = null;
+    lastSent.clear();
     cellBytes = 0;
+  }
+
+  /** A request that is repeated often crosses its answer, which is too large to send twice. */
+  boolean wasJustSent(String monitor, Request request, long now) {
+    Sending last = lastSent.get(monitor);
+    return last != null && last.request.equals(request) && now - last.at < Timing.QUICK_RETRY;
+  }
+
+  void noteSent(String monitor, Request request, long now) {
+    lastSent.put(monitor, new Sending(request, now));
   }
 
   /** Returns null if the cells have been dropped. */

@@ -12,6 +12,9 @@ final class PieceTable {
   /** The position of a record that is in none of the pieces. */
   static final int ELSEWHERE = -1;
 
+  /** A quiet node's pace says little, so this many records a slice are always allowed for. */
+  private static final int FEW_RECORDS = 64;
+
   final Piece[] pieces;
 
   /** The first position of each piece, and then the number of records. */
@@ -60,6 +63,14 @@ final class PieceTable {
   boolean isEarlier(long id) {
     int piece = byNode[slotOf(Stamp.node(id))] - 1;
     return piece < 0 || id < firstIds[piece];
+  }
+
+  /** Whether a record of an earlier slice may be in the last few, at its node's present pace. */
+  boolean seemsWithin(long id, int slices) {
+    int piece = byNode[slotOf(Stamp.node(id))] - 1;
+    return piece < 0
+        || firstIds[piece] - id
+            <= (starts[piece + 1] - starts[piece] + FEW_RECORDS) * (long) slices;
   }
 
   long id(int piece, int position) {

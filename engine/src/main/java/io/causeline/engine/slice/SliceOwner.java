@@ -201,11 +201,15 @@ public final class SliceOwner {
     if (slice.awaitsWitnesses) {
       return false;
     }
+    if (slice.wasJustSent(monitor, request, situation.now())) {
+      return true;
+    }
     byte[] message = slice.cellsMessage(request);
     if (message == null) {
       link(slice, threads, situation.now());
       return false;
     }
+    slice.noteSent(monitor, request, situation.now());
     post.toKeyOwner(monitor, message);
     return true;
   }

@@ -78,6 +78,11 @@ final class WitnessExchange {
     worthAsking = config.witnessesWorthAsking;
   }
 
+  /** Many causes are timers of long ago, which would be sent to each slice in vain. */
+  static boolean mayFind(PieceTable table, long earlierRecord) {
+    return table.seemsWithin(earlierRecord, 2 * SLICES_BACK_MAX);
+  }
+
   /** Holds back the cells of a slice that has just been linked, if enough of them would gain. */
   void begin(KeptSlice slice, Linked linked, Situation situation) {
     if (linked.open().size() + linked.falls().size() >= worthAsking) {
