@@ -146,7 +146,10 @@ public final class Residences {
   }
 
   public void read(ByteReader in) {
-    for (long actor : Messages.words(in)) {
+    long[] actors = Messages.words(in);
+    // They come in the order of their hashes, which would pile up in a table that is still growing.
+    homes.ensureCapacity(actors.length);
+    for (long actor : actors) {
       long home = in.int64();
       if (home == 0) {
         homes.remove(actor);

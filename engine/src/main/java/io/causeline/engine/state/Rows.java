@@ -231,6 +231,7 @@ public final class Rows {
    * @param saves false for a copy that is no checkpoint
    */
   public void write(ByteWriter out, boolean whole, boolean saves, Row scratch) {
+    out.varint(blocks.size());
     out.varint(whole ? 0 : removed.size()).words(removed.elements(), 0, whole ? 0 : removed.size());
     for (long key : whole ? keys() : changed.toLongArray()) {
       int block = blocks.get(key);
@@ -252,6 +253,8 @@ public final class Rows {
 
   /** Applies what {@link #write} wrote. Returns false if there was no room for all of it. */
   public boolean read(ByteReader in, Row scratch, Consumer<Row> translate) {
+    // Rows come in the order of their hashes, which would pile up in a table that is still growing.
+    blocks.ensureCapacity(Math.min(in.count(), in.remaining()));
     for (long key : Messages.words(in)) {
       load(key, scratch);
       scratch.length = 0;
