@@ -128,6 +128,8 @@ tests:
     input_series:
       - {series: 'causeline_triggers_total{rule="paid"}', values: "0x20 7x100"}
       - {series: 'causeline_triggers_total{rule="busy"}', values: "1+1x120"}
+      - {series: 'causeline_triggers_total{rule="lost"}', values: "0x120"}
+      - {series: 'causeline_rule_says_never{rule="lost"}', values: "1x120"}
     alert_rule_test:
       - eval_time: 15m
         alertname: CauselineRuleIdle

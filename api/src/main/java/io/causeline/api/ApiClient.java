@@ -112,7 +112,13 @@ public final class ApiClient {
 
   /** Reports that look like one bug, largest group first. */
   public List<Archive.Group> groups() {
-    return List.of(read("/api/v1/groups", Archive.Group[].class));
+    return groupsOf(Search.ALL);
+  }
+
+  /** The same for the reports that fit; see {@link Archive#groupsOf(Search)}. */
+  public List<Archive.Group> groupsOf(Search search) {
+    return List.of(
+        read("/api/v1/groups" + Query.of(search).replaceFirst("^&", "?"), Archive.Group[].class));
   }
 
   /** Passes on each change after a position, up to the present, and returns the new position. */

@@ -24,12 +24,14 @@ public final class ApiServer implements AutoCloseable {
       throw Refusal.badInput("listening on " + config.listen() + " needs credentials");
     }
     Webhooks webhooks = new Webhooks(config.webhooks(), backend);
+    Pages pages = new Pages(backend.ledger(), credentials != null);
     Javalin server =
         WebServer.start(
             config.listen(),
             credentials,
+            pages::origins,
             routes -> {
-              new ReadRoutes(backend).addTo(routes);
+              new ReadRoutes(backend, pages).addTo(routes);
               new WriteRoutes(backend).addTo(routes);
               routes.get("/metrics", http -> Metrics.write(http, backend, webhooks));
             });

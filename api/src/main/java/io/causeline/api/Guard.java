@@ -9,7 +9,9 @@ import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
@@ -20,13 +22,15 @@ final class Guard implements Handler {
   private static final Pattern LOOPBACK =
       Pattern.compile("localhost|127(\\.\\d{1,3}){3}|\\[::1]", Pattern.CASE_INSENSITIVE);
   private static final String CONTENT_POLICY =
-      "default-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'";
+      "default-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'; img-src 'self' ";
   private static final String TRUSTED = "causeline.trusted";
 
   private final String ownHost;
   private final boolean tls;
+  private final Supplier<List<String>> otherPages;
 
-  Guard(String ownHost, boolean tls) {
+  Guard(String ownHost, boolean tls, Supplier<List<String>> otherPages) {
+    this.otherPages = otherPages;
     this.ownHost = ownHost;
     this.tls = tls;
   }
@@ -37,7 +41,7 @@ final class Guard implements Handler {
 
   @Override
   public void handle(Context http) {
-    http.header("Content-Security-Policy", CONTENT_POLICY);
+    http.header("Content-Security-Policy", CONTENT_POLICY + String.join(" ", otherPages.get()));
     http.header("X-Content-Type-Options", "nosniff");
     http.header("Cross-Origin-Resource-Policy", "same-origin");
     http.header("Referrer-Policy", "no-referrer");

@@ -34,6 +34,12 @@ final class Metrics {
     Metrics metrics = new Metrics();
     metrics.addCluster(status);
     status.rules().forEach(metrics::addRule);
+    status
+        .neverRules()
+        .forEach(
+            rule ->
+                metrics.gauge(
+                    "rule_says_never", "Healthy with no trigger", 1, Labels.of("rule", rule)));
     status.monitors().stream()
         .filter(monitor -> monitor.name().equals(status.monitor()))
         .forEach(metrics::addOwn);

@@ -36,12 +36,14 @@ final class ReadRoutes {
 
   private final Backend backend;
   private final Feed feed;
+  private final Pages pages;
   private final Turns turns = new Turns(8, Duration.ofSeconds(2));
 
   /** Each follower holds a thread, so they may not have them all. */
   private final Semaphore followers = new Semaphore(FOLLOWERS_MOST);
 
-  ReadRoutes(Backend backend) {
+  ReadRoutes(Backend backend, Pages pages) {
+    this.pages = pages;
     this.backend = backend;
     this.feed = new Feed(backend.ledger());
   }
@@ -53,13 +55,16 @@ final class ReadRoutes {
     routes.get("/api/v1/changes", this::changes);
     routes.get("/api/v1/changes/reports", turns.inTurn(this::reportChanges));
     routes.get("/api/v1/stream", this::stream);
-    routes.get("/api/v1/groups", turns.inTurn(http -> http.json(archive().groups())));
+    routes.get(
+        "/api/v1/groups", turns.inTurn(http -> http.json(archive().groupsOf(Query.search(http)))));
     routes.get("/api/v1/reports", turns.inTurn(this::reports));
     routes.get("/api/v1/reports/{id}", turns.inTurn(this::report));
     routes.get("/api/v1/gaps", turns.inTurn(this::gaps));
     routes.get("/api/v1/gaps/{id}", turns.inTurn(this::gap));
     routes.get("/api/v1/catalog", turns.inTurn(http -> http.json(archive().catalog())));
     routes.get("/api/v1/rules", this::rules);
+    routes.get("/api/v1/pages", http -> http.json(pages.probes()));
+    routes.get(Pages.PROBE, pages::answerProbe);
     routes.get("/api/v1/retention", this::retention);
     // Left to itself, Javalin answers HEAD with 200 and never asks the path's handler.
     routes.head("/api/v1/ready", http -> awaitCurrent());

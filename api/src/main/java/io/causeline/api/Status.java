@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param problem why this monitor can have nothing acknowledged; null when it can
  * @param warning something that the operator should mend, though checking goes on
  * @param off what is switched off
+ * @param neverRules the rules that say "never", which are healthy with no trigger
+ * @param deletedThrough the latest time of any report or gap that has been deleted
  */
 public record Status(
     String monitor,
@@ -34,7 +36,13 @@ public record Status(
     List<Rule> rules,
     List<Monitor> monitors,
     List<Node> nodes,
-    List<Switch> off) {
+    List<Switch> off,
+    List<String> neverRules,
+    @Nullable Instant deletedThrough) {
+
+  public Status {
+    neverRules = neverRules == null ? List.of() : neverRules;
+  }
 
   /** Ends the warning that some partition has too few copies. */
   public static final String STOP_NO_MONITOR = "stop no further monitor";

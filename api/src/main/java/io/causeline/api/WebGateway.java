@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -21,7 +22,10 @@ public final class WebGateway implements AutoCloseable {
     var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     server =
         WebServer.start(
-            listen, null, routes -> routes.get("/api/v1/*", http -> relay(http, cluster)));
+            listen,
+            null,
+            List::of,
+            routes -> routes.get("/api/v1/*", http -> relay(http, cluster)));
   }
 
   private void relay(Context http, ApiClient cluster) {

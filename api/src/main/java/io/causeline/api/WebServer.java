@@ -11,7 +11,9 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
 import io.javalin.util.JavalinBindException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -35,7 +37,10 @@ final class WebServer {
   private WebServer() {}
 
   static Javalin start(
-      InetSocketAddress listen, @Nullable SSLContext credentials, Consumer<RoutesConfig> paths) {
+      InetSocketAddress listen,
+      @Nullable SSLContext credentials,
+      Supplier<List<String>> otherPages,
+      Consumer<RoutesConfig> paths) {
     try {
       return Javalin.create(
               setup -> {
@@ -47,7 +52,8 @@ final class WebServer {
                 setup.staticFiles.add("/web");
                 setup.jetty.addConnector(
                     (jetty, http) -> connector(jetty, http, listen, credentials));
-                setup.routes.before(new Guard(listen.getHostString(), credentials != null));
+                setup.routes.before(
+                    new Guard(listen.getHostString(), credentials != null, otherPages));
                 answerFailures(setup.routes);
                 paths.accept(setup.routes);
               })

@@ -14,6 +14,8 @@ import io.causeline.report.Json;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.Sighting;
 import io.javalin.Javalin;
 import io.javalin.http.Handler;
 import java.io.BufferedReader;
@@ -351,7 +353,8 @@ class ApiTest {
         http -> {
           throw new IllegalStateException("secret");
         };
-    Javalin web = WebServer.start(TestMonitor.ANY_PORT, null, routes -> routes.get("/bug", buggy));
+    Javalin web =
+        WebServer.start(TestMonitor.ANY_PORT, null, List::of, routes -> routes.get("/bug", buggy));
     try {
       assertThat(answer(send(web.port(), "GET /bug", "")))
           .contains(" 500 ", "{\"error\":\"internal error")
@@ -372,7 +375,8 @@ class ApiTest {
                   begun.countDown();
                   mayEnd.await();
                 });
-    Javalin web = WebServer.start(TestMonitor.ANY_PORT, null, routes -> routes.get("/read", read));
+    Javalin web =
+        WebServer.start(TestMonitor.ANY_PORT, null, List::of, routes -> routes.get("/read", read));
     try {
       Socket first = send(web.port(), "GET /read", "");
       begun.await();
@@ -433,5 +437,52 @@ class ApiTest {
     try (socket) {
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
+  }
+
+  @Test
+  void aReportMovesToTheGroupThatItsLateMatchShowsAndASearchCountsOnlyWhatFits() {
+    Search all = new Search("grouped", null, null, null, null, null);
+    List<Report> whole = Samples.reports(9000, 3, "grouped");
+    monitor.store(
+        whole.stream()
+            .map(
+                it ->
+                    it.withChain(
+                        true, List.of(), it.events().subList(0, 3), it.links().subList(0, 2)))
+            .toList());
+    monitor.store(whole.subList(0, 2));
+
+    assertThat(client.groupsOf(all))
+        .extracting(group -> group.count() + " " + group.matches())
+        .containsExactly(
+            "2 [Shipment sends CaptureAck to Ledger, unordered since Shipment sends Request]",
+            "1 []");
+    assertThat(client.groupsOf(new Search("grouped", "9001", null, null, null, null)))
+        .singleElement()
+        .satisfies(
+            group -> {
+              assertThat(group.count()).isEqualTo(1);
+              assertThat(group.example()).isEqualTo(Samples.id(9001));
+            });
+    assertThat(client.deleteReports(whole.stream().map(Report::id).toList())).isEqualTo(3);
+    assertThat(client.groupsOf(all)).isEmpty();
+    assertThat(monitor.ledger().view().storage().deletedThrough())
+        .isEqualTo(Times.micros(whole.get(2).settledAt()));
+  }
+
+  @Test
+  void theCatalogHoldsEachSightingOnce() {
+    var seen =
+        new Sighting(
+            "Dock",
+            "a.Dock",
+            EventKind.SEND,
+            "a.Go",
+            List.of(),
+            List.of(new Sighting.Field("id", "long")));
+    monitor.ledger().addToCatalog(List.of(seen, seen)).join();
+    monitor.ledger().addToCatalog(List.of(seen)).join();
+
+    assertThat(client.catalog()).containsExactly(seen);
   }
 }

@@ -9,12 +9,16 @@ import io.causeline.api.export.Chain;
 import io.causeline.api.export.Export;
 import io.causeline.report.Event;
 import io.causeline.report.Json;
+import io.causeline.report.Report;
 import io.opentelemetry.proto.trace.v1.Span;
 import io.opentelemetry.proto.trace.v1.TracesData;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ExportTest {
@@ -32,7 +36,8 @@ class ExportTest {
     String diagram = Export.MERMAID.of(Samples.report(1, "paid", HOSTILE));
 
     assertThat(diagram)
-        .contains("participant a0 as Shipment/1", "a0->>a1: Request(", "Note over a1: trigger");
+        .contains(
+            "participant a0 as Shipment/1 on node-a", "a0->>a1: Request(", "Note over a1: trigger");
     assertThat(diagram).doesNotContain("%", "<", "{");
     assertThat(diagram.lines().skip(1))
         .allMatch(line -> line.matches("  (participant|Note|a\\d->>).*"));
@@ -60,5 +65,36 @@ class ExportTest {
     assertThat(dock.get(1).getStatus().getMessage()).isEqualTo("released early");
     assertThat(HexFormat.of().formatHex(dock.get(1).getTraceId().toByteArray()))
         .isEqualTo(Samples.id(7));
+  }
+
+  @Test
+  void theMiddleOfALoopIsFoldedButNeverAnEventOfTheVerdict() {
+    Report plain = Samples.report(1, "paid", "D-1");
+    List<Event> ticks =
+        IntStream.range(0, 1000)
+            .mapToObj(
+                at ->
+                    new Event(
+                        "t" + at,
+                        Event.Kind.RECEIVE,
+                        "n",
+                        "Clock/1",
+                        null,
+                        null,
+                        1L,
+                        false,
+                        at % 2 == 0 ? "Tick" : "(timer)",
+                        Map.of(),
+                        Samples.START.minusSeconds(1000 - at)))
+            .toList();
+    List<Event> events = Stream.concat(ticks.stream(), plain.events().stream()).toList();
+
+    Chain chain = new Chain(plain.withChain(true, List.of("ack", "t500"), events, plain.links()));
+
+    assertThat(chain.folded())
+        .extracting(List::size)
+        .containsExactly(1, 1, 498, 1, 497, 1, 1, 1, 1, 1, 1);
+    assertThat(chain.findings()).containsExactly("It was concurrent.");
+    assertThat(chain.part(plain.events().get(2))).contains("fork");
   }
 }

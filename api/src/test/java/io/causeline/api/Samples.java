@@ -4,6 +4,7 @@ import io.causeline.report.Event;
 import io.causeline.report.Gap;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
+import io.causeline.report.Standing;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,10 @@ final class Samples {
             event("release", Event.Kind.SEND, "Dock/" + dock, "DockRelease", fields, 2),
             event("got", Event.Kind.RECEIVE, "Dock/" + dock, "Request", fields, 1),
             event("ask", Event.Kind.SEND, "Shipment/" + number, "Request", fields, 5),
-            event("ack", Event.Kind.SEND, "Shipment/" + number, "CaptureAck", fields, 6));
+            event("ack", Event.Kind.SEND, "Shipment/" + number, "CaptureAck", fields, 6)
+                .from("Shipment.scala:41", List.of())
+                .sentTo(List.of("Ledger/" + dock))
+                .asMatch(new Standing(Standing.Order.CONCURRENT, "ask", "It was concurrent.")));
     List<Link> links =
         List.of(
             new Link("ask", "got", Link.Kind.MESSAGE),

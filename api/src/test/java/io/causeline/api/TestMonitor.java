@@ -82,7 +82,9 @@ final class TestMonitor implements Backend, AutoCloseable {
         List.of(rule),
         List.of(monitor),
         List.of(),
-        List.of());
+        List.of(),
+        List.of(),
+        null);
   }
 
   @Override

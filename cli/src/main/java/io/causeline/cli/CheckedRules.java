@@ -1,6 +1,7 @@
 package io.causeline.cli;
 
 import io.causeline.api.ApiClient;
+import io.causeline.rules.CatalogCheck;
 import io.causeline.rules.Explanation;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
@@ -18,6 +19,15 @@ record CheckedRules(Path file, String text, RuleSet rules) {
     Explanation.warnings(rules)
         .forEach(doubt -> System.err.println("warning: " + Text.safe(doubt)));
     return new CheckedRules(file, text, rules);
+  }
+
+  static void warn(List<RuleException.Problem> doubts) {
+    doubts.forEach(doubt -> System.err.println("warning: " + Text.safe(doubt.toString())));
+  }
+
+  /** The file's names that the cluster's catalog lacks. */
+  List<RuleException.Problem> unseenNames(ApiClient client) throws RuleException {
+    return CatalogCheck.check(file.toString(), text, client.catalog());
   }
 
   /** Replaces the cluster's rule file, and says what this keeps and forgets. */

@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -47,6 +48,8 @@ final class GateCommand implements Callable<Integer> {
       description = "The monitor's heap. Default: 1g.")
   long heapBytes = 1L << 30;
 
+  @Mixin ClasspathOption classpath;
+
   @Parameters(paramLabel = "COMMAND", arity = "1..*", description = "What to run, after --.")
   List<String> command;
 
@@ -56,6 +59,7 @@ final class GateCommand implements Callable<Integer> {
       throw Refusal.badInput("--wait must be at least 1");
     }
     CheckedRules checked = CheckedRules.read(rules);
+    CheckedRules.warn(classpath.check(rules, checked.text()));
     var layout =
         new LocalCluster.Layout(
             LocalCluster.FORMAT,
@@ -79,10 +83,11 @@ final class GateCommand implements Callable<Integer> {
     client.search(all, SHOWN_MOST, report -> Out.paragraph(ReportText.of(report)));
     client.gaps().stream().limit(SHOWN_MOST).forEach(gap -> Out.paragraph(ReportText.of(gap)));
     Out.paragraph(StatusText.of(status));
+    CheckedRules.warn(checked.unseenNames(client));
     List<String> failures = GateResult.failures(exit, status, ended);
     failures.forEach(failure -> Out.line("FAILED: " + failure));
     if (failures.isEmpty()) {
-      Out.line("PASSED: every rule was triggered and held");
+      Out.line("PASSED: every rule held, and each but a 'never' was triggered");
     }
     return failures.isEmpty() ? Exit.OK : Exit.FAILED;
   }

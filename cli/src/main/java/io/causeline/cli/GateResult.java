@@ -42,7 +42,7 @@ final class GateResult {
         .forEach(node -> failures.add("node " + node.name() + " outlived the command"));
     for (Status.Rule rule : status.rules()) {
       long open = rule.counts().open();
-      if (rule.counts().triggers() == 0) {
+      if (rule.counts().triggers() == 0 && !status.neverRules().contains(rule.name())) {
         failures.add("rule " + rule.name() + " was never triggered");
       } else if (open > 0) {
         failures.add(

@@ -32,6 +32,8 @@ final class ReportText {
     page.fact("id", report.id());
     page.fact("clause " + report.clause(), report.clauseText().replaceAll("\\s*\\n\\s*", " "));
     page.fact("missing", report.missing());
+    Chain chain = new Chain(report);
+    chain.findings().stream().limit(LISTED_MOST).forEach(finding -> page.fact("why", finding));
     page.fact(
         "beware",
         report.neverMatched() ? "no event has ever matched that pattern; is it misspelt?" : null);
@@ -39,7 +41,7 @@ final class ReportText {
     page.fact("settled", report.settledAt());
     report.assumptions().forEach(assumption -> page.fact("assumes", inWords(assumption)));
     page.fact("chain", report.complete() ? null : "incomplete: its earliest causes are not known");
-    return page.text + "\n" + events(new Chain(report)) + "\n";
+    return page.text + "\n" + events(chain) + "\n";
   }
 
   /** The same, followed by the rule as it was written when the report was made. */
@@ -96,11 +98,16 @@ final class ReportText {
 
   private static Table events(Chain chain) {
     Table table = new Table("#", "after", "ms", "node", "actor", "step", "event");
-    List<Event> events = chain.events();
+    List<List<Event>> rows = chain.folded();
     Map<String, Integer> numbers = new HashMap<>();
-    for (Event event : events) {
-      numbers.put(event.id(), numbers.size() + 1);
-      double millis = ChronoUnit.MICROS.between(events.get(0).time(), event.time()) / 1e3;
+    for (List<Event> row : rows) {
+      row.forEach(event -> numbers.put(event.id(), numbers.size() + 1));
+      if (row.size() > 1) {
+        table.row("...", "", "", "", "", "", "(" + Chain.fold(row) + ")");
+        continue;
+      }
+      Event event = row.get(0);
+      double millis = ChronoUnit.MICROS.between(rows.get(0).get(0).time(), event.time()) / 1e3;
       table.row(
           numbers.size(),
           chain.linksInto(event).stream()
@@ -108,7 +115,7 @@ final class ReportText {
               .collect(Collectors.joining(" ")),
           String.format(Locale.ROOT, "%+.1f", millis),
           event.node(),
-          Chain.who(event),
+          event.who(),
           event.step(),
           Chain.what(event) + notes(chain, event));
     }
@@ -117,8 +124,12 @@ final class ReportText {
 
   private static String notes(Chain chain, Event event) {
     String actorClass = event.kind() == Event.Kind.SEND ? event.actorClass() : null;
+    String place = Chain.lines(event);
+    if (place.isEmpty() && actorClass != null) {
+      place = actorClass.replaceFirst(".*[.$](?=.)", "");
+    }
     return (event.continuation() ? " in a callback" : "")
-        + (actorClass == null ? "" : "  [" + actorClass.replaceFirst(".*[.$](?=.)", "") + "]")
+        + (place.isEmpty() ? "" : "  [" + place + "]")
         + (event.causesCutShort() ? "  (earlier causes not shown)" : "")
         + chain.part(event).map(part -> "  <== " + part).orElse("");
   }

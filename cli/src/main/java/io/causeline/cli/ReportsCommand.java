@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,8 +56,11 @@ final class ReportsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     boolean selects = limit != null || !selection.picksAll();
-    if (Stream.of(id != null, follow, groups, selects).filter(given -> given).count() > 1) {
-      throw Refusal.badInput("give only one of: an id, --follow, --groups, or options that select");
+    if (Stream.of(id != null, follow, groups || selects).filter(given -> given).count() > 1) {
+      throw Refusal.badInput("give only one of: an id, --follow, or options that select or group");
+    }
+    if (groups && limit != null) {
+      throw Refusal.badInput("give only one of --groups and --limit");
     }
     if (limit != null && limit < 1) {
       throw Refusal.badInput("--limit must be at least 1");
@@ -73,7 +77,7 @@ final class ReportsCommand implements Callable<Integer> {
     } else if (follow) {
       client.follow(0, this::printChange, outage -> System.err.println(Text.safeLines(outage)));
     } else if (groups) {
-      printGroups(client.groups());
+      printGroups(selection.groups(client));
     } else {
       list(client, selects);
     }
@@ -132,7 +136,10 @@ final class ReportsCommand implements Callable<Integer> {
                 it.clause(),
                 it.id(),
                 it.last(),
-                String.join(" > ", it.shape())));
+                String.join(" > ", it.shape())
+                    + it.matches().stream()
+                        .map(match -> "; " + match)
+                        .collect(Collectors.joining())));
     Out.lines(all.isEmpty() ? "No reports" : table.toString());
   }
 }

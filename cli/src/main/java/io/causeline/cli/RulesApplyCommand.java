@@ -1,8 +1,10 @@
 package io.causeline.cli;
 
+import io.causeline.api.ApiClient;
 import io.causeline.rules.RuleException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,19 +22,28 @@ final class RulesApplyCommand implements Callable<Integer> {
           "Install nothing, and say which clauses would keep their state and which would forget it.")
   boolean dryRun;
 
+  @Option(
+      names = "--strict",
+      description = "Refuse, and not only warn of, a name that the catalog lacks.")
+  boolean strict;
+
   @Parameters(paramLabel = "FILE", description = "The rule file. A bad one changes nothing.")
   Path file;
 
   @Override
   public Integer call() throws IOException, RuleException {
     CheckedRules rules = CheckedRules.read(file);
-    classpath
-        .check(file, rules.text())
-        .forEach(doubt -> System.err.println("warning: " + Text.safe(doubt.toString())));
+    CheckedRules.warn(classpath.check(file, rules.text()));
+    ApiClient client = cluster.client();
+    List<RuleException.Problem> unseen = rules.unseenNames(client);
+    if (strict && !unseen.isEmpty()) {
+      throw new RuleException(unseen);
+    }
+    CheckedRules.warn(unseen);
     if (dryRun) {
-      rules.preview(cluster.client());
+      rules.preview(client);
     } else {
-      rules.install(cluster.client());
+      rules.install(client);
     }
     return Exit.OK;
   }

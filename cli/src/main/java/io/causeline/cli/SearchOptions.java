@@ -2,10 +2,12 @@ package io.causeline.cli;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
+import io.causeline.ledger.Archive;
 import io.causeline.ledger.Search;
 import io.causeline.report.Report;
 import io.causeline.rules.Spelling;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -51,6 +53,13 @@ final class SearchOptions {
       requireKnown(rule, client);
     }
     client.search(search(), limit, consumer);
+  }
+
+  List<Archive.Group> groups(ApiClient client) {
+    if (rule != null) {
+      requireKnown(rule, client);
+    }
+    return client.groupsOf(search());
   }
 
   private Search search() {

@@ -68,6 +68,9 @@ final class StatusText {
                 Text.count(status.reports(), "report"),
                 Text.count(status.gaps(), "gap"),
                 status.openGaps()));
+    if (status.deletedThrough() != null) {
+      say("Reports or gaps up to " + status.deletedThrough() + " have been deleted");
+    }
     status.off().forEach(target -> say("Switched off: " + name(target)));
   }
 
@@ -129,7 +132,7 @@ final class StatusText {
     lines.add("\nRules, version " + status.rulesVersion() + "\n" + table);
     for (Status.Rule rule : status.rules()) {
       rule.counts().errors().forEach(error -> say("  " + rule.name() + ": ERROR: " + error));
-      if (!status.nodes().isEmpty()) {
+      if (!status.nodes().isEmpty() && !status.neverRules().contains(rule.name())) {
         rule.neverMatched().forEach(it -> say("  " + rule.name() + ": never matched: " + it));
       }
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.report.Event;
 import io.causeline.report.Report;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.Sighting;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -158,5 +160,22 @@ class CommandsTest {
     assertThat(ReportText.of(report))
         .doesNotContain("\u001b", "\u009b", "\u202e", "[2J\n")
         .contains("x\\u001b[2J\\u000a", "<== trigger");
+  }
+
+  @Test
+  void theCatalogIsPatternsWithNamesJustLongEnough() {
+    List<Sighting.Field> id = List.of(new Sighting.Field("id", "long"));
+    List<Sighting> all =
+        List.of(
+            new Sighting(
+                "order-entity", "a.Order", EventKind.PERSIST, "a.Order$Done", List.of(), id),
+            new Sighting("order-entity", "a.Order", EventKind.START, "", List.of(), List.of()),
+            new Sighting("", "", EventKind.SEND, "a.Till$Done$", List.of(), List.of()),
+            new Sighting("Idle", "a.Idle", EventKind.START, "", List.of(), List.of()));
+
+    assertThat(CatalogCommand.text(all, ""))
+        .isEqualTo(
+            "any sends Till.Done\n\nIdle starts\n\n\"order-entity\" persists Order.Done(id: long)");
+    assertThat(CatalogCommand.text(all, "TILL")).isEqualTo("any sends Till.Done");
   }
 }

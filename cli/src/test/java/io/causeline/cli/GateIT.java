@@ -46,7 +46,7 @@ class GateIT {
 
   @Test
   void passesWhenEveryRuleWasTriggeredAndHeld() throws Exception {
-    assertThat(gate(HOLDS).succeeded()).contains("PASSED");
+    assertThat(gate(HOLDS + "rule lost { never dead letter Ship }").succeeded()).contains("PASSED");
   }
 
   @Test
@@ -59,7 +59,8 @@ class GateIT {
     assertThat(result.exit()).isEqualTo(Exit.FAILED);
     assertThat(result.out().lines().filter(line -> line.startsWith("FAILED")))
         .containsExactly("FAILED: 1 violation", "FAILED: rule idle was never triggered");
-    assertThat(result.out()).contains("<== trigger");
+    assertThat(result.out()).contains("<== trigger", "[Shop.java:10]");
+    assertThat(result.err()).contains("no agent has seen a message 'Refund'");
   }
 
   private Packaged.Result gate(String rules) throws Exception {

@@ -13,8 +13,11 @@ import io.causeline.engine.Scene.Sent;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
+import io.causeline.report.Standing;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Stamp;
+import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,6 +92,49 @@ class ReportContentTest {
                 idOf(report, "Shipment/7 SEND String"),
                 idOf(report, "Shipment/7 RECEIVE Long"),
                 Link.Kind.SAME_ACTOR));
+    assertThat(standing(report).fork()).isEqualTo(idOf(report, "Shipment/7 SEND String"));
+  }
+
+  private static Standing standing(Report report) {
+    return report.events().stream()
+        .map(Event::standing)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void anUnheardMatchIsConcurrentAndNamesItsRecipient() throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene
+        .east
+        .start("Archive", 7)
+        .receives(scene.west.start("Payment", 7).wakes().sends(new Ack(7)));
+    scene.pass(ofSeconds(1));
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+
+    Report report = onlyReport(scene);
+
+    assertThat(standing(report).order()).isEqualTo(Standing.Order.CONCURRENT);
+    assertThat(standing(report).fork()).isNull();
+    assertThat(report.events())
+        .filteredOn(event -> event.standing() != null)
+        .extracting(Event::to)
+        .containsExactly(List.of("Archive/7"));
+  }
+
+  @Test
+  void aMatchThatTheTriggersStepGoesOnToCauseIsAfterIt() throws RuleException {
+    Scene scene = new Scene(PAID);
+    Entity dock = scene.east.start("Dock", 1).wakes();
+    dock.sends(new Release(7));
+    Sent capture = dock.sends("capture");
+    scene.west.start("Payment", 7).receives(capture).sends(new Ack(7));
+
+    Standing standing = standing(onlyReport(scene));
+
+    assertThat(standing.order()).isEqualTo(Standing.Order.AFTER);
+    assertThat(standing.text()).matches("The Ack came .* after the Release, .*");
   }
 
   @Test

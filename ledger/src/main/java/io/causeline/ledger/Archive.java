@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * monitor has shown, and throws {@link UnavailableException} rather than give an older answer.
  */
 public interface Archive {
+  int COUNTED_MAX = 5_000;
+
   Optional<Report> report(String id);
 
   Optional<Gap> gap(String id);
@@ -36,7 +38,15 @@ public interface Archive {
   Page search(Search search, @Nullable String page, int limit);
 
   /** Every group that has a report, largest first. */
-  List<Group> groups();
+  default List<Group> groups() {
+    return groupsOf(Search.ALL);
+  }
+
+  /**
+   * The groups of the reports that fit, with only those counted. A search by more than rule and
+   * group counts the latest {@link #COUNTED_MAX}.
+   */
+  List<Group> groupsOf(Search search);
 
   /** The kinds, messages and fields that agents have seen. */
   List<Sighting> catalog();
@@ -51,6 +61,7 @@ public interface Archive {
    * Reports that look like one bug.
    *
    * @param shape the last hops of the trigger's causes, such as "Dock receives RequestRelease"
+   * @param matches how the matches stand to the trigger, such as "Bank sends Ack, after it"
    * @param first the earliest {@code settledAt}
    * @param example the id of the latest report
    */
@@ -59,6 +70,7 @@ public interface Archive {
       String rule,
       int clause,
       List<String> shape,
+      List<String> matches,
       long count,
       Instant first,
       Instant last,

@@ -14,8 +14,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers from one moment of one database, whether or not it is current. */
@@ -67,12 +69,24 @@ final class ArchiveReader implements Archive {
         all.stream().sorted(Comparator.comparingLong(Change::sequence)).limit(limit).toList());
   }
 
-  /** Walks the index that is likely to be the shortest, and probes the others. */
   @Override
   public Page search(Search search, @Nullable String page, int limit) {
     if (page != null && !page.matches("[0-9a-f]{16}.+")) {
       throw new RefusedException("the page is not one that an earlier answer gave as its next");
     }
+    List<String> places = places(search, page, limit + 1);
+    List<Report> reports = new ArrayList<>();
+    for (String place : places) {
+      if (reports.size() == limit || (!reports.isEmpty() && isPageFull())) {
+        return new Page(reports, place);
+      }
+      reports.add(report(Layout.idAt(place)).orElseThrow());
+    }
+    return new Page(reports, null);
+  }
+
+  /** Walks the index that is likely to be the shortest, and probes the others. */
+  private List<String> places(Search search, @Nullable String page, int limit) {
     List<String> indexes = new ArrayList<>();
     Optional.ofNullable(search.key()).map(Layout::byKey).ifPresent(indexes::add);
     Optional.ofNullable(search.actor()).map(Layout::byActor).ifPresent(indexes::add);
@@ -92,27 +106,42 @@ final class ArchiveReader implements Archive {
           if (indexes.stream().allMatch(index -> reading.has(index + place))) {
             places.add(place);
           }
-          return places.size() <= limit;
+          return places.size() < limit;
         });
-    List<Report> reports = new ArrayList<>();
-    for (String place : places) {
-      if (reports.size() == limit || (!reports.isEmpty() && isPageFull())) {
-        return new Page(reports, place);
-      }
-      reports.add(report(Layout.idAt(place)).orElseThrow());
-    }
-    return new Page(reports, null);
+    return places;
   }
 
   @Override
-  public List<Group> groups() {
+  public List<Group> groupsOf(Search search) {
     List<Group> groups = new ArrayList<>();
-    reading.ascend(
-        Layout.GROUPS,
-        "",
-        (id, json) -> groups.add(group(id, Codec.read(json, StoredGroup.class))));
+    if (search.equals(new Search(search.rule(), null, null, search.group(), null, null))) {
+      reading.ascend(
+          Layout.GROUPS,
+          "",
+          (id, json) -> groups.add(wholeGroup(id, Codec.read(json, StoredGroup.class))));
+      groups.removeIf(
+          group ->
+              (search.rule() != null && !search.rule().equals(group.rule()))
+                  || (search.group() != null && !search.group().equals(group.id())));
+    } else {
+      places(search, null, COUNTED_MAX).stream()
+          .collect(Collectors.groupingBy(this::groupAt, TreeMap::new, Collectors.toList()))
+          .forEach(
+              (id, places) -> {
+                StoredGroup stored =
+                    Objects.requireNonNull(reading.get(Layout.GROUPS + id, StoredGroup.class));
+                groups.add(
+                    group(id, stored, places.size(), places.get(places.size() - 1), places.get(0)));
+              });
+    }
     groups.sort(Comparator.comparingLong(Group::count).reversed());
     return groups;
+  }
+
+  private String groupAt(String place) {
+    return Objects.requireNonNull(
+            reading.get(Layout.report(Layout.idAt(place)), StoredReport.class))
+        .group();
   }
 
   @Override
@@ -139,19 +168,24 @@ final class ArchiveReader implements Archive {
     return keys.isEmpty() ? stored.gap() : stored.gap().withKeys(List.copyOf(keys));
   }
 
-  private Group group(String id, StoredGroup stored) {
+  private Group wholeGroup(String id, StoredGroup stored) {
     List<String> ends = new ArrayList<>();
     reading.ascend(Layout.byGroup(id), "", (place, none) -> !ends.add(place));
     reading.descend(Layout.byGroup(id), Database.LAST, (place, none) -> !ends.add(place));
+    return group(id, stored, stored.count(), ends.get(0), ends.get(1));
+  }
+
+  private static Group group(String id, StoredGroup stored, long count, String first, String last) {
     return new Group(
         id,
         stored.rule(),
         stored.clause(),
         stored.shape(),
-        stored.count(),
-        Layout.timeAt(ends.get(0)),
-        Layout.timeAt(ends.get(1)),
-        Layout.idAt(ends.get(1)));
+        Objects.requireNonNullElse(stored.matches(), List.of()),
+        count,
+        Layout.timeAt(first),
+        Layout.timeAt(last),
+        Layout.idAt(last));
   }
 
   /** The next changes in one index, not yet loaded. */

@@ -3,12 +3,16 @@ package io.causeline.ledger;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
+import io.causeline.report.Standing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** What the reports of one bug share: the last of the trigger's causes, with no ids or values. */
 final class ChainShape {
@@ -39,8 +43,40 @@ final class ChainShape {
     return shape;
   }
 
-  static String groupId(Report report, List<String> shape) {
-    return Codec.digest(Codec.write(List.of(report.rule(), report.clause(), shape)));
+  /** How the matches stand to the trigger, which tells apart bugs that end alike. */
+  static List<String> ofMatches(Report report) {
+    Map<String, Event> events = new HashMap<>();
+    report.events().forEach(event -> events.put(event.id(), event));
+    Set<String> shapes = new TreeSet<>();
+    for (String id : report.matches()) {
+      Event match = events.get(id);
+      Standing standing = match == null ? null : match.standing();
+      if (match != null && standing != null) {
+        shapes.add(describe(match) + where(match, standing, events.get(standing.fork())));
+      }
+    }
+    return List.copyOf(shapes);
+  }
+
+  /** A match that comes later may be reported before anyone has received it. */
+  private static String where(Event match, Standing standing, @Nullable Event fork) {
+    String to = match.to().isEmpty() ? "" : " to " + kindOf(match.to().get(0));
+    return switch (standing.order()) {
+      case BEFORE -> ", before it";
+      case AFTER, LATER -> ", after it";
+      case CONCURRENT, EARLIER ->
+          to + ", unordered" + (fork == null ? "" : " since " + describe(fork));
+    };
+  }
+
+  private static String kindOf(String who) {
+    return who.startsWith("thread ") ? "a thread" : who.split("/", 2)[0];
+  }
+
+  static String groupId(Report report) {
+    List<Object> parts = new ArrayList<>(List.of(report.rule(), report.clause(), of(report)));
+    parts.addAll(ofMatches(report));
+    return Codec.digest(Codec.write(parts));
   }
 
   private static String describe(Event event) {

@@ -54,8 +54,8 @@ final class CurrentArchive implements Archive {
   }
 
   @Override
-  public List<Group> groups() {
-    return query(Archive::groups);
+  public List<Group> groupsOf(Search search) {
+    return query(archive -> archive.groupsOf(search));
   }
 
   @Override

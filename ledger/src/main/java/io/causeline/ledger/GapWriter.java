@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import io.causeline.ledger.Layout.StoredGap;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
+import io.causeline.report.Times;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -69,6 +70,7 @@ final class GapWriter {
     old.keyLists().forEach(list -> writing.delete(Layout.keysOf(id) + list));
     writing.delete(Layout.GAP_CHANGES + Layout.sortable(old.sequence()));
     writing.delete(Layout.gap(id));
+    head.deletedThrough = Math.max(head.deletedThrough, Times.micros(old.gap().to()));
     head.gaps--;
   }
 

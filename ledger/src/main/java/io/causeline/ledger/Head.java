@@ -32,6 +32,7 @@ final class Head implements Cloneable {
   int lastNode;
   long rosterChangedAt;
   long reportBytes;
+  long deletedThrough;
   Retention retention = Retention.EVERYTHING;
   boolean fleetOff;
   Set<String> nodesOff = Set.of();
@@ -74,6 +75,6 @@ final class Head implements Cloneable {
             .skip(Math.max(0, voters.size() - 1) / 2)
             .findFirst()
             .orElse(0L);
-    return new View.Storage(low, fullSince, reportBytes, retention);
+    return new View.Storage(low, fullSince, reportBytes, retention, deletedThrough);
   }
 }

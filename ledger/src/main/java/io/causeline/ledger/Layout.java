@@ -52,6 +52,10 @@ final class Layout {
           : packed.unpack().acknowledged(Times.instant(acknowledgedAt));
     }
 
+    long settledMicros() {
+      return packed == null ? Times.micros(whole().settledAt()) : packed.settledAt();
+    }
+
     long acknowledgedMicros() {
       return report == null
           ? acknowledgedAt
@@ -76,9 +80,10 @@ final class Layout {
 
   record KeyList(List<Map<String, Object>> keys) {}
 
-  record StoredGroup(String rule, int clause, List<String> shape, long count) {
+  record StoredGroup(
+      String rule, int clause, List<String> shape, @Nullable List<String> matches, long count) {
     StoredGroup plus(long reports) {
-      return new StoredGroup(rule, clause, shape, count + reports);
+      return new StoredGroup(rule, clause, shape, matches, count + reports);
     }
   }
 

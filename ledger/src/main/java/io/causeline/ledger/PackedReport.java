@@ -41,7 +41,7 @@ record PackedReport(
         Objects.requireNonNull(report.id()),
         Objects.requireNonNull(report.rule()),
         Times.micros(report.settledAt()),
-        ChainShape.groupId(report, ChainShape.of(report)),
+        ChainShape.groupId(report),
         report.bindings().values().stream().map(String::valueOf).distinct().toList(),
         report.events().stream().map(Event::actor).filter(Objects::nonNull).distinct().toList(),
         json.length,

@@ -91,8 +91,8 @@ final class RemoteArchive implements Archive {
   }
 
   @Override
-  public List<Group> groups() {
-    return ask(Kind.GROUPS, null, 0, 0, null).groups();
+  public List<Group> groupsOf(Search search) {
+    return ask(Kind.GROUPS, null, 0, 0, search).groups();
   }
 
   @Override
@@ -127,7 +127,9 @@ final class RemoteArchive implements Archive {
             List.of(), archive.search(search, asked.text(), asked.limit()), List.of(), null);
       }
       case CATALOG -> new Answer(List.of(), null, List.of(), null, archive.catalog());
-      case GROUPS -> new Answer(List.of(), null, archive.groups(), null);
+      case GROUPS ->
+          new Answer(
+              List.of(), null, archive.groupsOf(Objects.requireNonNull(asked.search())), null);
     };
   }
 

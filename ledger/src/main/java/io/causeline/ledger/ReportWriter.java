@@ -21,9 +21,7 @@ final class ReportWriter {
   void add(PackedReport report) {
     StoredReport old = writing.get(Layout.report(report.id()), StoredReport.class);
     if (old == null) {
-      String key = Layout.GROUPS + report.group();
-      StoredGroup group = writing.get(key, StoredGroup.class);
-      writing.put(key, (group == null ? emptyGroup(report.unpack()) : group).plus(1));
+      joinGroup(report);
       head.reports++;
       store(report.group(), report, head.time, 0);
       gaps.dropSuspect(report.id());
@@ -34,7 +32,14 @@ final class ReportWriter {
         writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
         head.reportBytes -= old.diskBytes();
         int gained = old.matchesGained() + grown.matches().size() - known.matches().size();
-        store(old.group(), PackedReport.of(grown), old.acknowledgedMicros(), gained);
+        // A match that turns up late shows which bug this is.
+        PackedReport packed = PackedReport.of(grown);
+        if (!packed.group().equals(old.group())) {
+          Layout.indexKeys(old).forEach(writing::delete);
+          leaveGroup(old);
+          joinGroup(packed);
+        }
+        store(packed.group(), packed, old.acknowledgedMicros(), gained);
       }
     }
   }
@@ -47,6 +52,20 @@ final class ReportWriter {
     writing.delete(Layout.report(id));
     writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
     Layout.indexKeys(old).forEach(writing::delete);
+    leaveGroup(old);
+    head.deletedThrough = Math.max(head.deletedThrough, old.settledMicros());
+    head.reports--;
+    head.reportBytes -= old.diskBytes();
+    return true;
+  }
+
+  private void joinGroup(PackedReport report) {
+    String key = Layout.GROUPS + report.group();
+    StoredGroup group = writing.get(key, StoredGroup.class);
+    writing.put(key, (group == null ? emptyGroup(report.unpack()) : group).plus(1));
+  }
+
+  private void leaveGroup(StoredReport old) {
     String key = Layout.GROUPS + old.group();
     StoredGroup group = Objects.requireNonNull(writing.get(key, StoredGroup.class));
     if (group.count() == 1) {
@@ -54,13 +73,11 @@ final class ReportWriter {
     } else {
       writing.put(key, group.plus(-1));
     }
-    head.reports--;
-    head.reportBytes -= old.diskBytes();
-    return true;
   }
 
   private static StoredGroup emptyGroup(Report example) {
-    return new StoredGroup(example.rule(), example.clause(), ChainShape.of(example), 0);
+    return new StoredGroup(
+        example.rule(), example.clause(), ChainShape.of(example), ChainShape.ofMatches(example), 0);
   }
 
   private void store(String group, PackedReport report, long acknowledgedAt, int matchesGained) {

@@ -72,10 +72,15 @@ public record View(
    * @param lowMonitors those whose disks are under the ledger's reserve
    * @param fullSince since when no majority has had room, so that new reports become a gap; else 0
    * @param reportBytes about how much of each voter's disk the reports take
+   * @param deletedThrough the latest time of any report or gap that has been deleted; else 0
    */
   public record Storage(
-      List<String> lowMonitors, long fullSince, long reportBytes, Retention retention) {
-    public static final Storage ROOMY = new Storage(List.of(), 0, 0, Retention.EVERYTHING);
+      List<String> lowMonitors,
+      long fullSince,
+      long reportBytes,
+      Retention retention,
+      long deletedThrough) {
+    public static final Storage ROOMY = new Storage(List.of(), 0, 0, Retention.EVERYTHING, 0);
   }
 
   /**

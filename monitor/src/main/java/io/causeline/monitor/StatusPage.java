@@ -69,7 +69,15 @@ final class StatusPage {
         view.rules().rules().stream().map(rule -> rule(rule, view)).toList(),
         peers.members().stream().map(name -> monitor(name, view, now)).toList(),
         nodes(view),
-        switchedOff(view));
+        switchedOff(view),
+        stages.rulebook.current().rules().rules().stream()
+            .map(InstalledRule::rule)
+            .filter(rule -> rule.clauses().get(0).isNever())
+            .map(rule -> rule.name())
+            .toList(),
+        view.storage().deletedThrough() == 0
+            ? null
+            : Times.instant(view.storage().deletedThrough()));
   }
 
   private @Nullable String problem(View view) {

@@ -2,11 +2,13 @@ package io.causeline.rules;
 
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
+import io.causeline.wire.EventKind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -178,16 +180,22 @@ public final class Explanation {
   }
 
   private static String describe(Capture capture, Hashing hashing) {
-    String actor = capture.actorKind() == null ? "any" : capture.actorKind();
-    String event =
-        switch (capture.event()) {
-          case DEAD_LETTER -> "dead letter";
-          case UNHANDLED -> actor + " leaves unhandled";
-          default -> actor + " " + capture.event().name().toLowerCase(Locale.ROOT) + "s";
-        };
-    return capture.type() == null
-        ? event
-        : event + " " + capture.type() + "(" + fields(capture.fields(), hashing) + ")";
+    String message =
+        capture.type() == null
+            ? ""
+            : capture.type() + "(" + fields(capture.fields(), hashing) + ")";
+    return pattern(capture.event(), Objects.requireNonNullElse(capture.actorKind(), ""), message);
+  }
+
+  /** A pattern as a rule writes it. An empty kind stands for any actor. */
+  public static String pattern(EventKind event, String kind, String message) {
+    String actor =
+        kind.isEmpty() ? "any" : kind.matches("[\\p{L}_$][\\p{L}\\d_$]*") ? kind : '"' + kind + '"';
+    return switch (event) {
+      case DEAD_LETTER -> "dead letter " + message;
+      case UNHANDLED -> actor + " leaves " + message + " unhandled";
+      default -> (actor + " " + event.name().toLowerCase(Locale.ROOT) + "s " + message).strip();
+    };
   }
 
   private static String fields(List<String> paths, Hashing hashing) {

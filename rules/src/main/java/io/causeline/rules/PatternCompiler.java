@@ -119,7 +119,7 @@ final class PatternCompiler {
     return written.replaceFirst("(?<=.)\\$$", "").replace('$', '.');
   }
 
-  private static EventKind kind(Token verb) {
+  static EventKind kind(Token verb) {
     return switch (verb.getText()) {
       case "sends" -> EventKind.SEND;
       case "receives" -> EventKind.RECEIVE;

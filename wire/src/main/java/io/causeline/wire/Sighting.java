@@ -23,6 +23,12 @@ public record Sighting(
   /** A field's path as a rule writes it, and its declared type. */
   public record Field(String path, String type) {}
 
+  /** Whether a rule that writes this type would match the message. */
+  public boolean isA(String written) {
+    return TypeNames.matches(written, type)
+        || supertypes.stream().anyMatch(name -> TypeNames.matches(written, name));
+  }
+
   public byte[] encode() {
     ByteWriter out = new ByteWriter();
     out.text(kind).text(kindClass).varint(event.ordinal()).text(type).texts(supertypes);

@@ -4,19 +4,26 @@ import io.causeline.report.Event;
 import io.causeline.report.Json;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
+import io.causeline.report.Standing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A report's chain laid out for reading, and the words for its events. */
 public final class Chain {
+  private static final int FOLDED_LEAST = 6;
+
   private final Report report;
+  private final Set<String> forks;
   private final Map<String, Event> byId = new HashMap<>();
   private final Map<String, List<Link>> into;
   private final Map<String, List<Link>> outOf;
@@ -26,6 +33,7 @@ public final class Chain {
     report.events().forEach(event -> byId.put(event.id(), event));
     into = report.links().stream().collect(Collectors.groupingBy(Link::to));
     outOf = report.links().stream().collect(Collectors.groupingBy(Link::from));
+    forks = standings().map(Standing::fork).filter(Objects::nonNull).collect(Collectors.toSet());
   }
 
   /** Each event after all that it is linked from. Clocks only order what the links leave open. */
@@ -73,28 +81,84 @@ public final class Chain {
         .anyMatch(link -> link.kind() == Link.Kind.MESSAGE);
   }
 
-  /** "trigger" or "match", if the event has a part in the verdict. */
+  /** "trigger", "match" or "fork", if the event has a part in the verdict. */
   public Optional<String> part(Event event) {
     if (event.id().equals(report.trigger())) {
       return Optional.of("trigger");
     }
-    return report.matches().contains(event.id()) ? Optional.of("match") : Optional.empty();
+    if (report.matches().contains(event.id())) {
+      return Optional.of("match");
+    }
+    return forks.contains(event.id()) ? Optional.of("fork") : Optional.empty();
   }
 
-  /** The event's actor, or what stands in for one. */
-  public static String who(Event event) {
-    if (event.actor() != null) {
-      return event.actor();
+  /** Whether the match was missing, concurrent or later, in a sentence for each. */
+  public List<String> findings() {
+    if (report.missing() != null && report.matches().isEmpty()) {
+      return List.of("No event that fits the clause was seen.");
     }
-    if (event.kind() == Event.Kind.DEAD_LETTER) {
-      return "dead letters";
+    return standings().map(Standing::text).toList();
+  }
+
+  private Stream<Standing> standings() {
+    return report.matches().stream()
+        .map(byId::get)
+        .filter(Objects::nonNull)
+        .map(Event::standing)
+        .filter(Objects::nonNull);
+  }
+
+  /**
+   * The {@link #events}, each alone in a list, but for the middle of a loop, which is one list. An
+   * event is in the middle if its actor does the same both earlier and later in the chain.
+   */
+  public List<List<Event>> folded() {
+    List<Event> events = events();
+    Map<String, Long> left =
+        events.stream().collect(Collectors.groupingBy(Chain::deed, Collectors.counting()));
+    Set<String> seen = new HashSet<>();
+    List<List<Event>> rows = new ArrayList<>();
+    List<Event> run = new ArrayList<>();
+    for (Event event : events) {
+      boolean again = left.merge(deed(event), -1L, Long::sum) > 0;
+      if (!seen.add(deed(event)) && again && part(event).isEmpty()) {
+        run.add(event);
+        continue;
+      }
+      if (run.size() >= FOLDED_LEAST) {
+        rows.add(List.copyOf(run));
+      } else {
+        run.forEach(alone -> rows.add(List.of(alone)));
+      }
+      run.clear();
+      rows.add(List.of(event));
     }
-    return event.thread() == null ? "no actor" : "thread " + event.thread();
+    return rows;
+  }
+
+  private static String deed(Event event) {
+    return event.who() + " " + event.kind() + " " + event.message();
+  }
+
+  /** Such as "996 events that repeat those above". */
+  public static String fold(List<Event> events) {
+    return events.size() + " events that repeat those above";
+  }
+
+  /** The line of the event, or those from which it has come at other times; else empty. */
+  public static String lines(Event event) {
+    if (event.source() != null) {
+      return event.source();
+    }
+    return event.usualSources().isEmpty()
+        ? ""
+        : "usually " + String.join(" or ", event.usualSources());
   }
 
   /** Such as {@code sends DockRelease(shipment: 4711)}. */
   public static String what(Event event) {
-    return (verb(event) + " " + message(event)).strip();
+    String to = event.to().isEmpty() ? "" : " to " + String.join(", ", event.to());
+    return (verb(event) + " " + message(event)).strip() + to;
   }
 
   static String verb(Event event) {

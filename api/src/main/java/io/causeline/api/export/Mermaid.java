@@ -21,10 +21,17 @@ final class Mermaid {
   static String of(Report report) {
     Mermaid diagram = new Mermaid(new Chain(report));
     List<Event> events = diagram.chain.events();
-    events.forEach(diagram::draw);
+    for (List<Event> row : diagram.chain.folded()) {
+      if (row.size() == 1) {
+        diagram.draw(row.get(0));
+      } else {
+        diagram.note(row.get(0), Chain.fold(row));
+      }
+    }
     for (Event event : events) {
       if (event.id().equals(report.trigger())) {
         diagram.note(event, "BROKEN " + report.rule() + " - " + report.clauseText());
+        diagram.chain.findings().forEach(finding -> diagram.note(event, finding));
       }
     }
     StringBuilder text = new StringBuilder("sequenceDiagram\n");
@@ -39,7 +46,8 @@ final class Mermaid {
         from -> body.append(line(lane(from) + "->>" + lane + ": ", Chain.message(event))));
     Optional<String> part = chain.part(event);
     if (part.isPresent()) {
-      note(event, part.get() + " - " + Chain.what(event));
+      String lines = Chain.lines(event);
+      note(event, part.get() + " - " + Chain.what(event) + (lines.isEmpty() ? "" : ", " + lines));
     } else if (send.isEmpty() && !chain.isReceived(event)) {
       note(event, Chain.what(event));
     }
@@ -50,7 +58,7 @@ final class Mermaid {
   }
 
   private String lane(Event event) {
-    String who = Chain.who(event) + (event.actor() == null ? " on " + event.node() : "");
+    String who = event.who() + " on " + event.node();
     return lanes.computeIfAbsent(who, absent -> "a" + lanes.size());
   }
 

@@ -60,13 +60,17 @@ final class Otlp {
     String nanos = Long.toString(Times.micros(event.time()) * 1000);
     String message = Objects.requireNonNullElse(event.message(), "");
     span.put("traceId", report.id()).put("spanId", spanId(event.id()));
-    span.put("name", (Chain.who(event) + " " + Chain.verb(event) + " " + message).strip());
+    span.put("name", (event.who() + " " + Chain.verb(event) + " " + message).strip());
     span.put("kind", kind(event)).put("startTimeUnixNano", nanos).put("endTimeUnixNano", nanos);
     link(span, event);
     attribute(span, "causeline.actor", event.actor());
     attribute(span, "causeline.step", event.step());
     attribute(span, "causeline.part", chain.part(event).orElse(null));
     attribute(span, "code.namespace", event.actorClass());
+    attribute(span, "causeline.source", event.source());
+    attribute(span, "causeline.to", event.to().isEmpty() ? null : String.join(", ", event.to()));
+    attribute(
+        span, "causeline.standing", event.standing() == null ? null : event.standing().text());
     attribute(span, "thread.name", event.thread());
     event.fields().forEach((name, value) -> attribute(span, "causeline.field." + name, value));
     if (event.id().equals(report.trigger())) {

@@ -226,7 +226,9 @@ public final class Chain {
     for (Placed step : shown == null ? List.<Placed>of() : matchsCauses) {
       if (shown != null
           && events.containsKey(step.event().id())
-          && precedesOnActor(new Placed(shown, trigger, 0), step)) {
+          && (step.record() == trigger
+              ? step.index() > 0
+              : precedesOnActor(new Placed(shown, trigger, 0), step))) {
         link(shown, step.event(), Link.Kind.SAME_ACTOR);
         return;
       }

@@ -44,7 +44,7 @@ public final class Standings {
     return ordered || fork == null
         ? new Standing(order, null, text)
         : new Standing(
-            order, fork.id(), text + " Their chains part where " + Summary.sentence(fork) + ".");
+            order, fork.id(), text + " The fork is where " + Summary.sentence(fork) + ".");
   }
 
   private Standing.Order order(Event match, long apart, Collection<Link> links) {

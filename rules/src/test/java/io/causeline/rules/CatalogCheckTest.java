@@ -1,0 +1,81 @@
+package io.causeline.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.wire.EventKind;
+import io.causeline.wire.Sighting;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CatalogCheckTest {
+  private static final List<Sighting.Field> FIELDS =
+      List.of(
+          new Sighting.Field("orderId", "String"),
+          new Sighting.Field("price", "Money"),
+          new Sighting.Field("price.cents", "long"));
+  private static final List<Sighting> CATALOG =
+      List.of(
+          new Sighting(
+              "Checkout",
+              "shop.Checkout$",
+              EventKind.SEND,
+              "shop.Depot$Ship",
+              List.of("shop.Depot$Command"),
+              FIELDS),
+          new Sighting(
+              "Depot",
+              "shop.Depot$",
+              EventKind.RECEIVE,
+              "shop.Depot$Ship",
+              List.of("shop.Depot$Command"),
+              FIELDS));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      Checkout sends Ship(orderId: o, price.cents: c) |
+      any receives Depot.Command(orderId: o, total(): t) |
+      Named sends Ship(price.currency: c) |
+      Chekout sends Ship | 2:15: no agent has seen an actor of the kind 'Chekout'; did you mean 'Checkout'?
+      any sends Shipp | 2:25: no agent has seen a message 'Shipp'; did you mean 'Ship'?
+      any sends Till.Ship | 2:25: no agent has seen a message 'Till.Ship'; did you mean 'Ship'?
+      any sends Refund | 2:25: no agent has seen a message 'Refund'
+      any sends Ship(orderID: o) | 2:30: 'Ship' does not have the field 'orderID'; did you mean 'orderId'?
+      any sends Ship(id: o) | 2:30: 'Ship' does not have the field 'id'; the fields are orderId, price, price.cents
+      Depot sends Ship | 2:15: no agent has seen 'Depot sends Ship', only 'Checkout sends Ship', 'Depot receives Ship'
+      """)
+  void aTriggersNamesAreLookedUp(String pattern, @Nullable String doubt) throws RuleException {
+    String rules =
+        "actor Named = name \"n*\"\nrule r { when " + pattern + " must be caused by any stops }";
+
+    assertThat(doubts(rules)).isEqualTo(doubt == null ? List.of() : List.of("f:" + doubt));
+  }
+
+  @Test
+  void aForbiddenEventIsDoubtedOnlyIfItLooksMisspelt() throws RuleException {
+    assertThat(doubts("rule r { never any sends Refund or dead letter Ship }")).isEmpty();
+    assertThat(doubts("rule r { when any stops must not be caused by any sends Shop }"))
+        .singleElement()
+        .asString()
+        .contains("did you mean 'Ship'");
+  }
+
+  @Test
+  void aShownFieldIsLookedUpAndAnEmptyCatalogDoubtsNothing() throws RuleException {
+    assertThat(doubts("show orderid"))
+        .singleElement()
+        .asString()
+        .contains("did you mean 'orderId'");
+    assertThat(CatalogCheck.check("f", "show orderid", List.of())).isEmpty();
+  }
+
+  private static List<String> doubts(String rules) throws RuleException {
+    return CatalogCheck.check("f", rules, CATALOG).stream().map(Object::toString).toList();
+  }
+}
