@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
@@ -127,18 +126,34 @@ final class App implements AutoCloseable {
     process.getOutputStream().write((line + "\n").getBytes(StandardCharsets.UTF_8));
     process.getOutputStream().flush();
     String answer = lines.poll(PATIENCE_SECONDS, TimeUnit.SECONDS);
-    assertThat(answer).as(Files.readString(errors)).isNotNull();
-    return Objects.requireNonNull(answer);
+    if (answer == null) {
+      throw new AssertionError("no answer to '" + line + "'" + whereItIs());
+    }
+    return answer;
   }
 
   /** Closes the application's input and waits for it to exit by itself, successfully. */
   Result finish() throws InterruptedException, IOException {
     process.getOutputStream().close();
     boolean exited = process.waitFor(PATIENCE_SECONDS, TimeUnit.SECONDS);
+    if (!exited) {
+      throw new AssertionError("no exit" + whereItIs());
+    }
     String said = Files.readString(errors);
-    assertThat(exited && process.exitValue() == 0).as("a clean exit:%n%s", said).isTrue();
+    assertThat(process.exitValue()).as("a clean exit:%n%s", said).isZero();
     reader.join();
     return new Result(List.copyOf(lines), said);
+  }
+
+  /** A hang may not come again, so its report holds all that can be learned from outside. */
+  private String whereItIs() throws IOException {
+    Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+    Process dump =
+        new ProcessBuilder(jcmd.toString(), "" + process.pid(), "Thread.print")
+            .redirectErrorStream(true)
+            .start();
+    byte[] threads = dump.getInputStream().readAllBytes();
+    return "\n" + Files.readString(errors) + new String(threads, StandardCharsets.UTF_8);
   }
 
   @Override

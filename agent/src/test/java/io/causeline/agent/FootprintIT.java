@@ -34,6 +34,23 @@ class FootprintIT {
     }
   }
 
+  @Test
+  void anIdStaysBehindWhileItIsUnknownWhetherItsKindIsHashed() throws Exception {
+    var plan = new CapturePlan(1, List.of(), List.of(), List.of("Customer"), List.of(), List.of());
+    try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
+      App.run(List.of(App.agent(monitor, "node")), "HiddenNamesApp");
+      Records records = monitor.records();
+      assertThat(records.of(RecordKind.START))
+          .map(start -> start.actorId())
+          .hasSize(6)
+          .noneMatch(id -> id.contains("secret"));
+      assertThat(records.of(RecordKind.STEP))
+          .map(step -> step.actorId())
+          .noneMatch(id -> id.contains("secret"))
+          .contains("shop", "cart-open");
+    }
+  }
+
   /** The system property {@code full} makes it 2 million children and 2 million entities. */
   @Test
   void nothingIsKeptForAnActorThatHasStopped() throws Exception {

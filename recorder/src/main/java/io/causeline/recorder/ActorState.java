@@ -27,6 +27,12 @@ public class ActorState {
 
   @Nullable ActorState parent;
 
+  /** Whether its parent is on another node, so that nothing is known of its ancestors' kinds. */
+  boolean parentElsewhere;
+
+  /** Whether its class may yet be replaced. Its children's threads read this too. */
+  volatile boolean typePending;
+
   /** A cache, which continuations may also fill. */
   @Nullable RoleReader reader;
 
@@ -85,10 +91,32 @@ public class ActorState {
     opaque = true;
   }
 
+  /** Says that the actor's set-up may yet show it to be of another class. */
+  protected final void awaitType() {
+    typePending = true;
+  }
+
   /** Replaces the actor's class, for runtimes that learn it only once the actor is set up. */
   public final void setType(Class<?> type) {
     this.type = type;
     reader = null;
+    keepType();
+  }
+
+  /** Says that the actor's class is final. */
+  public final void keepType() {
+    if (typePending) {
+      typePending = false;
+    }
+  }
+
+  public final boolean isTypePending() {
+    return typePending;
+  }
+
+  /** Says that the actor was spawned by one on another node. Call it before any record. */
+  public final void setParentElsewhere() {
+    parentElsewhere = true;
   }
 
   /** Names the actor's parent, whose id its own name may repeat. Call it before any record. */

@@ -37,6 +37,7 @@ final class Catalog {
   private final boolean noRules;
 
   private final long idScheme;
+  private final boolean hashesByClass;
 
   private final Map<BuiltIn, Shape> builtIns = new EnumMap<>(BuiltIn.class);
   private final Map<RoleKey, RoleReader> roles = new ConcurrentHashMap<>();
@@ -52,14 +53,14 @@ final class Catalog {
       Class<?> type,
       Role.Nature nature,
       List<String> kindsByGlob,
-      boolean underHashed) {
+      boolean maybeSecret) {
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof RoleKey key
           && Objects.equals(entityType, key.entityType)
           && type == key.type
           && nature == key.nature
-          && underHashed == key.underHashed
+          && maybeSecret == key.maybeSecret
           && kindsByGlob.equals(key.kindsByGlob);
     }
 
@@ -78,6 +79,11 @@ final class Catalog {
     assignment = assigned.number();
     plan = assigned.plan();
     idScheme = plan.hashedKinds().isEmpty() ? 0 : plan.idScheme(assigned.keyPrint());
+    hashesByClass =
+        plan.kinds().stream()
+            .anyMatch(
+                kind ->
+                    kind.by() == CapturePlan.By.CLASS && plan.hashedKinds().contains(kind.name()));
     noRules =
         plan.captures().isEmpty()
             && plan.shown().isEmpty()
@@ -100,17 +106,26 @@ final class Catalog {
 
   RoleReader readerOf(ActorState actor) {
     RoleReader known = actor.reader;
-    if (known == null || known.catalog != this) {
-      known = resolve(actor);
-      actor.reader = known;
-    }
-    return known;
+    return known != null && known.catalog == this ? known : learn(actor);
+  }
+
+  private RoleReader learn(ActorState actor) {
+    // This is asked first, since another thread may settle an ancestor's class meanwhile.
+    boolean lasting = plan.hashedKinds().isEmpty() || hasFinalTypes(actor);
+    RoleReader reader = resolve(actor);
+    actor.reader = lasting ? reader : null;
+    return reader;
+  }
+
+  private static boolean hasFinalTypes(@Nullable ActorState actor) {
+    return actor == null || (!actor.typePending && hasFinalTypes(actor.parent));
   }
 
   private RoleReader resolve(ActorState actor) {
+    boolean maybeSecret = mayTurnOutHashed(actor) || isUnderHashed(actor);
     Class<?> type = actor.type == null ? Object.class : actor.type;
     List<String> byGlob = type == THREAD ? List.of() : kindsByGlob(actor);
-    RoleKey key = new RoleKey(actor.entityType, type, actor.nature(), byGlob, isUnderHashed(actor));
+    RoleKey key = new RoleKey(actor.entityType, type, actor.nature(), byGlob, maybeSecret);
     RoleReader reader = roles.get(key);
     if (reader == null) {
       RoleReader made =
@@ -121,10 +136,18 @@ final class Catalog {
     return reader;
   }
 
+  /** An entity's own kind is its entity type, so only a declaration makes its class matter. */
+  private boolean mayTurnOutHashed(ActorState actor) {
+    return actor.typePending
+        && (actor.entityType == null ? !plan.hashedKinds().isEmpty() : hashesByClass);
+  }
+
   private boolean isUnderHashed(ActorState actor) {
     ActorState parent = actor.parent;
-    if (parent == null || plan.hashedKinds().isEmpty()) {
+    if (plan.hashedKinds().isEmpty()) {
       return false;
+    } else if (parent == null) {
+      return actor.parentElsewhere;
     }
     // A relay is never described, but it may stand between two actors that are.
     return parent.id.isEmpty() ? isUnderHashed(parent) : resolve(parent).idForm != IdForm.CLEAR;
@@ -137,7 +160,7 @@ final class Catalog {
       return new RoleReader(this, role, IdForm.HASHED);
     }
     return new RoleReader(
-        this, role, noRules || key.underHashed() ? IdForm.WITHHELD : IdForm.CLEAR);
+        this, role, noRules || key.maybeSecret() ? IdForm.WITHHELD : IdForm.CLEAR);
   }
 
   private List<String> kindsByGlob(ActorState actor) {

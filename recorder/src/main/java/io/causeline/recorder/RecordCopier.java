@@ -45,6 +45,7 @@ final class RecordCopier {
     long first = -1;
     int assignment;
     int role;
+    IdForm idForm = IdForm.CLEAR;
     Object id = "";
   }
 
@@ -160,14 +161,18 @@ final class RecordCopier {
     }
     if (actor.first != first
         || actor.role != reading.roleNumber
+        || actor.idForm != reading.idForm
         || actor.assignment != known.number) {
       actor.first = first;
       actor.role = reading.roleNumber;
+      actor.idForm = reading.idForm;
       actor.assignment = known.number;
       actor.reset(first);
       actor.id = id(reading, known.hash);
-      // Anyone could try out likely ids against a code that has no key.
-      boolean secret = identity != 0 && reading.idForm != IdForm.CLEAR;
+      // Anyone could try out likely ids against a code that has no key. While any kind is hashed,
+      // all are keyed, since one incarnation's id may be withheld and the next one's not.
+      boolean keyed = reading.role.idScheme() != 0 && known.hash.keyPrint() != 0;
+      boolean secret = identity != 0 && (keyed || reading.idForm != IdForm.CLEAR);
       actor.identity = secret ? known.hash.code(identity, Stamp.record(node, first)) : identity;
     } else {
       ring.payload.skip();

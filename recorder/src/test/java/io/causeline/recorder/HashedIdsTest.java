@@ -67,10 +67,13 @@ class HashedIdsTest {
   void aPersistentIdentityIsKeyedIfItsKindIsHashedAndIsNeverSharedWithoutAKey() {
     node.use(hashing(1, "Cart"), false);
     assertThat(identityOf(7)).isNotEqualTo(7).isEqualTo(identityOf(7)).isNotEqualTo(identityOf(8));
+    long keyed = identityOf(7);
+    node.use(hashing(2, "Customer"), false);
+    assertThat(identityOf(7)).as("the same, whether or not its id is sent").isEqualTo(keyed);
     node.dropHashKey();
-    node.use(hashing(2, "Cart"), false);
+    node.use(hashing(3, "Cart"), false);
     assertThat(identityOf(7)).isNotEqualTo(7).isNotEqualTo(identityOf(8));
-    node.use(hashing(3, "Customer"), false);
+    node.use(hashing(4, "Customer"), false);
     assertThat(identityOf(7)).isEqualTo(7);
   }
 

@@ -44,6 +44,9 @@ public final class LifecycleHooks {
               : new Cell(self, Frames.current().top());
       actorCell.causelineHold(cell);
       cell.setParent(cellOf(parent));
+      if (Framework.nameOf(parent.getClass()).equals("remote.RemoteActorRef")) {
+        cell.setParentElsewhere();
+      }
     }
 
     private static @Nullable Cell cellOf(Object reference) {

@@ -193,6 +193,14 @@ public final class Activation {
     }
   }
 
+  /** Ends the actor's turn. Its first one has run its set-up, which decides its kind. */
+  void end() {
+    if (cell().isTypePending() && !waitsForSetUp()) {
+      cell().keepType();
+    }
+    settle();
+  }
+
   /** Ends the handling of the current message: records its step, or leaves it to its stash. */
   public void settle() {
     if (stashed != null || owed == Owed.STEP_IF_DELIVERED) {
@@ -308,7 +316,6 @@ public final class Activation {
     oweNothing();
     Object payload = Objects.requireNonNull(frame.payload);
     Context context = frame.context;
-    cell().fixType();
     if (Stamps.hasNoPast(frame.record, frame.tick)) {
       Node.recorder().root(context, FRAMEWORK_THREAD, payload);
       frame.causelineCarry(context.stampId(), context.stampBits(), payload);

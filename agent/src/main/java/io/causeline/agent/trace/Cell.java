@@ -80,8 +80,6 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
 
   boolean writingSeveral;
 
-  private boolean typeIsFinal;
-
   /** Notes that whatever {@code spawning} stands for spawns the actor with this reference. */
   public Cell(Object self, Frame spawning) {
     this.self = self;
@@ -143,6 +141,7 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
       return;
     }
     typed = true;
+    awaitType();
     Class<?> author = Authors.of(behavior);
     if (author != null) {
       become(TRAITS.get(author).role(), author);
@@ -150,20 +149,15 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
       boolean users = entity != null || get().startsWith("/user");
       become(users ? Role.APPLICATION : Role.RELAY, behavior.getClass());
     }
+    if (role != Role.APPLICATION) {
+      keepType();
+    }
   }
 
   /** Learns the class of a behavior object that a typed actor's set-up has made. */
   public void refine(Class<?> type) {
-    if (role == Role.APPLICATION && !typeIsFinal && !Framework.owns(type)) {
-      typeIsFinal = true;
+    if (isTypePending() && !Framework.owns(type)) {
       setType(Authors.named(type));
-    }
-  }
-
-  /** An actor keeps the kind with which it took its first step. */
-  void fixType() {
-    if (!typeIsFinal) {
-      typeIsFinal = true;
     }
   }
 

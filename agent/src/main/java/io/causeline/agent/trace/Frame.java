@@ -140,7 +140,7 @@ public final class Frame extends Slot {
     }
     try {
       if (frame.mode == Mode.ACTOR) {
-        frame.activation.settle();
+        frame.activation.end();
       }
     } finally {
       frame.stack.popThrough(frame);
