@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
@@ -109,6 +110,7 @@ final class Catalog {
     return known != null && known.catalog == this ? known : learn(actor);
   }
 
+  @DontInline
   private RoleReader learn(ActorState actor) {
     // This is asked first, since another thread may settle an ancestor's class meanwhile.
     boolean lasting = plan.hashedKinds().isEmpty() || hasFinalTypes(actor);

@@ -3,6 +3,7 @@ package io.causeline.recorder;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.wire.EventKind;
+import io.causeline.recorder.jit.Stable;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.time.Duration;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * actor, the thread and the message's class have been seen under the current plan.
  */
 public final class Recorder implements AutoCloseable {
-  private final Scribe scribe;
+  @Stable private final Scribe scribe;
   private final Lifecycle lifecycle;
 
   /** A cache by name of the stand-in actors of roots, dead letters and ownerless strands. */

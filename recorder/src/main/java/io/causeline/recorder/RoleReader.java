@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
@@ -88,6 +89,7 @@ final class RoleReader {
     return known != null ? known : learn(table, event, message.getClass());
   }
 
+  @DontInline
   private Reading learn(ClassTable<Reading> table, EventKind event, Class<?> type) {
     catalog.sighted(role, event, type);
     Reading reading = catalog.reading(this, type, watches(event, type));

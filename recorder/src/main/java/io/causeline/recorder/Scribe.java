@@ -1,6 +1,7 @@
 package io.causeline.recorder;
 
 import io.causeline.wire.EventKind;
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
@@ -42,6 +43,7 @@ final class Scribe {
   }
 
   /** Records an event that becomes the activity's head. */
+  @DontInline
   void record(
       Context context,
       Activity activity,
@@ -78,6 +80,7 @@ final class Scribe {
   }
 
   /** Leaves a send's stamp in the context. Only a send that a rule names has a record. */
+  @DontInline
   void send(Context context, Activity activity, ActorState actor, Object message) {
     Recording current = recordingOrMiss();
     if (current == null) {
@@ -249,6 +252,7 @@ final class Scribe {
     };
   }
 
+  @DontInline
   private void write(
       Registration node,
       Context context,

@@ -18,12 +18,14 @@ import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
+import io.causeline.recorder.jit.ForceInline;
 import org.jspecify.annotations.Nullable;
 
 /** Sends, receives, and the transport between them inside one JVM. */
 public final class MessageHooks {
   private MessageHooks() {}
 
+  @ForceInline
   private static void stamp(Parcel envelope) {
     if (envelope.causelinePayload() == null && Stamps.isBlank(envelope)) {
       Frames.current().top().send(envelope.causelineMessage(), envelope);

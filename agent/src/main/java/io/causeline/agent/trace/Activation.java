@@ -5,6 +5,7 @@ import io.causeline.agent.trace.Frame.Relays;
 import io.causeline.agent.trace.Messages.Kind;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
 import java.util.Queue;
@@ -269,6 +270,7 @@ public final class Activation {
   }
 
   /** A classic actor forgets a failed write's callback before it tells the application. */
+  @DontInline
   private void beginInternal(Object actorCell, Object message) {
     enterForMessage();
     if (!cell().typed && Messages.isFailedWrite(message)) {
@@ -282,6 +284,7 @@ public final class Activation {
   }
 
   /** The watcher may have asked for a message of its own instead, or have stopped watching. */
+  @DontInline
   private void beginTerminated(Object actorCell, Object terminated) {
     Object expected = Reflect.call(actorCell, "terminatedQueued");
     Object watch = Reflect.orNull(Reflect.lookUp(expected, Reflect.call(terminated, "actor")));
@@ -330,6 +333,7 @@ public final class Activation {
     }
   }
 
+  @DontInline
   private void start() {
     owed = Owed.NOTHING;
     Cell cell = cell();

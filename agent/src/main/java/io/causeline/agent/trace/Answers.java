@@ -5,6 +5,7 @@ import io.causeline.agent.trace.Messages.Kind;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
 
 /**
@@ -38,7 +39,8 @@ final class Answers {
   }
 
   /** Stamps a message that the framework has made. */
-  static void send(Frame frame, Object message, Carrier out) {
+  @DontInline
+  static void send(Frame frame, Object message, Slot out) {
     Cell cell = frame.cell;
     if (cell == null || !answers(frame, cell, message)) {
       out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
@@ -67,6 +69,7 @@ final class Answers {
   }
 
   /** Records the receive from which the frame's answers come, unless that is done. */
+  @DontInline
   private static void open(Frame frame, Cell cell) {
     if (frame.answering) {
       return;

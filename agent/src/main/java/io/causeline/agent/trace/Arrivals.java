@@ -5,6 +5,7 @@ import io.causeline.agent.trace.Frame.Mode;
 import io.causeline.agent.trace.Frame.Relays;
 import io.causeline.agent.trace.Messages.Kind;
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
 
@@ -13,6 +14,7 @@ public final class Arrivals {
   private Arrivals() {}
 
   /** Enters an actor to handle an envelope. {@code actorCell} is the framework's own object. */
+  @DontInline
   public static Frame receive(ActorHolder actorCell, Parcel envelope) {
     Cell cell = (Cell) Objects.requireNonNull(actorCell.causelineHeld());
     Frames stack = Frames.current();
@@ -39,6 +41,7 @@ public final class Arrivals {
   }
 
   /** Enters an actor to handle a system message. */
+  @DontInline
   public static Frame signal(Object actorCell, Cell cell, Object message) {
     Frame frame = Frames.current().next();
     frame.cell = cell;
@@ -70,6 +73,7 @@ public final class Arrivals {
   }
 
   /** Goes on with an actor's creation, now that its class is known. */
+  @DontInline
   public static void identified(Frame frame, Cell cell) {
     if (!cell.recorded) {
       // A router's or a supervisor's children were spawned by whoever spawned it.

@@ -1,6 +1,8 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.ClassTable;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.Stable;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -12,7 +14,7 @@ import java.util.function.Function;
 public final class ClassFacts<V> {
   private static final List<ClassFacts<?>> ALL = new CopyOnWriteArrayList<>();
 
-  private final ClassTable<V> known = new ClassTable<>();
+  @Stable private final ClassTable<V> known = new ClassTable<>();
   private final Function<Class<?>, V> workOut;
 
   private ClassFacts(Function<Class<?>, V> workOut) {
@@ -32,6 +34,11 @@ public final class ClassFacts<V> {
 
   V get(Class<?> type) {
     V fact = known.get(type);
-    return fact != null ? fact : known.put(type, workOut.apply(type));
+    return fact != null ? fact : learn(type);
+  }
+
+  @DontInline
+  private V learn(Class<?> type) {
+    return known.put(type, workOut.apply(type));
   }
 }

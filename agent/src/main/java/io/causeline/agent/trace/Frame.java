@@ -4,6 +4,8 @@ import io.causeline.agent.trace.Messages.Kind;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -91,17 +93,24 @@ public final class Frame extends Slot {
   }
 
   /** Starts on the transport of a message that has its stamp already. */
+  @ForceInline
   public static Frame relay(Carrier carrier) {
+    return relay(carrier.causelineRecord(), carrier.causelineTick(), carrier.causelinePayload());
+  }
+
+  @DontInline
+  private static Frame relay(long record, long tick, @Nullable Object payload) {
     Frame frame = Frames.current().next();
-    Stamps.copy(carrier, frame);
+    frame.causelineCarry(record, tick, payload);
     return frame.push(Mode.FRAMEWORK, Relays.ANY);
   }
 
   /** Sends a message to something that has no mailbox, and starts on its transport. */
+  @DontInline
   public static Frame sendAndRelay(Object message) {
     Frames stack = Frames.current();
     Frame frame = stack.next();
-    stack.top().send(message, frame);
+    stack.top().stamp(message, frame);
     frame.wrapped = message;
     return frame.push(Mode.FRAMEWORK, Relays.ANY);
   }
@@ -134,16 +143,24 @@ public final class Frame extends Slot {
   }
 
   /** Ends a frame, and any above it that an error left behind. Null stands for no frame. */
+  @ForceInline
   public static void leave(@Nullable Frame frame) {
-    if (frame == null || frame.depth == 0) {
+    if (frame != null) {
+      frame.end();
+    }
+  }
+
+  @DontInline
+  private void end() {
+    if (depth == 0) {
       return;
     }
     try {
-      if (frame.mode == Mode.ACTOR) {
-        frame.activation.end();
+      if (mode == Mode.ACTOR) {
+        activation.end();
       }
     } finally {
-      frame.stack.popThrough(frame);
+      stack.popThrough(this);
     }
   }
 
@@ -185,11 +202,14 @@ public final class Frame extends Slot {
   }
 
   /** Stamps what is passed on through shared memory. A relayed message keeps its own stamp. */
+  @DontInline
   void handOver(Carrier out) {
     if (mode == Mode.FRAMEWORK && relays != Relays.NOTHING && payload != null) {
       Stamps.copy(this, out);
     } else {
-      sendBuiltIn(BuiltIn.ELEMENT, out);
+      Slot sent = stack.scratch;
+      sendBuiltIn(BuiltIn.ELEMENT, sent);
+      Stamps.copy(sent, out);
     }
   }
 
@@ -220,7 +240,17 @@ public final class Frame extends Slot {
   }
 
   /** Decides the stamp of a message that is sent now, and puts it on {@code out}. */
+  @ForceInline
   public void send(Object message, Carrier out) {
+    // A call on a carrier is cheap only where the compiler knows its class, as it does in a hook.
+    Slot sent = stack.scratch;
+    stamp(message, sent);
+    Stamps.copy(sent, out);
+    sent.payload = null;
+  }
+
+  @DontInline
+  private void stamp(Object message, Slot out) {
     if (message == wrapped && payload != null) {
       out.causelineCarry(record, tick, payload);
       return;
@@ -242,7 +272,7 @@ public final class Frame extends Slot {
   }
 
   /** Sends a set-up or a completion. A relay's own futures do not carry the message it relays. */
-  void sendBuiltIn(BuiltIn message, Carrier out) {
+  void sendBuiltIn(BuiltIn message, Slot out) {
     SetUp same = SetUp.unchangedIn(this);
     if (same != null) {
       out.causelineCarry(same.record, same.tick, message);
@@ -294,7 +324,7 @@ public final class Frame extends Slot {
     }
   }
 
-  private void sendWrapped(Object message, Kind kind, Carrier out) {
+  private void sendWrapped(Object message, Kind kind, Slot out) {
     Object content = Messages.unwrap(message);
     Object timed = kind == Kind.TIMER ? continuation.timerMessage() : null;
     if (timed != null) {
@@ -312,7 +342,7 @@ public final class Frame extends Slot {
     return relays == Relays.ANY || (relays == Relays.SAME && content == payload);
   }
 
-  private void send(Object content, boolean applications, Carrier out) {
+  private void send(Object content, boolean applications, Slot out) {
     if (passesOn(content)) {
       continuation.passedOn = true;
       out.causelineCarry(record, tick, content);

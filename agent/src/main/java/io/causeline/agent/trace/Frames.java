@@ -27,7 +27,7 @@ public final class Frames {
   private int depth;
 
   /** Takes a stamp that is read at once. */
-  final Slot scratch = new Slot();
+  Slot scratch = new Slot();
 
   private @Nullable Completion pastless;
   private int uses;
@@ -143,6 +143,7 @@ public final class Frames {
   private void renewNowAndThen() {
     if (++uses % USES_WHILE_YOUNG == 0) {
       frames = new Frame[] {frames[0]};
+      scratch = new Slot();
       context.renew();
     }
   }

@@ -2,6 +2,7 @@ package io.causeline.agent.trace;
 
 import io.causeline.agent.trace.Messages.Kind;
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
 import java.lang.invoke.VarHandle;
 import java.util.Objects;
@@ -64,6 +65,7 @@ public final class HandOvers {
     }
   }
 
+  @DontInline
   private static void takeGiven(Carrier thing, boolean causes) {
     Frame frame = Frames.current().top();
     Object message = causes ? Objects.requireNonNull(thing.causelinePayload()) : BuiltIn.ELEMENT;

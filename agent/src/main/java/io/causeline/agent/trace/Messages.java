@@ -92,6 +92,9 @@ public final class Messages {
   private static final Set<String> SUPERVISION =
       Set.of("dispatch.sysmsg.Failed", "dispatch.sysmsg.Recreate", "dispatch.sysmsg.Resume");
 
+  private static final List<String> SOCKET =
+      List.of("io.Tcp$", "stream.impl.io.TcpConnectionStage$Write");
+
   /** What a wrapper may call the field that holds its content. */
   private static final List<String> CONTENT_FIELDS =
       List.of("message", "msg", "_message", "event", "status", "c", "value");
@@ -249,6 +252,6 @@ public final class Messages {
         content != null && kind != Kind.APPLICATION && kind != Kind.UNDELIVERED,
         kind == Kind.ADAPTER || (content != null && content.getName().equals("status")),
         Conduct.isRequest(type),
-        Framework.nameOf(type).startsWith("io.Tcp$") && !Conduct.isRequest(type));
+        Framework.startsWithAny(Framework.nameOf(type), SOCKET) && !Conduct.isRequest(type));
   }
 }

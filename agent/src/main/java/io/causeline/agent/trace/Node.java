@@ -1,6 +1,8 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.Recorder;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.Stable;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -9,6 +11,7 @@ public final class Node {
   private static final Set<String> SAID = ConcurrentHashMap.newKeySet();
 
   @SuppressWarnings("NullAway.Init") // Set before the application starts.
+  @Stable
   private static Recorder recorder;
 
   private Node() {}
@@ -34,6 +37,7 @@ public final class Node {
   }
 
   /** Called in place of whatever a hook would have thrown. */
+  @DontInline
   public static void hookFailed(Throwable failure) {
     try {
       String reason = "a hook failed with " + failure.getClass().getName();

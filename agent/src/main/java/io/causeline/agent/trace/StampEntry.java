@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
 import java.nio.ByteBuffer;
 
@@ -37,6 +38,7 @@ public final class StampEntry {
   private StampEntry() {}
 
   /** Adds the entry to a frame that ends at the buffer's position, if it fits. */
+  @DontInline
   public static void write(ByteBuffer frame, int clusterTag, int node, Carrier stamp) {
     boolean hasMetadata = hasMetadata(frame);
     int metadataBytes = hasMetadata ? frame.getInt(METADATA_AT) : 0;

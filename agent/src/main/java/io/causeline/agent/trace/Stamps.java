@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.Stamp;
 
 /**
@@ -21,10 +22,12 @@ public final class Stamps {
     return Stamp.isRecord(record) && Stamp.index(tick) != 0;
   }
 
+  @ForceInline
   public static boolean isBlank(Carrier carrier) {
     return carrier.causelineRecord() == Stamp.NONE && carrier.causelineTick() == 0;
   }
 
+  @ForceInline
   public static void copy(Carrier from, Carrier to) {
     to.causelineCarry(from.causelineRecord(), from.causelineTick(), from.causelinePayload());
   }

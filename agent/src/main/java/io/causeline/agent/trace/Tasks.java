@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.jit.DontInline;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -73,6 +74,7 @@ public final class Tasks {
     }
   }
 
+  @DontInline
   private static void keep(Object pool, Object task, SetUp setUp) {
     Given given = new Given(System.identityHashCode(pool), setUp);
     WAITING.update(
@@ -136,6 +138,7 @@ public final class Tasks {
     }
   }
 
+  @DontInline
   private static void forkAnew(Object task) {
     Origin origin = ORIGINS.get(task.getClass());
     if (origin == Origin.LIBRARY && task instanceof Noted noted) {
@@ -183,6 +186,7 @@ public final class Tasks {
   }
 
   /** Notes one more send that a task's result comes after. */
+  @DontInline
   private static void add(Noted task, Completion completion) {
     while (true) {
       Object old = task.causelineOutcome();

@@ -2,6 +2,7 @@ package io.causeline.agent.trace;
 
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
 
 /**
@@ -30,6 +31,7 @@ public final class Waits {
         && Frames.isThreads(Outcomes.noted(future).causelineMaker());
   }
 
+  @DontInline
   private static void readNoted(Object future) {
     Frame frame = Frames.current().top();
     if (frame.resultFrom() == future || !frame.isRecorded()) {

@@ -1,5 +1,7 @@
 package io.causeline.agent.weave;
 
+import io.causeline.recorder.jit.ForceInline;
+import io.causeline.recorder.jit.Stable;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Method;
 import java.util.List;
@@ -10,7 +12,7 @@ import org.objectweb.asm.Type;
 
 /** One hook: the methods that it matches, its advice, and whether it has been seen to fire. */
 public final class Site {
-  private static final boolean[] FIRED = new boolean[256];
+  @Stable private static final boolean[] FIRED = new boolean[256];
   private static final int NO_CODE = Opcodes.ACC_BRIDGE | Opcodes.ACC_ABSTRACT | Opcodes.ACC_NATIVE;
 
   private final int number;
@@ -78,6 +80,7 @@ public final class Site {
   }
 
   /** Only woven code calls this. */
+  @ForceInline
   public static void fired(int number) {
     if (!FIRED[number]) {
       FIRED[number] = true;
