@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Connection implements AutoCloseable {
   private final SocketChannel socket;
   private final SelectionKey key;
+  private final Courtesy courtesy;
   private final @Nullable TlsLayer tls;
   private final Deque<ByteBuffer> outgoing = new ArrayDeque<>();
   private ByteBuffer incoming;
@@ -33,8 +34,13 @@ final class Connection implements AutoCloseable {
   private boolean ownerChecked;
 
   Connection(
-      InetSocketAddress address, @Nullable Credentials credentials, Selector selector, Object owner)
+      InetSocketAddress address,
+      @Nullable Credentials credentials,
+      Selector selector,
+      Object owner,
+      Courtesy courtesy)
       throws IOException {
+    this.courtesy = courtesy;
     if (address.isUnresolved()) {
       throw new UnknownHostException("the host is unknown");
     }
@@ -57,7 +63,10 @@ final class Connection implements AutoCloseable {
 
   void send(Frame.Batch batch, @Nullable Deflater deflater) {
     outgoing.addLast(
-        ByteBuffer.wrap(deflater == null ? Frames.encode(batch) : Frames.encode(batch, deflater)));
+        ByteBuffer.wrap(
+            deflater == null
+                ? Frames.encode(batch)
+                : Frames.encode(batch, deflater, courtesy::giveWay)));
   }
 
   void send(Frame frame) {
@@ -88,6 +97,7 @@ final class Connection implements AutoCloseable {
     }
     boolean ready = tls == null || tls.prepareToWrite();
     while (ready && !outgoing.isEmpty()) {
+      courtesy.giveWay();
       ByteBuffer first = outgoing.getFirst();
       if (tls == null) {
         socket.write(first);
@@ -108,6 +118,7 @@ final class Connection implements AutoCloseable {
     List<Frame> frames = new ArrayList<>();
     boolean more = isConnected();
     while (more && !ended) {
+      courtesy.giveWay();
       int room = incoming.remaining();
       int count = tls == null ? socket.read(incoming) : tls.read(incoming);
       ended = count < 0;

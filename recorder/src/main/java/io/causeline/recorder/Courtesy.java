@@ -7,22 +7,25 @@ package io.causeline.recorder;
  */
 final class Courtesy {
   private static final long RESTED_NANOS = 20_000_000;
-  private static final long PATIENCE_NANOS = 10_000_000;
+  private static final long PATIENCE_NANOS = 40_000_000;
 
-  private boolean patient;
-  private long until;
+  private long until = System.nanoTime();
 
-  /** Called when the sender wakes from a sleep that began at this time. */
+  /**
+   * Called when the sender wakes from a sleep that began at this time. The short sleep for a ping's
+   * answer, which comes between making a batch and sending it, neither renews patience nor ends it.
+   */
   void wokeUp(long sleptAt) {
     long now = System.nanoTime();
-    patient = now - sleptAt >= RESTED_NANOS;
-    until = now + PATIENCE_NANOS;
+    if (now - sleptAt >= RESTED_NANOS) {
+      until = now + PATIENCE_NANOS;
+    }
     giveWay();
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Nothing but latency depends on it.
   void giveWay() {
-    if (patient && System.nanoTime() - until < 0) {
+    if (System.nanoTime() - until < 0) {
       Thread.yield();
     }
   }

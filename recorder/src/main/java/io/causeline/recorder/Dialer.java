@@ -22,7 +22,8 @@ record Dialer(
     Selector selector,
     Executor lookUps,
     @Nullable CredentialsFolder credentials,
-    @Nullable Deflater deflater) {
+    @Nullable Deflater deflater,
+    Courtesy courtesy) {
 
   /** What a look-up finds. */
   record Target(InetSocketAddress address, @Nullable Credentials credentials) {}
@@ -48,7 +49,7 @@ record Dialer(
   Connection connect(Future<Target> lookUp, Uplink owner) throws IOException {
     try {
       Target target = lookUp.get();
-      return new Connection(target.address(), target.credentials(), selector, owner);
+      return new Connection(target.address(), target.credentials(), selector, owner, courtesy);
     } catch (ExecutionException e) {
       Throwable cause = e.getCause();
       throw new ProtocolException(cause instanceof IOException ? cause.getMessage() : "" + cause);

@@ -147,7 +147,7 @@ final class Encoder {
       awaitedCount = claimed;
       awaitedTime = time;
     }
-    long published = ring.published(claimed);
+    long published = ring.published(claimed, courtesy);
     // Nothing is known of what an earlier node left in the ring.
     while (ring.taken() < Math.min(published, node.firstSlot())) {
       ring.load(ring.taken() + 1);

@@ -76,14 +76,13 @@ final class LiveNode implements Uplink.Source {
       Segment segment,
       Assignment.Follower application,
       long wantedSince,
-      Dialer dialer,
-      Courtesy courtesy) {
+      Dialer dialer) {
     this.config = config;
     this.segment = segment;
     this.application = application;
     this.wantedSince = wantedSince;
     this.dialer = dialer;
-    this.courtesy = courtesy;
+    courtesy = dialer.courtesy();
     losses = new Losses(segment.memory);
     predecessor = segment.lastNode(config.name());
     long fillNanos = segment.ringRecords * 1_000_000_000L / SUDDEN_RECORDS_PER_SECOND;

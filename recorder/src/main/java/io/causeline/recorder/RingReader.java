@@ -15,7 +15,7 @@ final class RingReader {
   /** No slot is claimed beyond this one, since a record's id has room for no more. */
   static final long COUNT_MAX = (1L << 40) - 16;
 
-  private static final int RUN = 64;
+  private static final int RUN = 32;
 
   /** The taken record's payload, from its start. */
   final Payload payload = new Payload();
@@ -53,10 +53,12 @@ final class RingReader {
   }
 
   /** The count of the first slot that is not published yet, or the limit if that is lower. */
-  long published(long limit) {
+  long published(long limit, Courtesy courtesy) {
     long count = taken();
     while (count < limit && isPublished(count)) {
-      count++;
+      if (++count % (8 * RUN) == 0) {
+        courtesy.giveWay();
+      }
     }
     return count;
   }

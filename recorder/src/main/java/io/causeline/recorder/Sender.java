@@ -97,8 +97,9 @@ public final class Sender implements AutoCloseable {
    */
   LiveNode attach(
       RecorderConfig config, Segment segment, Assignment.Follower application, long wantedSince) {
-    Dialer dialer = new Dialer(selector, lookUps, credentials(config.credentials()), deflater);
-    LiveNode node = new LiveNode(config, segment, application, wantedSince, dialer, courtesy);
+    Dialer dialer =
+        new Dialer(selector, lookUps, credentials(config.credentials()), deflater, courtesy);
+    LiveNode node = new LiveNode(config, segment, application, wantedSince, dialer);
     nodes.add(node);
     selector.wakeup();
     return node;

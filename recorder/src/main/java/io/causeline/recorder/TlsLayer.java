@@ -14,6 +14,9 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 final class TlsLayer {
   private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
 
+  /** The sender cannot give way while it encrypts a record, so these are short. */
+  private static final int RECORD_BYTES = 4 << 10;
+
   private final SocketChannel socket;
   private final SSLEngine engine;
   private final ByteBuffer fromSocket;
@@ -48,7 +51,11 @@ final class TlsLayer {
 
   /** Writes one record's worth, and returns whether the socket took it all. */
   boolean write(ByteBuffer plain) throws IOException {
-    return wrap(plain) > 0 && flush();
+    int end = plain.limit();
+    plain.limit(Math.min(end, plain.position() + RECORD_BYTES));
+    int made = wrap(plain);
+    plain.limit(end);
+    return made > 0 && flush();
   }
 
   /** Returns how many bytes it added, or -1 at the stream's end. */

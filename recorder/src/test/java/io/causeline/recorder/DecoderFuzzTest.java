@@ -68,7 +68,7 @@ class DecoderFuzzTest {
     byte[] random = new byte[5_000];
     new Random(1).nextBytes(random);
     for (byte[] batch : List.of(new byte[32 << 10], new byte[40_000], random)) {
-      byte[] frame = Frames.encode(new Frame.Batch(batch), deflater);
+      byte[] frame = Frames.encode(new Frame.Batch(batch), deflater, () -> {});
       assertThat(frame.length < batch.length).isEqualTo(batch.length == 32 << 10);
       assertThat(((Frame.Batch) readFrame(frame)).bytes()).isEqualTo(batch);
     }

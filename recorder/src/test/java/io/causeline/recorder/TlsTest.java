@@ -84,7 +84,7 @@ class TlsTest {
         MockMonitor unused = new MockMonitor(cluster)) {
       var wildcard = new InetSocketAddress(MonitorList.address(cluster.members.get(0)).getPort());
       assertThatIOException()
-          .isThrownBy(() -> new Connection(wildcard, null, selector, this))
+          .isThrownBy(() -> new Connection(wildcard, null, selector, this, new Courtesy()))
           .withMessageContaining("credentials=DIR");
     }
   }

@@ -55,7 +55,7 @@ final class SmallRing {
 
   /** Takes the next record and returns its mark: 0 if there is none, and -1 if it is torn. */
   int take() {
-    if (reader.published(reader.claimed()) == reader.taken()) {
+    if (reader.published(reader.claimed(), new Courtesy()) == reader.taken()) {
       return 0;
     }
     reader.load(reader.taken() + 1);

@@ -44,6 +44,7 @@ public final class Frames {
   /** A larger batch comes from a burst, when both ends are shorter of time than of bandwidth. */
   private static final int DEFLATED_BYTES_MAX = 32 << 10;
 
+  private static final int DEFLATED_AT_ONCE = 1 << 10;
   private static final int DEFLATED_BYTES_MIN = 1 << 10;
 
   private Frames() {}
@@ -61,18 +62,28 @@ public final class Frames {
     return ByteBuffer.wrap(bytes.toByteArray()).putInt(0, bytes.size() - LENGTH_BYTES).array();
   }
 
-  /** Returns the whole frame of a batch, deflated if that pays. It is decoded like any batch. */
-  public static byte[] encode(Frame.Batch batch, Deflater deflater) {
+  /**
+   * Returns the whole frame of a batch, deflated if that pays. It is decoded like any batch.
+   *
+   * @param between runs after each small part of the work
+   */
+  public static byte[] encode(Frame.Batch batch, Deflater deflater, Runnable between) {
     byte[] bytes = batch.bytes();
     if (bytes.length < DEFLATED_BYTES_MIN || bytes.length > DEFLATED_BYTES_MAX) {
       return encode(batch);
     }
-    int start = LENGTH_BYTES + 1;
     byte[] frame = new byte[bytes.length];
     deflater.reset();
-    deflater.setInput(bytes);
+    int end = LENGTH_BYTES + 1;
+    for (int at = 0; at < bytes.length; at += DEFLATED_AT_ONCE) {
+      deflater.setInput(bytes, at, Math.min(DEFLATED_AT_ONCE, bytes.length - at));
+      while (!deflater.needsInput() && end < frame.length) {
+        end += deflater.deflate(frame, end, frame.length - end);
+      }
+      between.run();
+    }
     deflater.finish();
-    int end = start + deflater.deflate(frame, start, frame.length - start);
+    end += deflater.deflate(frame, end, frame.length - end);
     if (!deflater.finished()) {
       return encode(batch);
     }
