@@ -1,6 +1,7 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Activation;
+import io.causeline.agent.trace.ActorHolder;
 import io.causeline.agent.trace.Firing;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
@@ -9,6 +10,7 @@ import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
+import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
 import org.jspecify.annotations.Nullable;
@@ -96,8 +98,9 @@ public final class TimerHooks {
       probed = Probed.CLASSIC)
   public static final class ReceiveTimeout {
     @OnMethodEnter
-    public static void enter() {
-      Activation activation = Frames.current().top().activation();
+    public static void enter(@This ActorHolder actorCell) {
+      Activation activation =
+          actorCell.causelineQuiet() ? null : Frames.current().top().activation();
       if (activation != null) {
         activation.settle();
       }

@@ -22,6 +22,7 @@ final class Jvm implements AutoCloseable {
     List<String> command = new ArrayList<>(List.of("taskset", "-c", cores.toString()));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-Xms1g", "-Xmx1g", "-XX:+AlwaysPreTouch", "-XX:-UsePerfData"));
+    command.add("-Dslf4j.internal.verbosity=ERROR");
     command.addAll(flags);
     command.addAll(List.of("-cp", BENCH_JAR.toString(), main.getName()));
     Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
