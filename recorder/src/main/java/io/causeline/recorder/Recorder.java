@@ -2,8 +2,8 @@ package io.causeline.recorder;
 
 import static java.util.Objects.requireNonNull;
 
-import io.causeline.wire.EventKind;
 import io.causeline.recorder.jit.Stable;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.time.Duration;

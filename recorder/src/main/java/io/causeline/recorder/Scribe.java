@@ -1,7 +1,7 @@
 package io.causeline.recorder;
 
-import io.causeline.wire.EventKind;
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
@@ -252,7 +252,6 @@ final class Scribe {
     };
   }
 
-  @DontInline
   private void write(
       Registration node,
       Context context,

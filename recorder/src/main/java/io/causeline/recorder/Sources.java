@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Shape;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class Sources {
     return known == null ? unlocated : known.unread();
   }
 
+  @DontInline
   private Reading read(Locator locator, @Nullable Throwable failure, long now) {
     nextReadAt =
         Math.max(nextReadAt, now - (READ_AT_ONCE - 1) * READ_EVERY_MICROS) + READ_EVERY_MICROS;

@@ -362,6 +362,7 @@ public final class Activation {
   }
 
   /** Enters the actor for a message that is no step, and that orders only if an actor sent it. */
+  @DontInline
   void enterForMessage() {
     enter(Stamps.hasNoPast(frame.record, frame.tick) ? cell() : frame);
   }

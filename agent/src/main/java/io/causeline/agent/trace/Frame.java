@@ -324,6 +324,7 @@ public final class Frame extends Slot {
     }
   }
 
+  @DontInline
   private void sendWrapped(Object message, Kind kind, Slot out) {
     Object content = Messages.unwrap(message);
     Object timed = kind == Kind.TIMER ? continuation.timerMessage() : null;

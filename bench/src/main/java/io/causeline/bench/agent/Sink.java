@@ -3,6 +3,7 @@ package io.causeline.bench.agent;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Notice;
 import io.causeline.wire.protocol.Frame;
 import io.causeline.wire.protocol.Frames;
 import java.io.BufferedInputStream;
@@ -105,7 +106,7 @@ public final class Sink implements AutoCloseable {
         } else if (frame instanceof Frame.Batch batch) {
           BatchHeader header = BatchHeader.read(batch.bytes());
           records.addAndGet(header.records());
-          losses.addAndGet(header.notices().size());
+          losses.addAndGet(header.notices().stream().filter(Notice.Loss.class::isInstance).count());
           nextBatches.put(node, header.number() + 1);
           send(socket, new Frame.Ack(header.number()));
         }
