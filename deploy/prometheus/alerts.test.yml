@@ -77,13 +77,26 @@ tests:
         alertname: CauselineAssumedViolation
         exp_alerts:
           - exp_labels: {rule: paid, severity: warning}
-            exp_annotations: {summary: "Rule paid was broken, if its history statement is true and nothing unseen ordered the events. See: causeline reports --rule paid"}
+            exp_annotations: {summary: "Rule paid was broken, if the report's assumptions are true. See: causeline reports --rule paid"}
       - eval_time: 22m
         alertname: CauselineViolation
         exp_alerts:
           - exp_labels: {rule: paid, severity: page}
             exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
       - {eval_time: 22m, alertname: CauselineAssumedViolation, exp_alerts: []}
+
+  - name: a new suspect warns, and an old one does not
+    interval: 1m
+    input_series:
+      - {series: 'causeline_verdicts_total{rule="paid", verdict="unchecked"}', values: "4x10 5x10"}
+      - {series: 'causeline_suspects_total{rule="paid"}', values: "2x10 3x10"}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: CauselineSuspect, exp_alerts: []}
+      - eval_time: 12m
+        alertname: CauselineSuspect
+        exp_alerts:
+          - exp_labels: {rule: paid, severity: warning}
+            exp_annotations: {summary: "Rule paid looks broken, but records are missing. See: causeline suspects --rule paid"}
 
   - name: no agent is not health
     interval: 1m

@@ -24,7 +24,16 @@ groups:
               unless on (rule) causeline_verdicts_total offset 5m)
         labels: {severity: warning}
         annotations:
-          summary: "Rule {{ $labels.rule }} was broken, if its history statement is true and nothing unseen ordered the events. See: causeline reports --rule {{ $labels.rule }}"
+          summary: "Rule {{ $labels.rule }} was broken, if the report's assumptions are true. See: causeline reports --rule {{ $labels.rule }}"
+
+      - alert: CauselineSuspect
+        expr: |
+          max by (rule) (increase(causeline_suspects_total[5m])) > 0
+            or (max by (rule) (causeline_suspects_total) > 0
+              unless on (rule) causeline_verdicts_total offset 5m)
+        labels: {severity: warning}
+        annotations:
+          summary: "Rule {{ $labels.rule }} looks broken, but records are missing. See: causeline suspects --rule {{ $labels.rule }}"
 
       # In the next three cases checkedThrough stays current, and no gap need be open.
       - alert: CauselineNoAgent

@@ -100,10 +100,19 @@ public final class ApiClient {
 
   /** Passes on the reports that fit, latest first, up to a limit. */
   public void search(Search search, long limit, Consumer<Report> consumer) {
+    search("reports", search, limit, consumer);
+  }
+
+  /** The same for suspects. */
+  public void suspects(Search search, long limit, Consumer<Report> consumer) {
+    search("suspects", search, limit, consumer);
+  }
+
+  private void search(String path, Search search, long limit, Consumer<Report> consumer) {
     String next = null;
     for (long left = limit; left > 0; ) {
       String query = Math.min(left, SEARCH_PAGE) + Query.of(search) + Query.parameter("page", next);
-      Archive.Page page = read("/api/v1/reports?limit=" + query, Archive.Page.class);
+      Archive.Page page = read("/api/v1/" + path + "?limit=" + query, Archive.Page.class);
       page.reports().forEach(consumer);
       next = page.next();
       left = next == null ? 0 : left - page.reports().size();

@@ -44,7 +44,15 @@ final class LastingGaps {
     if (gap.to() == null) {
       return open.add(gap.id());
     }
-    Cause cause = new Cause(gap.reason(), gap.rules(), gap.nodes());
+    // The node's own gap has told of the loss, so all that it touches can be posted together.
+    boolean follows =
+        gap.nodes() == null
+            && !gap.isOfDeclaredLoss()
+            && gap.incidentOrId().startsWith(Gap.DECLARED_LOSS);
+    Cause cause =
+        follows
+            ? new Cause(gap.incidentOrId(), List.of(), null)
+            : new Cause(gap.reason(), gap.rules(), gap.nodes());
     boolean begins = !runs.containsKey(cause);
     Run run = runs.computeIfAbsent(cause, it -> new Run());
     boolean goesOn = gap.to().isAfter(run.through);
@@ -54,7 +62,7 @@ final class LastingGaps {
     if (begins) {
       run.postedAt = nanos;
     }
-    if (open.remove(gap.id()) || begins || !(goesOn || known)) {
+    if (!follows && (open.remove(gap.id()) || begins || !(goesOn || known))) {
       run.posted.put(gap.id(), gap);
       return true;
     }

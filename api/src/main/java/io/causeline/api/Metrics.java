@@ -61,7 +61,7 @@ final class Metrics {
   private void addCluster(Status status) {
     gauge("ready", "1 if this monitor can acknowledge", status.problem() == null ? 1 : 0);
     gauge("reports", "Stored reports", status.reports());
-    gauge("gaps", "Stored gaps", status.gaps());
+    gauge("gaps", "Stored gaps, with one incident's parts as one", status.gaps());
     gauge("open_gaps", "Gaps that have not ended", status.openGaps());
     gauge("rules_version", "Version of the installed rules", status.rulesVersion());
     gauge("switches_off", "Rules, nodes or the fleet switched off", status.off().size());
@@ -97,6 +97,11 @@ final class Metrics {
         "assumed_violations",
         "Violations that take something on trust",
         (double) counts.assumed(),
+        name);
+    counter(
+        "suspects",
+        "Unchecked triggers that look like violations",
+        (double) counts.suspected(),
         name);
     gauge("rule_errors", "Problems seen in running a rule", counts.errors().size(), name);
     gauge("rule_unmatched_patterns", "Patterns never matched", rule.neverMatched().size(), name);

@@ -2,6 +2,7 @@ package io.causeline.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.report.Gap;
+import io.causeline.report.Incident;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +55,7 @@ record Notification(int version, String text, List<Group> reports, List<Gap> gap
     List<String> lines =
         Stream.concat(
                 reports.entrySet().stream().map(it -> line(it.getKey(), it.getValue().size())),
-                gaps.values().stream().map(Notification::line))
+                Incident.of(gaps.values()).stream().map(Notification::line))
             .toList();
     int shown = Math.min(lines.size(), TEXT_LINES);
     String rest = shown < lines.size() ? "\nand " + (lines.size() - shown) + " more" : "";
@@ -93,7 +94,11 @@ record Notification(int version, String text, List<Group> reports, List<Gap> gap
         + (kind.neverMatched() ? "; the missing pattern has never matched anything" : "");
   }
 
-  private static String line(Gap gap) {
+  private static String line(Incident incident) {
+    Gap gap = incident.head();
+    if (!gap.id().equals(incident.id())) {
+      return "gap %s: more triggers are unchecked".formatted(incident.id());
+    }
     return "gap %s: unchecked from %s%s"
         .formatted(gap.id(), gap.from(), gap.to() == null ? ", still open" : " to " + gap.to());
   }

@@ -59,6 +59,8 @@ final class ReadRoutes {
         "/api/v1/groups", turns.inTurn(http -> http.json(archive().groupsOf(Query.search(http)))));
     routes.get("/api/v1/reports", turns.inTurn(this::reports));
     routes.get("/api/v1/reports/{id}", turns.inTurn(this::report));
+    routes.get("/api/v1/suspects", turns.inTurn(this::suspects));
+    routes.get("/api/v1/suspects/{id}", turns.inTurn(this::suspect));
     routes.get("/api/v1/gaps", turns.inTurn(this::gaps));
     routes.get("/api/v1/gaps/{id}", turns.inTurn(this::gap));
     routes.get("/api/v1/catalog", turns.inTurn(http -> http.json(archive().catalog())));
@@ -102,6 +104,18 @@ final class ReadRoutes {
   private void reports(Context http) {
     int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
     answer(http, archive().search(Query.search(http), Query.text(http, "page"), limit));
+  }
+
+  private void suspects(Context http) {
+    int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
+    answer(http, archive().suspects(Query.search(http), Query.text(http, "page"), limit));
+  }
+
+  private void suspect(Context http) {
+    String id = http.pathParam("id");
+    answer(
+        http,
+        archive().gapOf(id).orElseThrow(() -> Refusal.notFound("no suspect has the id " + id)));
   }
 
   private void report(Context http) {

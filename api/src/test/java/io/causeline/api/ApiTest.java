@@ -84,6 +84,19 @@ class ApiTest {
   }
 
   @Test
+  void searchesSuspects() throws IOException {
+    Gap gap = Samples.gap("suspecting", false, List.of("doubted"));
+    monitor.store(List.of(), gap.withSuspects(Samples.reports(73_000, 3, "doubted")));
+    List<Report> found = new ArrayList<>();
+    client.suspects(new Search("doubted", null, null, null, null, null), 2, found::add);
+
+    assertThat(found)
+        .extracting(Report::id)
+        .containsExactly(Samples.id(73_002), Samples.id(73_001));
+    assertThat(ask("GET /api/v1/suspects/" + Samples.id(73_000), "")).contains("suspecting");
+  }
+
+  @Test
   void searchesForTextThatMeansSomethingInAUrl() {
     monitor.store(List.of(Samples.report(2000, "odd", "a&b=c +é%20#")));
     List<Report> found = new ArrayList<>();
@@ -277,6 +290,7 @@ class ApiTest {
     assertThat(ask("GET /metrics", ""))
         .contains(
             "causeline_assumed_violations_total{rule=\"paid\"} 1.0",
+            "causeline_suspects_total{rule=\"paid\"} 1.0",
             "causeline_oldest_open_match_seconds{rule=\"paid\"} 1.5",
             "causeline_webhook_given_up_total 0.0",
             "\ncauseline_wall_clock_distance_seconds ");

@@ -62,7 +62,7 @@ final class TestMonitor implements Backend, AutoCloseable {
             "paid",
             Samples.START,
             List.of(Samples.START),
-            new RuleCounts(10, 7, 2, 1, List.of(), List.of(), 1),
+            new RuleCounts(10, 7, 2, 1, List.of(), List.of(), 1, 1),
             List.of());
     var monitor =
         new Status.Monitor(

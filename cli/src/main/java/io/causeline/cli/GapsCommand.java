@@ -1,7 +1,7 @@
 package io.causeline.cli;
 
 import io.causeline.api.ApiClient;
-import io.causeline.report.Gap;
+import io.causeline.report.Incident;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -30,21 +30,28 @@ final class GapsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ApiClient client = cluster.client();
-    List<Gap> gaps =
-        id != null
-            ? List.of(client.gap(id))
-            : client.gaps().stream().filter(gap -> !onlyOpen || gap.to() == null).toList();
-    gaps.forEach(json ? Out::json : this::print);
-    if (gaps.isEmpty() && !json) {
+    List<Incident> incidents =
+        Incident.of(client.gaps()).stream()
+            .filter(it -> id == null ? !onlyOpen || it.isOpen() : it.id().equals(id))
+            .toList();
+    if (id != null && (json || incidents.isEmpty())) {
+      incidents = List.of(new Incident(id, List.of(client.gap(id))));
+    }
+    incidents.forEach(this::print);
+    if (incidents.isEmpty() && !json) {
       Out.line(onlyOpen ? "No open gaps" : "No gaps");
     }
     return Exit.OK;
   }
 
-  private void print(Gap gap) {
-    Out.paragraph(ReportText.of(gap));
+  private void print(Incident incident) {
+    if (json) {
+      incident.parts().stream().filter(part -> !onlyOpen || part.to() == null).forEach(Out::json);
+      return;
+    }
+    Out.paragraph(ReportText.of(incident));
     if (id != null) {
-      gap.suspects().forEach(suspect -> Out.paragraph(ReportText.of("SUSPECT", suspect)));
+      incident.suspects().forEach(suspect -> Out.paragraph(ReportText.of("SUSPECT", suspect)));
     }
   }
 }

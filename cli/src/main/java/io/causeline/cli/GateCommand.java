@@ -5,6 +5,7 @@ import io.causeline.api.Refusal;
 import io.causeline.api.Status;
 import io.causeline.ledger.Search;
 import io.causeline.monitor.MonitorAddress;
+import io.causeline.report.Incident;
 import io.causeline.rules.RuleException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -81,7 +82,9 @@ final class GateCommand implements Callable<Integer> {
 
     Search all = new Search(null, null, null, null, null, null);
     client.search(all, SHOWN_MOST, report -> Out.paragraph(ReportText.of(report)));
-    client.gaps().stream().limit(SHOWN_MOST).forEach(gap -> Out.paragraph(ReportText.of(gap)));
+    Incident.of(client.gaps()).stream()
+        .limit(SHOWN_MOST)
+        .forEach(gap -> Out.paragraph(ReportText.of(gap)));
     Out.paragraph(StatusText.of(status));
     CheckedRules.warn(checked.unseenNames(client));
     List<String> failures = GateResult.failures(exit, status, ended);

@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       GateCommand.class,
       ReportsCommand.class,
       GapsCommand.class,
+      SuspectsCommand.class,
       StatusCommand.class,
       WebCommand.class,
       SwitchCommand.Off.class,

@@ -3,6 +3,7 @@ package io.causeline.cli;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.replay.Outcome;
 import io.causeline.replay.Replay;
+import io.causeline.report.Incident;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
@@ -32,7 +33,7 @@ final class ReplayCommand implements Callable<Integer> {
     RuleSet rules = RuleCompiler.compile(ruleFile);
     EngineConfig config = new EngineConfig(Runtime.getRuntime().maxMemory() / 3);
     Outcome outcome = Replay.run(Truth.open(truth), rules, config, this::print);
-    outcome.gaps().forEach(gap -> note(ReportText.of(gap) + "\n"));
+    Incident.of(outcome.gaps()).forEach(gap -> note(ReportText.of(gap) + "\n"));
     Table table = new Table("rule", "triggers", "held", "violated", "unchecked");
     outcome
         .counts()

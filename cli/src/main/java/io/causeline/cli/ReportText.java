@@ -3,13 +3,18 @@ package io.causeline.cli;
 import io.causeline.api.export.Chain;
 import io.causeline.report.Event;
 import io.causeline.report.Gap;
+import io.causeline.report.Incident;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +64,33 @@ final class ReportText {
           "a single incarnation: the entity did not also run on a node whose records are missing";
       default -> assumption;
     };
+  }
+
+  /** The fault once, and then for each rule what else it left unchecked. */
+  static String of(Incident incident) {
+    Gap head = incident.head();
+    List<Gap> others = incident.parts().subList(1, incident.parts().size());
+    Map<String, Gap> byRule = new TreeMap<>();
+    Map<String, Set<Map<String, Object>>> keys = new HashMap<>();
+    for (Gap part : others) {
+      for (String rule : part.rules()) {
+        byRule.merge(rule, part.withKeys(null).withSuspects(List.of()), Gap::mergedWith);
+        keys.computeIfAbsent(rule, unused -> new HashSet<>())
+            .addAll(Objects.requireNonNullElse(part.keys(), List.of()));
+      }
+    }
+    Table table = new Table("also unchecked", "from", "to", "triggers");
+    byRule.forEach(
+        (rule, all) -> {
+          int named = keys.getOrDefault(rule, Set.of()).size();
+          boolean unnamed =
+              others.stream().anyMatch(part -> part.keys() == null && part.rules().contains(rule));
+          String of = named == 0 ? "" : "of " + Text.count(named, "key");
+          String more = !unnamed ? "" : named == 0 ? "not listed by key" : ", and unlisted ones";
+          table.row(rule, all.from(), all.to() == null ? "" : all.to(), of + more);
+        });
+    return of(head.withSuspects(incident.suspects()))
+        + (byRule.isEmpty() ? "" : "\n" + table.toString().indent(2));
   }
 
   static String of(Gap gap) {

@@ -101,7 +101,9 @@ final class ReportsCommand implements Callable<Integer> {
     Gap gap = change.gap();
     if (change.report() != null) {
       print(change.report());
-    } else if (gap != null && format == null && printed.add(gap.id() + (gap.to() == null))) {
+    } else if (gap != null
+        && format == null
+        && printed.add(gap.incidentOrId() + (gap.to() == null))) {
       Out.paragraph(ReportText.of(gap));
     }
   }

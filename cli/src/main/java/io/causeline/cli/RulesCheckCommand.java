@@ -1,6 +1,7 @@
 package io.causeline.cli;
 
 import io.causeline.rules.Explanation;
+import io.causeline.rules.LossExposure;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
@@ -34,6 +35,7 @@ final class RulesCheckCommand implements Callable<Integer> {
       Out.line("");
     }
     Explanation.warnings(rules).forEach(warning -> Out.line("warning: " + warning));
+    LossExposure.notes(rules).forEach(note -> Out.line("note: " + note));
     int count = rules.rules().size();
     Out.line(file + ": " + count + (count == 1 ? " rule compiles" : " rules compile"));
     return Exit.OK;

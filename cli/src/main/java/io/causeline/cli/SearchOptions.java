@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 
 /** Picks reports. */
 final class SearchOptions {
-  @Option(names = "--rule", paramLabel = "NAME", description = "Only this rule's reports.")
+  @Option(names = "--rule", paramLabel = "NAME", description = "Only those of this rule.")
   @Nullable String rule;
 
   @Option(
@@ -49,10 +49,14 @@ final class SearchOptions {
 
   /** Passes on the reports that fit, latest first, up to a limit. */
   void find(ApiClient client, long limit, Consumer<Report> consumer) {
+    client.search(checked(client), limit, consumer);
+  }
+
+  Search checked(ApiClient client) {
     if (rule != null) {
       requireKnown(rule, client);
     }
-    client.search(search(), limit, consumer);
+    return search();
   }
 
   List<Archive.Group> groups(ApiClient client) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.report.Event;
+import io.causeline.report.Gap;
+import io.causeline.report.Incident;
 import io.causeline.report.Report;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Sighting;
@@ -16,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.X509TrustManager;
@@ -116,6 +119,26 @@ class CommandsTest {
 
     assertThat(dir.resolve("credentials/agent/hash.key")).exists();
     assertThat(dir.resolve("hash.key")).doesNotExist();
+  }
+
+  @Test
+  void anIncidentIsPrintedOnceWithWhatEachRuleLost() {
+    List<String> rule = List.of("picked-up");
+    Instant at = Instant.EPOCH;
+    Gap node = new Gap("g", rule, at, at, "pod fell silent", List.of("pod"), null, null, List.of());
+    List<Gap> parts = new ArrayList<>();
+    for (long key = 0; key < 3; key++) {
+      List<Map<String, Object>> keys = List.of(Map.of("s", key), Map.of("s", 9L));
+      parts.add(new Gap("p" + key, rule, at, at, "missing", null, keys, null, List.of(), "g"));
+    }
+    parts.add(node);
+
+    assertThat(Incident.of(parts))
+        .map(ReportText::of)
+        .singleElement()
+        .asString()
+        .startsWith("GAP pod fell silent")
+        .containsPattern("picked-up .* of 4 keys");
   }
 
   @Test

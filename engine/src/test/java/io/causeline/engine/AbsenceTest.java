@@ -70,6 +70,22 @@ class AbsenceTest {
     assertThat(scene.suspects()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"stops", "sends Ack(shipment: s)"})
+  void anEntityThatStartsDuringTheLossOwesOnlyWhatNoCallbackCanDo(String event)
+      throws RuleException {
+    Scene scene =
+        scene(
+            "rule r { when Claim(s) starts must be followed by Claim(s) " + event + " within 5s }");
+    scene.pass(ofSeconds(1));
+    scene.west.delayed = true;
+    scene.pass(ofSeconds(1));
+    scene.east.start("Claim", 1);
+    killWest(scene);
+    assertThat(scene.reports()).hasSize(event.equals("stops") ? 1 : 0);
+    assertThat(scene.suspects()).hasSize(event.equals("stops") ? 0 : 1);
+  }
+
   @Test
   void aStopThatMayHaveBeenLostLeavesNoKnownHome() throws RuleException {
     Scene scene = scene(rule("must be preceded by Payment(s) sends Ack(shipment: s) within 20s"));

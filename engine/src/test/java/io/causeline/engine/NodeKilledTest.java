@@ -12,6 +12,7 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.report.Gap;
+import io.causeline.report.Incident;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
@@ -44,6 +45,28 @@ class NodeKilledTest {
     Scene scene = new Scene(CONFIRMED);
     killWest(scene, seconds);
     assertThat(scene.gaps()).singleElement().matches(gap -> gap.to() != null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9})
+  void allThatADeathTouchesIsOneIncidentWithEverySuspect(int seconds) throws RuleException {
+    Scene scene = new Scene(PICKED_UP + Freight.PAID);
+    Entity dock = scene.east.start("Dock", 1);
+    for (int shipment = 1; shipment <= 150; shipment++) {
+      dock.wakes().sends(new Book(shipment));
+    }
+    killWest(scene, seconds);
+    for (int shipment = 1; shipment <= 150; shipment++) {
+      dock.wakes().sends(new Release(shipment));
+    }
+    scene.pass(ofSeconds(5));
+
+    assertThat(Incident.of(scene.gaps()))
+        .singleElement()
+        .matches(incident -> incident.head().reason().equals("west fell silent"))
+        .matches(incident -> incident.suspects().size() == 150);
+    assertThat(scene.gaps()).allMatch(gap -> gap.suspects().size() <= 40);
+    assertThat(scene.counts("paid").suspected()).isEqualTo(150);
   }
 
   @Test

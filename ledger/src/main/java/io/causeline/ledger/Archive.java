@@ -19,6 +19,9 @@ public interface Archive {
 
   Optional<Gap> gap(String id);
 
+  /** One of the gaps that show this suspect. */
+  Optional<Gap> gapOf(String suspect);
+
   /**
    * Reports whose latest change comes after {@code sequence}, oldest change first. Start from 0. A
    * report that grows moves to the end. Reports and gaps share one sequence, which is the same on
@@ -36,6 +39,9 @@ public interface Archive {
 
   /** Reports that fit, latest {@code settledAt} first. {@code page} is an earlier result's next. */
   Page search(Search search, @Nullable String page, int limit);
+
+  /** The same for the suspects of all gaps. */
+  Page suspects(Search search, @Nullable String page, int limit);
 
   /** Every group that has a report, largest first. */
   default List<Group> groups() {

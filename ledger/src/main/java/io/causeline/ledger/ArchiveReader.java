@@ -44,10 +44,17 @@ final class ArchiveReader implements Archive {
   public Optional<Gap> gap(String id) {
     List<Report> suspects = new ArrayList<>();
     reading.ascend(
-        Layout.suspectsOf(id), "", (key, json) -> suspects.add(Codec.read(json, Report.class)));
+        Layout.suspectsOf(id),
+        "",
+        (key, json) -> suspects.add(suspect(key).orElseGet(() -> Codec.read(json, Report.class))));
     suspects.sort(Comparator.comparing(Report::settledAt));
     return Optional.ofNullable(reading.get(Layout.gap(id), StoredGap.class))
         .map(stored -> withKeys(stored).withSuspects(suspects));
+  }
+
+  @Override
+  public Optional<Gap> gapOf(String suspect) {
+    return reading.texts(Layout.gapsOf(suspect)).stream().findFirst().flatMap(this::gap);
   }
 
   @Override
@@ -69,24 +76,47 @@ final class ArchiveReader implements Archive {
         all.stream().sorted(Comparator.comparingLong(Change::sequence)).limit(limit).toList());
   }
 
+  private Optional<Report> suspect(String id) {
+    return Optional.ofNullable(reading.get(Layout.suspect(id), PackedReport.class))
+        .map(
+            packed -> {
+              bytesUnpacked += packed.jsonBytes() - packed.deflated().length;
+              return packed.unpack();
+            });
+  }
+
   @Override
   public Page search(Search search, @Nullable String page, int limit) {
+    return search("", this::report, search, page, limit);
+  }
+
+  @Override
+  public Page suspects(Search search, @Nullable String page, int limit) {
+    return search(Layout.OF_SUSPECTS, this::suspect, search, page, limit);
+  }
+
+  private Page search(
+      String space,
+      Function<String, Optional<Report>> find,
+      Search search,
+      @Nullable String page,
+      int limit) {
     if (page != null && !page.matches("[0-9a-f]{16}.+")) {
       throw new RefusedException("the page is not one that an earlier answer gave as its next");
     }
-    List<String> places = places(search, page, limit + 1);
+    List<String> places = places(space, search, page, limit + 1);
     List<Report> reports = new ArrayList<>();
     for (String place : places) {
       if (reports.size() == limit || (!reports.isEmpty() && isPageFull())) {
         return new Page(reports, place);
       }
-      reports.add(report(Layout.idAt(place)).orElseThrow());
+      reports.add(find.apply(Layout.idAt(place)).orElseThrow());
     }
     return new Page(reports, null);
   }
 
   /** Walks the index that is likely to be the shortest, and probes the others. */
-  private List<String> places(Search search, @Nullable String page, int limit) {
+  private List<String> places(String space, Search search, @Nullable String page, int limit) {
     List<String> indexes = new ArrayList<>();
     Optional.ofNullable(search.key()).map(Layout::byKey).ifPresent(indexes::add);
     Optional.ofNullable(search.actor()).map(Layout::byActor).ifPresent(indexes::add);
@@ -97,13 +127,13 @@ final class ArchiveReader implements Archive {
     String earliest = search.from() == null ? "" : Layout.sortable(search.from());
     List<String> places = new ArrayList<>();
     reading.descend(
-        walked,
+        space + walked,
         page != null && page.compareTo(latest) < 0 ? page : latest,
         (place, none) -> {
           if (place.compareTo(earliest) < 0) {
             return false;
           }
-          if (indexes.stream().allMatch(index -> reading.has(index + place))) {
+          if (indexes.stream().allMatch(index -> reading.has(space + index + place))) {
             places.add(place);
           }
           return places.size() < limit;
@@ -124,7 +154,7 @@ final class ArchiveReader implements Archive {
               (search.rule() != null && !search.rule().equals(group.rule()))
                   || (search.group() != null && !search.group().equals(group.id())));
     } else {
-      places(search, null, COUNTED_MAX).stream()
+      places("", search, null, COUNTED_MAX).stream()
           .collect(Collectors.groupingBy(this::groupAt, TreeMap::new, Collectors.toList()))
           .forEach(
               (id, places) -> {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Admit.class),
   @JsonSubTypes.Type(Command.Dismiss.class),
   @JsonSubTypes.Type(Command.Reports.class),
+  @JsonSubTypes.Type(Command.Suspect.class),
   @JsonSubTypes.Type(Command.Retain.class),
   @JsonSubTypes.Type(Command.Expire.class),
   @JsonSubTypes.Type(Command.Assign.class),
@@ -42,6 +43,9 @@ sealed interface Command {
   record Submit(Findings findings) implements Command {}
 
   record Reports(List<PackedReport> reports) implements Command {}
+
+  /** It follows its gap, which a {@link Submit} states. */
+  record Suspect(String gap, PackedReport report) implements Command {}
 
   record RegisterNode(String run, String name, long keyPrint) implements Command {
     public RegisterNode {

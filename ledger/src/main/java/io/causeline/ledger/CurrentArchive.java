@@ -34,6 +34,11 @@ final class CurrentArchive implements Archive {
   }
 
   @Override
+  public Optional<Gap> gapOf(String suspect) {
+    return query(archive -> archive.gapOf(suspect));
+  }
+
+  @Override
   public List<Change<Report>> reportsAfter(long sequence, int limit) {
     return query(archive -> archive.reportsAfter(sequence, limit));
   }
@@ -51,6 +56,11 @@ final class CurrentArchive implements Archive {
   @Override
   public Page search(Search search, @Nullable String page, int limit) {
     return query(archive -> archive.search(search, page, limit));
+  }
+
+  @Override
+  public Page suspects(Search search, @Nullable String page, int limit) {
+    return query(archive -> archive.suspects(search, page, limit));
   }
 
   @Override

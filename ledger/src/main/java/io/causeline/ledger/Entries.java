@@ -31,6 +31,13 @@ final class Entries {
     return join("{\"do\":\"Reports\",\"reports\":", reports);
   }
 
+  /** Makes a {@link Command.Suspect} of a packed report that is already JSON. */
+  static byte[] suspect(String gap, byte[] report) {
+    String id = new String(Codec.write(gap), UTF_8);
+    return ("{\"do\":\"Suspect\",\"gap\":" + id + ",\"report\":" + new String(report, UTF_8) + "}")
+        .getBytes(UTF_8);
+  }
+
   /** Joins commands that are already JSON into a {@link Command.Batch}. */
   static byte[] batch(long session, long number, List<byte[]> commands) {
     return join("{\"session\":" + session + ",\"number\":" + number + ",\"commands\":", commands);

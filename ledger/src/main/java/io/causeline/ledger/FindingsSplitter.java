@@ -30,7 +30,13 @@ final class FindingsSplitter {
     try {
       // Reports first, so that no suspect is cleared or shown ahead of its own report.
       List<Gap> gaps = new ArrayList<>(addReports(findings.reports(), commands));
-      gaps.addAll(findings.gaps());
+      for (Gap gap : findings.gaps()) {
+        if (gap.suspects().isEmpty()) {
+          gaps.add(gap);
+        } else {
+          addWithSuspects(gap, commands);
+        }
+      }
       add(
           new Findings(
               List.of(),
@@ -76,6 +82,19 @@ final class FindingsSplitter {
     return substitutes;
   }
 
+  /** A suspect that cannot be stored is left out, since its gap covers it. */
+  private static void addWithSuspects(Gap gap, List<byte[]> commands) {
+    List<Gap> bare = List.of(gap.withSuspects(List.of()));
+    add(new Findings(List.of(), bare, List.of(), Map.of(), Map.of()), commands);
+    for (Report suspect : gap.suspects()) {
+      try {
+        commands.add(Entries.suspect(gap.id(), pack(suspect)));
+      } catch (RuntimeException e) {
+        LOG.error("suspect {} cannot be stored", suspect.id(), e);
+      }
+    }
+  }
+
   /** Fails unless the report can be read back, and is small enough with its chain cut. */
   private static byte[] pack(Report report) {
     byte[] json = Codec.write(report);
@@ -117,7 +136,9 @@ final class FindingsSplitter {
       return;
     }
     List<Gap> gaps =
-        items == 1 && !all.gaps().isEmpty() ? smaller(all.gaps().get(0), json != null) : all.gaps();
+        items == 1 && !all.gaps().isEmpty()
+            ? List.of(all.gaps().get(0).withKeys(null))
+            : all.gaps();
     if (items <= 1 && gaps.equals(all.gaps())) {
       throw new IllegalArgumentException("these findings cannot be made smaller");
     }
@@ -153,31 +174,6 @@ final class FindingsSplitter {
       }
       return null;
     }
-  }
-
-  /**
-   * Statements that merge back into the gap; failing that, a gap that covers more or shows less.
-   */
-  private static List<Gap> smaller(Gap gap, boolean readable) {
-    List<Report> suspects = gap.suspects();
-    int half = suspects.size() / 2;
-    if (half > 0) {
-      return List.of(
-          gap.withSuspects(suspects.subList(0, half)), gap.withSuspects(rest(suspects, half)));
-    }
-    Gap bare = gap.withSuspects(List.of());
-    byte[] json =
-        readable(new Findings(List.of(), List.of(bare), List.of(), Map.of(), Map.of()), false);
-    if (suspects.isEmpty()
-        || json == null
-        || (gap.keys() != null && json.length > Outbox.BATCH_BYTES)) {
-      return List.of(gap.withKeys(null));
-    }
-    Report shorter = shortened(suspects.get(0));
-    return List.of(
-        readable && shorter.events().size() < suspects.get(0).events().size()
-            ? gap.withSuspects(List.of(shorter))
-            : bare);
   }
 
   /** Keeps the trigger and the later half of the chain, and says that it is not complete. */

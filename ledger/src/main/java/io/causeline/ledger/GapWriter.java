@@ -2,7 +2,6 @@ package io.causeline.ledger;
 
 import io.causeline.ledger.Layout.StoredGap;
 import io.causeline.report.Gap;
-import io.causeline.report.Report;
 import io.causeline.report.Times;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,16 +21,18 @@ import org.jspecify.annotations.Nullable;
 final class GapWriter {
   private final Head head;
   private final Database.Writing writing;
+  private final IncidentWriter incidents;
 
   GapWriter(Head head, Database.Writing writing) {
     this.head = head;
     this.writing = writing;
+    incidents = new IncidentWriter(head, writing);
   }
 
   void add(Gap gap) {
     StoredGap old = writing.get(Layout.gap(gap.id()), StoredGap.class);
     Gap bare = gap.withSuspects(List.of()).withKeys(gap.keys() == null ? null : List.of());
-    Gap merged = old == null ? bare : old.gap().mergedWith(bare);
+    Gap merged = old == null ? incidents.add(bare) : old.gap().mergedWith(bare);
     List<String> keyLists = new ArrayList<>(old == null ? List.of() : old.keyLists());
     boolean changed = old == null || !merged.equals(old.gap());
     if (gap.keys() == null || merged.keys() == null) {
@@ -39,12 +41,11 @@ final class GapWriter {
     } else if (!gap.keys().isEmpty()) {
       changed |= addKeys(gap.id(), gap.keys(), keyLists);
     }
-    for (Report suspect : gap.suspects()) {
-      changed |= addSuspect(gap.id(), suspect);
-    }
     if (changed) {
       store(old, merged, keyLists);
     }
+    // Only an entry of format 1 holds suspects in their gap.
+    gap.suspects().forEach(suspect -> addSuspect(gap.id(), PackedReport.of(suspect)));
   }
 
   void clear(String suspect) {
@@ -63,6 +64,7 @@ final class GapWriter {
       others.remove(id);
       if (others.isEmpty()) {
         writing.delete(Layout.gapsOf(suspect));
+        deleteBody(suspect);
       } else {
         writing.put(Layout.gapsOf(suspect), others);
       }
@@ -71,22 +73,21 @@ final class GapWriter {
     writing.delete(Layout.GAP_CHANGES + Layout.sortable(old.sequence()));
     writing.delete(Layout.gap(id));
     head.deletedThrough = Math.max(head.deletedThrough, Times.micros(old.gap().to()));
-    head.gaps--;
+    incidents.remove(old.gap());
   }
 
   void dropSuspect(String suspect) {
     for (String gap : writing.texts(Layout.gapsOf(suspect))) {
       writing.delete(Layout.gapsOf(suspect));
       writing.delete(Layout.suspectsOf(gap) + suspect);
+      deleteBody(suspect);
       StoredGap stored = Objects.requireNonNull(writing.get(Layout.gap(gap), StoredGap.class));
       store(stored, stored.gap(), stored.keyLists());
     }
   }
 
   private void store(@Nullable StoredGap old, Gap gap, List<String> keyLists) {
-    if (old == null) {
-      head.gaps++;
-    } else {
+    if (old != null) {
       writing.delete(Layout.GAP_CHANGES + Layout.sortable(old.sequence()));
       head.openGaps -= old.gap().to() == null ? 1 : 0;
     }
@@ -113,16 +114,34 @@ final class GapWriter {
     return true;
   }
 
-  private boolean addSuspect(String gap, Report suspect) {
+  void addSuspect(String gap, PackedReport suspect) {
+    StoredGap stored = writing.get(Layout.gap(gap), StoredGap.class);
     List<String> gaps = new ArrayList<>(writing.texts(Layout.gapsOf(suspect.id())));
-    if (gaps.contains(gap)
+    if (stored == null
+        || gaps.contains(gap)
         || writing.has(Layout.cleared(suspect.id()))
         || writing.has(Layout.report(suspect.id()))) {
-      return false;
+      return;
     }
     gaps.add(gap);
     writing.put(Layout.gapsOf(suspect.id()), gaps);
-    writing.put(Layout.suspectsOf(gap) + suspect.id(), suspect);
-    return true;
+    writing.mark(Layout.suspectsOf(gap) + suspect.id());
+    if (!writing.has(Layout.suspect(suspect.id()))) {
+      writing.put(Layout.suspect(suspect.id()), suspect);
+      indexKeys(suspect).forEach(writing::mark);
+    }
+    store(stored, stored.gap(), stored.keyLists());
+  }
+
+  private void deleteBody(String id) {
+    PackedReport suspect = writing.get(Layout.suspect(id), PackedReport.class);
+    if (suspect != null) {
+      writing.delete(Layout.suspect(id));
+      indexKeys(suspect).forEach(writing::delete);
+    }
+  }
+
+  private static Stream<String> indexKeys(PackedReport suspect) {
+    return Layout.indexKeys(suspect, suspect.group()).stream().map(Layout.OF_SUSPECTS::concat);
   }
 }

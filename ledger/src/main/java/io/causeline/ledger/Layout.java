@@ -29,6 +29,9 @@ final class Layout {
   /** The index that holds every report. */
   static final String BY_TIME = "by/time/";
 
+  /** Goes before each index's key, for the same index of suspects. */
+  static final String OF_SUSPECTS = "suspects/";
+
   /** What a report of format 1 is taken to use of the disk. */
   static final long UNPACKED_REPORT_BYTES = 1_500;
 
@@ -78,6 +81,12 @@ final class Layout {
    */
   record StoredGap(long sequence, Gap gap, List<String> keyLists) {}
 
+  /** {@code reason} is the digest under which it may be the {@link LatestIncident}. */
+  record StoredIncident(long parts, String reason) {}
+
+  /** The incident that a gap with some reason last joined, and when. */
+  record LatestIncident(String id, long at) {}
+
   record KeyList(List<Map<String, Object>> keys) {}
 
   record StoredGroup(
@@ -97,6 +106,20 @@ final class Layout {
     return "gap/" + id;
   }
 
+  static String incident(String id) {
+    return "incident/" + id;
+  }
+
+  static String latestIncident(String reasonDigest) {
+    return "reason/" + reasonDigest;
+  }
+
+  /** A suspect as a {@link PackedReport}. */
+  static String suspect(String id) {
+    return "suspicion/" + id;
+  }
+
+  /** Followed by each suspect's id. Only in format 1 is the suspect itself the value. */
   static String suspectsOf(String gap) {
     return prefix("suspect/", gap);
   }
@@ -135,11 +158,15 @@ final class Layout {
   static List<String> indexKeys(StoredReport stored) {
     PackedReport report =
         stored.packed() == null ? PackedReport.of(stored.whole()) : stored.packed();
+    return indexKeys(report, stored.group());
+  }
+
+  static List<String> indexKeys(PackedReport report, String group) {
     String place = sortable(report.settledAt()) + report.id();
     List<String> keys = new ArrayList<>();
     keys.add(BY_TIME + place);
     keys.add(byRule(report.rule()) + place);
-    keys.add(byGroup(stored.group()) + place);
+    keys.add(byGroup(group) + place);
     report.keys().forEach(value -> keys.add(byKey(value) + place));
     report.actors().forEach(actor -> keys.add(byActor(actor) + place));
     return keys;

@@ -18,10 +18,12 @@ final class RemoteArchive implements Archive {
   private enum Kind {
     REPORT,
     GAP,
+    GAP_OF,
     REPORTS_AFTER,
     GAPS_AFTER,
     CHANGES_AFTER,
     SEARCH,
+    SUSPECTS,
     GROUPS,
     CATALOG
   }
@@ -71,6 +73,11 @@ final class RemoteArchive implements Archive {
   }
 
   @Override
+  public Optional<Gap> gapOf(String suspect) {
+    return ask(Kind.GAP_OF, suspect, 0, 0, null).items().stream().findAny().map(Item::gap);
+  }
+
+  @Override
   public List<Change<Report>> reportsAfter(long sequence, int limit) {
     return changes(Kind.REPORTS_AFTER, sequence, limit, Report.class);
   }
@@ -88,6 +95,11 @@ final class RemoteArchive implements Archive {
   @Override
   public Page search(Search search, @Nullable String page, int limit) {
     return Objects.requireNonNull(ask(Kind.SEARCH, page, 0, limit, search).page());
+  }
+
+  @Override
+  public Page suspects(Search search, @Nullable String page, int limit) {
+    return Objects.requireNonNull(ask(Kind.SUSPECTS, page, 0, limit, search).page());
   }
 
   @Override
@@ -118,13 +130,17 @@ final class RemoteArchive implements Archive {
     return switch (asked.kind()) {
       case REPORT -> listing(archive.report(id).map(it -> new Change<>(0, it)).stream().toList());
       case GAP -> listing(archive.gap(id).map(it -> new Change<>(0, it)).stream().toList());
+      case GAP_OF -> listing(archive.gapOf(id).map(it -> new Change<>(0, it)).stream().toList());
       case REPORTS_AFTER -> listing(archive.reportsAfter(asked.sequence(), asked.limit()));
       case GAPS_AFTER -> listing(archive.gapsAfter(asked.sequence(), asked.limit()));
       case CHANGES_AFTER -> listing(archive.changesAfter(asked.sequence(), asked.limit()));
-      case SEARCH -> {
+      case SEARCH, SUSPECTS -> {
         Search search = Objects.requireNonNull(asked.search());
-        yield new Answer(
-            List.of(), archive.search(search, asked.text(), asked.limit()), List.of(), null);
+        Page page =
+            asked.kind() == Kind.SEARCH
+                ? archive.search(search, asked.text(), asked.limit())
+                : archive.suspects(search, asked.text(), asked.limit());
+        yield new Answer(List.of(), page, List.of(), null);
       }
       case CATALOG -> new Answer(List.of(), null, List.of(), null, archive.catalog());
       case GROUPS ->

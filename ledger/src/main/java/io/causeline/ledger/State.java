@@ -49,7 +49,7 @@ final class State {
       storeWhatIsSound(submit.findings(), writing);
     } else if (outcome.refusal() != null && command instanceof Command.Reports) {
       execute(new Command.Lost(true, "its reports are malformed"), writing);
-    } else {
+    } else if (!(command instanceof Command.Suspect)) {
       return outcome;
     }
     return new Outcome(0, null);
@@ -132,6 +132,8 @@ final class State {
       FindingsWriter.add(submit.findings(), rules, head, writing);
     } else if (command instanceof Command.Reports found) {
       found.reports().forEach(new ReportWriter(head, writing, gaps)::add);
+    } else if (command instanceof Command.Suspect suspect) {
+      gaps.addSuspect(suspect.gap(), suspect.report());
     } else if (command instanceof Command.Retain retain) {
       retain.retention().requireSound();
       head.retention = retain.retention();

@@ -97,6 +97,32 @@ class LedgerTest {
   }
 
   @Test
+  void suspectsAreSearchedApartFromReportsUntilTheyAreSettled() throws Exception {
+    store(Samples.gap("g", null, Samples.report(1), Samples.report(2), Samples.report(4)));
+    Search even = new Search("even", null, null, null, null, null);
+    assertThat(ledger.archive().suspects(even, null, 9).reports())
+        .containsExactly(Samples.report(4), Samples.report(2));
+    assertThat(ledger.archive().search(even, null, 9).reports()).isEmpty();
+
+    List<String> cleared = List.of(Samples.id(2));
+    ledger
+        .submit(new Findings(List.of(Samples.report(4)), List.of(), cleared, Map.of(), Map.of()))
+        .get();
+    assertThat(ledger.archive().suspects(Search.ALL, null, 9).reports())
+        .containsExactly(Samples.report(1));
+  }
+
+  @Test
+  void thePartsOfAnIncidentCountAsOneGap() throws Exception {
+    Gap keyed = Samples.gap("a", Samples.START).withKeys(List.of(Map.of("s", 1L)));
+    Gap alike = Samples.gap("b", Samples.START).withKeys(List.of(Map.of("s", 2L)));
+    store(Samples.keyedGap("part", 0, 3).partOf("g"), Samples.gap("g", null), keyed, alike);
+
+    assertThat(ledger.view().gaps()).isEqualTo(2);
+    assertThat(ledger.archive().gap("b")).contains(alike.partOf("a"));
+  }
+
+  @Test
   void aGapGathersItsKeysUntilAStatementCoversThemAll() throws Exception {
     store(Samples.keyedGap("g", 0, 3), Samples.keyedGap("g", 2, 5));
     long seen = ledger.view().sequence();

@@ -78,6 +78,8 @@ class RetentionTest {
       assertThat(ledger.registerNode("new", "new", 0).get().id()).isEqualTo(5);
 
       // The deleted gap's suspects no longer lead to it.
+      assertThat(ledger.archive().suspects(Search.ALL, null, 9).reports())
+          .containsExactly(Samples.report(1));
       ledger.submit(Samples.reports(1, 3)).get();
       assertThat(ledger.view().reports()).isEqualTo(2);
       assertThat(ledger.archive().gap("open")).contains(Samples.gap("open", null));

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys a trigger fits if its variables have all the values of any one entry
  * @param keyRanges the partitions that the triggers' keys hash to
  * @param suspects unchecked triggers that look like violations
+ * @param incident the id of the gap that this one is a further part of, or its own
  */
 public record Gap(
     String id,
@@ -27,13 +28,33 @@ public record Gap(
     @Nullable List<String> nodes,
     @Nullable List<Map<String, Object>> keys,
     @Nullable List<Integer> keyRanges,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Report> suspects) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Report> suspects,
+    @Nullable String incident) {
 
   /** How the id begins for a loss that a node declares, which is open for as long as it does so. */
   public static final String DECLARED_LOSS = "loss-";
 
   public Gap {
     suspects = suspects == null ? List.of() : suspects;
+  }
+
+  /** A gap that is no part of another. */
+  public Gap(
+      String id,
+      List<String> rules,
+      Instant from,
+      @Nullable Instant to,
+      String reason,
+      @Nullable List<String> nodes,
+      @Nullable List<Map<String, Object>> keys,
+      @Nullable List<Integer> keyRanges,
+      List<Report> suspects) {
+    this(id, rules, from, to, reason, nodes, keys, keyRanges, suspects, null);
+  }
+
+  /** What all the parts of one {@link Incident} share. */
+  public String incidentOrId() {
+    return incident == null ? id : incident;
   }
 
   /** Merges two statements of one gap. It only widens, except that an open gap may close. */
@@ -50,7 +71,8 @@ public record Gap(
         widen(nodes, later.nodes),
         widen(keys, later.keys),
         widen(keyRanges, later.keyRanges),
-        List.copyOf(allSuspects.values()));
+        List.copyOf(allSuspects.values()),
+        incident);
   }
 
   @JsonIgnore
@@ -59,11 +81,15 @@ public record Gap(
   }
 
   public Gap withSuspects(List<Report> remaining) {
-    return new Gap(id, rules, from, to, reason, nodes, keys, keyRanges, remaining);
+    return new Gap(id, rules, from, to, reason, nodes, keys, keyRanges, remaining, incident);
   }
 
   public Gap withKeys(@Nullable List<Map<String, Object>> others) {
-    return new Gap(id, rules, from, to, reason, nodes, others, keyRanges, suspects);
+    return new Gap(id, rules, from, to, reason, nodes, others, keyRanges, suspects, incident);
+  }
+
+  public Gap partOf(String other) {
+    return new Gap(id, rules, from, to, reason, nodes, keys, keyRanges, suspects, other);
   }
 
   private static <T> @Nullable List<T> widen(@Nullable List<T> first, @Nullable List<T> second) {

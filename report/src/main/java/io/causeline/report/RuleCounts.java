@@ -8,6 +8,7 @@ import java.util.List;
  * @param matched the text of each of the rule's patterns that has matched an event
  * @param errors problems that only the running system shows, such as a field that a class lacks
  * @param assumed those of {@code violated} whose report takes something on trust
+ * @param suspected those of {@code unchecked} that were shown as suspects
  */
 public record RuleCounts(
     long triggers,
@@ -16,7 +17,8 @@ public record RuleCounts(
     long unchecked,
     List<String> matched,
     List<String> errors,
-    long assumed) {
+    long assumed,
+    long suspected) {
   public static final RuleCounts NONE = new RuleCounts(0, 0, 0, 0, List.of(), List.of());
 
   /** Counts in which no report takes anything on trust. */
@@ -27,7 +29,7 @@ public record RuleCounts(
       long unchecked,
       List<String> matched,
       List<String> errors) {
-    this(triggers, held, violated, unchecked, matched, errors, 0);
+    this(triggers, held, violated, unchecked, matched, errors, 0, 0);
   }
 
   /** Triggers that have no verdict yet. */
@@ -43,6 +45,7 @@ public record RuleCounts(
         unchecked + more.unchecked,
         Report.union(matched, more.matched),
         Report.union(errors, more.errors),
-        assumed + more.assumed);
+        assumed + more.assumed,
+        suspected + more.suspected);
   }
 }

@@ -36,10 +36,11 @@ final class DeclaredLosses {
 
   /** Takes a gap. {@code to} is {@code Long.MAX_VALUE} while it is open. */
   interface Statement {
-    void of(String id, long from, long to, String reason, @Nullable List<String> nodes);
+    void of(int node, String id, long from, long to, String reason, @Nullable List<String> nodes);
   }
 
   private final class Incident {
+    final int node;
     final String id;
     final String reason;
     final @Nullable List<String> nodes;
@@ -52,7 +53,8 @@ final class DeclaredLosses {
     /** The ledger does not have it as open, so it is stated as a closed gap that grows. */
     boolean closedEarly;
 
-    Incident(String reason, @Nullable List<String> nodes, long from) {
+    Incident(int node, String reason, @Nullable List<String> nodes, long from) {
+      this.node = node;
       this.id = idOf(reason, from);
       this.reason = reason;
       this.nodes = nodes;
@@ -70,13 +72,13 @@ final class DeclaredLosses {
     closedForOthers.retainAll(openLosses);
   }
 
-  void add(String reason, @Nullable List<String> nodes, long from, long to) {
+  void add(int node, String reason, @Nullable List<String> nodes, long from, long to) {
     Incident incident = byReason.get(reason);
     if (incident == null
         || from > incident.to + SECOND
         || (incident.ended && (!isPast(to) || to < incident.from - SECOND))) {
       Incident before = incident;
-      incident = new Incident(reason, nodes, from);
+      incident = new Incident(node, reason, nodes, from);
       byReason.put(reason, incident);
       if (before != null) {
         replaced.add(before);
@@ -93,7 +95,7 @@ final class DeclaredLosses {
   void state(Statement gap, boolean anyRule) {
     replaced.stream()
         .filter(old -> old.changed || !old.ended)
-        .forEach(old -> gap.of(old.id, old.from, old.to, old.reason, old.nodes));
+        .forEach(old -> gap.of(old.node, old.id, old.from, old.to, old.reason, old.nodes));
     replaced.clear();
     for (Incident incident : byReason.values()) {
       if (incident.changed || !incident.ended) {
@@ -108,7 +110,7 @@ final class DeclaredLosses {
             incident.ended
                 ? incident.to
                 : incident.closedEarly ? NodeGaps.roundUp(incident.to) : Long.MAX_VALUE;
-        gap.of(incident.id, incident.from, to, incident.reason, incident.nodes);
+        gap.of(incident.node, incident.id, incident.from, to, incident.reason, incident.nodes);
       }
     }
     byReason.values().removeIf(incident -> isPast(incident.to + REMEMBERED_MICROS));

@@ -4,6 +4,7 @@ import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
@@ -26,19 +27,21 @@ import java.util.TreeMap;
 public final class GapBook {
   private static final long SECOND = 1_000_000;
 
-  private record Subject(String rule, Doubt doubt) {}
-
   private final Plan plan;
   private final Roster roster;
   private final Progress progress = new Progress();
   private final Gaps gaps = new Gaps(progress);
   private final NodeGaps nodeGaps;
-  private final Map<Subject, TriggerGaps> triggers = new LinkedHashMap<>();
+  private final Map<TriggerGaps.Subject, TriggerGaps> triggers = new LinkedHashMap<>();
+  private final Incidents incidents = new Incidents();
+
+  /** These are filed once the turn's losses have their gaps. */
+  private final List<Unchecked> unchecked = new ArrayList<>();
 
   public GapBook(Plan plan, Roster roster) {
     this.plan = plan;
     this.roster = roster;
-    nodeGaps = new NodeGaps(gaps, progress, roster);
+    nodeGaps = new NodeGaps(gaps, progress, roster, incidents);
   }
 
   public void rulesChanged() {
@@ -136,17 +139,15 @@ public final class GapBook {
   }
 
   public void add(Unchecked trigger) {
-    Doubt doubt = trigger.doubt();
-    triggers
-        .computeIfAbsent(
-            new Subject(trigger.rule(), doubt),
-            subject -> new TriggerGaps(subject.rule(), doubt, progress, gaps, () -> reason(doubt)))
-        .add(trigger);
+    unchecked.add(trigger);
   }
 
-  private String reason(Doubt doubt) {
-    String culprit = doubt == Doubt.LOSS ? nodeGaps.latestReason() : null;
-    return doubt.text + (culprit == null ? "" : " (latest loss: " + culprit + ")");
+  private void file(Unchecked trigger) {
+    Loss culprit = trigger.culprit();
+    var subject =
+        new TriggerGaps.Subject(
+            trigger.rule(), trigger.doubt(), culprit == null ? null : incidents.of(culprit));
+    triggers.computeIfAbsent(subject, it -> new TriggerGaps(it, progress, gaps)).add(trigger);
   }
 
   /**
@@ -229,6 +230,8 @@ public final class GapBook {
   /** The gaps that are new or have grown. */
   public List<Gap> take(Set<String> openLosses) {
     nodeGaps.stateDeclared(openLosses);
+    unchecked.forEach(this::file);
+    unchecked.clear();
     triggers.values().removeIf(subject -> !subject.state());
     return gaps.take();
   }

@@ -47,6 +47,19 @@ final class Gaps {
       String reason,
       Extent extent,
       List<Report> suspects) {
+    return state(id, null, rules, from, to, reason, extent, suspects);
+  }
+
+  /** The same for a part of an incident. With none, the ledger joins gaps by their reason. */
+  Gap state(
+      String id,
+      @Nullable String incident,
+      List<String> rules,
+      long from,
+      long to,
+      String reason,
+      Extent extent,
+      List<Report> suspects) {
     long skew = progress.skewSince(from);
     Instant end = to == Long.MAX_VALUE ? null : Times.instant(to + skew);
     var gap =
@@ -59,7 +72,8 @@ final class Gaps {
             extent.nodes,
             extent.keys,
             extent.keyRanges,
-            suspects);
+            suspects,
+            incident);
     unsaid.merge(id, gap, Gap::mergedWith);
     return gap;
   }
@@ -76,7 +90,8 @@ final class Gaps {
             open.nodes(),
             null,
             null,
-            List.of());
+            List.of(),
+            open.incident());
     unsaid.merge(gap.id(), gap, Gap::mergedWith);
     return gap;
   }

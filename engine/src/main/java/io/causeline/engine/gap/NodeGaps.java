@@ -1,6 +1,7 @@
 package io.causeline.engine.gap;
 
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.Gap;
@@ -12,9 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,14 +24,13 @@ final class NodeGaps {
   private static final long SECOND = 1_000_000;
   private static final String SILENCE = Gap.DECLARED_LOSS + "silence-";
   private static final int REMEMBERED_MAX = 20_000;
-  private static final int REASONS_MAX = 4096;
 
   private final Gaps gaps;
   private final Progress progress;
   private final Roster roster;
   private final DeclaredLosses declared;
   private final Map<String, Gap> latest = new LinkedHashMap<>();
-  private final NavigableMap<Long, String> reasons = new TreeMap<>();
+  private final Incidents incidents;
   private final Map<Integer, Silence> silences = new HashMap<>();
 
   /** By node, the start and the end of the latest run of pieces that are missing. */
@@ -46,7 +44,8 @@ final class NodeGaps {
   /** A silence as the ledger has it. {@code to} is {@code Long.MAX_VALUE} while it lasts. */
   private record Silence(long since, long to) {}
 
-  NodeGaps(Gaps gaps, Progress progress, Roster roster) {
+  NodeGaps(Gaps gaps, Progress progress, Roster roster, Incidents incidents) {
+    this.incidents = incidents;
     this.gaps = gaps;
     this.progress = progress;
     this.roster = roster;
@@ -119,10 +118,9 @@ final class NodeGaps {
   private void stateSilence(NodeState node, Silence silence) {
     silences.put(node.id(), silence);
     String reason = node.name() + " fell silent";
-    noteReason(silence.since + 1, reason);
-    state(
+    stateLoss(
+        node.id(),
         silenceId(node.id(), silence.since),
-        rules,
         silence.since + 1,
         Math.max(silence.since + 1, silence.to),
         reason,
@@ -148,8 +146,8 @@ final class NodeGaps {
   }
 
   private void addDeclared(String reason, @Nullable List<String> nodes, Remark remark) {
-    noteReason(remark.from(), reason);
-    declared.add(reason, nodes, remark.from(), remark.to());
+    declared.add(
+        nodes == null ? Loss.PEER : remark.node(), reason, nodes, remark.from(), remark.to());
   }
 
   private void addHole(Remark hole, String node) {
@@ -166,16 +164,15 @@ final class NodeGaps {
     boolean ended = roster.endedAt(hole.node()) != Long.MAX_VALUE;
     String reason =
         ended ? node + " fell silent" : "records of " + node + " are missing: " + hole.reason();
-    noteReason(run[0], reason);
     long to =
         ended
             ? Math.max(run[1], Math.min(roundUp(run[1]), roster.endedAt(hole.node())))
             : run[1] - run[0] > SECOND ? roundUp(run[1]) : run[1];
-    state(
+    stateLoss(
+        hole.node(),
         ended
             ? silenceId(hole.node(), run[0] - 1)
             : Ids.of("missing", hole.node(), run[0] / SECOND),
-        rules,
         run[0],
         to,
         reason,
@@ -188,6 +185,7 @@ final class NodeGaps {
       String reason = node + " did not yet run this version of the rule";
       state(
           Ids.of("blind", clause.since(), used.node()),
+          null,
           name,
           clause.installedAt(),
           used.to(),
@@ -197,6 +195,7 @@ final class NodeGaps {
       String reason = "the rule was being installed or switched on";
       state(
           Ids.of("blind", clause.since()),
+          null,
           name,
           clause.installedAt(),
           used.to(),
@@ -216,14 +215,18 @@ final class NodeGaps {
       }
     }
     declared.stored(others);
-    declared.state(
-        (id, from, to, reason, nodes) -> state(id, rules, from, to, reason, nodes),
-        !rules.isEmpty());
+    declared.state(this::stateLoss, !rules.isEmpty());
     declared.takeAbandoned().forEach(id -> close(id, progress.reached(), progress.reached()));
+  }
+
+  private void stateLoss(
+      int node, String id, long from, long to, String reason, @Nullable List<String> nodes) {
+    state(id, incidents.add(node, id, from, to, reason), rules, from, to, reason, nodes);
   }
 
   private void state(
       String id,
+      @Nullable String incident,
       List<String> names,
       long from,
       long to,
@@ -241,24 +244,11 @@ final class NodeGaps {
     if (!covered && !names.isEmpty()) {
       latest.merge(
           id,
-          gaps.state(id, names, from, to, reason, Gaps.Extent.ofNodes(nodes), List.of()),
+          gaps.state(id, incident, names, from, to, reason, Gaps.Extent.ofNodes(nodes), List.of()),
           Gap::mergedWith);
       if (latest.size() > REMEMBERED_MAX) {
         latest.remove(latest.keySet().iterator().next());
       }
     }
-  }
-
-  private void noteReason(long from, String reason) {
-    reasons.put(from, reason);
-    if (reasons.size() > REASONS_MAX) {
-      reasons.pollFirstEntry();
-    }
-  }
-
-  /** Why events are missing, by the latest loss that has begun. */
-  @Nullable String latestReason() {
-    Map.Entry<Long, String> latestLoss = reasons.floorEntry(progress.reached());
-    return latestLoss == null ? null : latestLoss.getValue();
   }
 }

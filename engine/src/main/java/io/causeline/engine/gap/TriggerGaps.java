@@ -9,8 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +31,23 @@ final class TriggerGaps {
 
   private static final int SPANS_PER_ROUND = 16;
   private static final long GROWS_FOR = 10 * SECOND;
+
+  /** A gap is read whole, so further suspects go in parts of their own. */
   private static final int SUSPECTS_MAX = 20;
 
-  private final String rule;
-  private final Doubt cause;
+  /** What the triggers have in common. */
+  record Subject(String rule, Doubt doubt, Incidents.@Nullable Head incident) {
+    String reason() {
+      return doubt.text + (incident == null ? "" : " (latest loss: " + incident.reason() + ")");
+    }
+  }
+
+  private final Subject subject;
+  private final @Nullable String incident;
   private final Progress progress;
   private final Gaps gaps;
-  private final Supplier<String> reason;
   private final List<Unchecked> round = new ArrayList<>();
+  private final List<Unchecked> furtherSuspects = new ArrayList<>();
   private final Map<Long, Tally> keysBySecond = new LinkedHashMap<>();
 
   /** Gaps that name key ranges instead of keys. */
@@ -49,7 +58,6 @@ final class TriggerGaps {
   /** One gap. The keys and suspects are only those that have not been said yet. */
   private final class Tally {
     final String id;
-    final String text = reason.get();
     final long openedAt = progress.reached();
     final @Nullable Set<Map<String, Object>> keys;
     final BitSet ranges = new BitSet();
@@ -60,7 +68,7 @@ final class TriggerGaps {
     int suspectCount;
 
     Tally(boolean keyed, Object name) {
-      id = Ids.of(rule, cause, keyed, name);
+      id = Ids.of(subject.rule, subject.doubt, String.valueOf(incident), keyed, name);
       keys = keyed ? new LinkedHashSet<>() : null;
     }
 
@@ -74,6 +82,8 @@ final class TriggerGaps {
       }
       if (trigger.suspect() != null && suspectCount++ < SUSPECTS_MAX) {
         suspects.add(trigger.suspect());
+      } else if (trigger.suspect() != null) {
+        furtherSuspects.add(trigger);
       }
       changed.add(this);
     }
@@ -87,7 +97,15 @@ final class TriggerGaps {
           keys == null
               ? new Gaps.Extent(null, null, ranges.stream().boxed().toList())
               : new Gaps.Extent(null, List.copyOf(keys), null);
-      gaps.state(id, List.of(rule), from, to, text, extent, List.copyOf(suspects));
+      gaps.state(
+          id,
+          incident,
+          List.of(subject.rule),
+          from,
+          to,
+          subject.reason(),
+          extent,
+          List.copyOf(suspects));
       suspects.clear();
       if (keys != null) {
         keys.clear();
@@ -95,12 +113,11 @@ final class TriggerGaps {
     }
   }
 
-  TriggerGaps(String rule, Doubt cause, Progress progress, Gaps gaps, Supplier<String> reason) {
-    this.rule = rule;
-    this.cause = cause;
+  TriggerGaps(Subject subject, Progress progress, Gaps gaps) {
+    this.subject = subject;
+    incident = subject.incident == null ? null : subject.incident.id();
     this.progress = progress;
     this.gaps = gaps;
-    this.reason = reason;
   }
 
   void add(Unchecked trigger) {
@@ -117,10 +134,21 @@ final class TriggerGaps {
       addToSpans(round.stream().filter(trigger -> trigger.key() == null).toList());
       addKeys(round.stream().filter(trigger -> trigger.key() != null).toList());
       round.clear();
+      listFurtherSuspects();
       changed.forEach(Tally::state);
       changed.clear();
     }
     return !spans.isEmpty() || !keysBySecond.isEmpty();
+  }
+
+  private void listFurtherSuspects() {
+    for (int at = 0; at < furtherSuspects.size(); at += SUSPECTS_MAX) {
+      List<Unchecked> some =
+          furtherSuspects.subList(at, Math.min(furtherSuspects.size(), at + SUSPECTS_MAX));
+      boolean keyed = some.stream().allMatch(trigger -> trigger.key() != null);
+      some.forEach(new Tally(keyed, Objects.requireNonNull(some.get(0).suspect()).id())::add);
+    }
+    furtherSuspects.clear();
   }
 
   private void addKeys(List<Unchecked> keyed) {

@@ -1,6 +1,7 @@
 package io.causeline.engine.gap;
 
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.loss.Loss;
 import io.causeline.report.Report;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One trigger that has no verdict.
  *
  * @param key null where the trigger's values are unknown or say nothing
+ * @param culprit the loss that is likely to be the reason, if one is
  */
 public record Unchecked(
     String rule,
@@ -16,4 +18,5 @@ public record Unchecked(
     long clock,
     int partition,
     @Nullable Map<String, Object> key,
-    @Nullable Report suspect) {}
+    @Nullable Report suspect,
+    @Nullable Loss culprit) {}

@@ -13,6 +13,7 @@ import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.Route;
+import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.state.Row;
@@ -168,17 +169,29 @@ final class Absence {
     return actors;
   }
 
+  /** No callback can start, stop or fail, so what came before the trigger does not matter. */
+  private boolean awaitsOwnLifecycle(Trial trial, LongSet actors) {
+    return trial.check.relation.forward()
+        && !row.is(trial.cell, Cell.ON_STRAND)
+        && actors.equals(LongSet.of(row.actor(trial.cell)))
+        && trial.check.clause.target().alternatives().stream().allMatch(it -> it.type() == null);
+  }
+
   private boolean livedElsewhere(Trial trial, LongSet actors, long from, long to) {
     int viewer = Coverage.viewerFor(trial.check, key.node(trial.cell));
     List<Loss> inWindow = key.coverage.lossesFor(viewer, from, to);
+    if (inWindow.stream().anyMatch(Loss::isOfAnyNode)) {
+      return false;
+    } else if (awaitsOwnLifecycle(trial, actors)) {
+      return Stays.livedOn(key.graph(), key.vertex(trial.cell), inWindow, to);
+    }
     // An earlier loss of those nodes could hide an incarnation whose callbacks are still running.
     List<Loss> losses =
         key.coverage.lossesFor(Coverage.EVERYWHERE, from - Stays.LINGER, to).stream()
             .filter(loss -> inWindow.stream().anyMatch(own -> own.node() == loss.node()))
             .toList();
-    return losses.stream().noneMatch(Loss::isOfAnyNode)
-        && actors
-            .longStream()
-            .allMatch(actor -> Stays.livedElsewhere(key.graph(), actor, losses, to));
+    return actors
+        .longStream()
+        .allMatch(actor -> Stays.livedElsewhere(key.graph(), actor, losses, to));
   }
 }

@@ -22,7 +22,8 @@ public final class Counts {
     HELD,
     VIOLATED,
     UNCHECKED,
-    ASSUMED
+    ASSUMED,
+    SUSPECTED
   }
 
   public static final int KINDS = Kind.values().length;

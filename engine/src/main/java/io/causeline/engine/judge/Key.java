@@ -2,6 +2,7 @@ package io.causeline.engine.judge;
 
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
 import io.causeline.engine.plan.Answer;
@@ -222,6 +223,18 @@ final class Key {
   /** The same for an event that its node has not lost. */
   @Nullable Doubt unreadOrDropped(Check check, int trigger, Slot slot, long from, long to) {
     return coverage.unreadOrDropped(slot, from, to, () -> keyValues(check, trigger));
+  }
+
+  /** The latest loss that could be the reason for a trigger's doubt, or null. */
+  @Nullable Loss culprit(Trial trial, Doubt doubt) {
+    long from =
+        switch (doubt) {
+          case LOSS, HISTORY -> 0;
+          case ORDER, HAND_OFF, EVIDENCE -> Math.min(trial.clock, row.clock(row.cellAt(0)));
+          default -> Long.MAX_VALUE;
+        };
+    long to = trial.check.relation.backward() ? trial.clock : moment.frontier();
+    return coverage.latestLoss(Coverage.viewerFor(trial.check, node(trial.cell)), from, to);
   }
 
   private @Nullable List<@Nullable Object> keyValues(Check check, int trigger) {

@@ -23,7 +23,7 @@ public final class Limits {
    * One clause's allowances.
    *
    * @param chainEvents a rule that is broken all the time must not crowd out the others
-   * @param suspects in a flood of suspects the first few say it all
+   * @param suspects as many again, so that neither crowds out the other
    * @param alikeKeys triggers whose keys are listed although {@link Check#losesAllKeysAlike}
    * @param absences proofs that a loss cannot have held an event
    */
@@ -59,7 +59,7 @@ public final class Limits {
         unused ->
             new OfClause(
                 new Budget(chainEventsPerSecond, 3),
-                new Budget(2, 10),
+                new Budget(chainEventsPerSecond, 3),
                 new Budget(25, 4),
                 new Budget(500, 10)));
   }

@@ -33,7 +33,7 @@ final class TriggerLifecycle {
   /** The heavier a flood, the fewer of its reports are made, so that readers soon reach its gap. */
   private static final int REFUSAL_CHARGE = 5;
 
-  private static final int SUSPECTS_REMEMBERED = 256;
+  private static final int SUSPECTS_REMEMBERED = 4_096;
 
   final Judge judge;
   final Excerpts excerpts;
@@ -246,8 +246,7 @@ final class TriggerLifecycle {
       }
       row.notes.put(trial.record, code, digest);
       if (report != null) {
-        int events = Math.max(EVENTS_CHARGED_MIN, report.events().size());
-        budget.spend(limits.charge(events), key.moment.frontier());
+        budget.spend(charge(report), key.moment.frontier());
         key.scope.output.reports.add(report);
       }
       if (change(check, trial.use, TriggerState.Change.BROKEN)
@@ -258,6 +257,10 @@ final class TriggerLifecycle {
     }
     change(check, trial.use, TriggerState.Change.BROKEN);
     return true;
+  }
+
+  private long charge(Report report) {
+    return limits.charge(Math.max(EVENTS_CHARGED_MIN, report.events().size()));
   }
 
   /** The report that a trigger in doubt would get. Null if it was shown, or too many have been. */
@@ -277,7 +280,11 @@ final class TriggerLifecycle {
     Report suspect =
         evidence.report(id, trial, ruling, evidence.matches(trial, ruling), ruling.settledAt);
     row.notes.put(trial.record, code, 0);
-    budget.spend(1, key.moment.frontier());
+    if (suspect == null) {
+      return null;
+    }
+    budget.spend(charge(suspect), key.moment.frontier());
+    count(ruling.settledAt, trial.check, Counts.Kind.SUSPECTED);
     key.scope.suspects.put(suspectCode(trial.check, trial.use), id);
     if (key.scope.suspects.size() > SUSPECTS_REMEMBERED) {
       key.scope.suspects.removeFirst();
@@ -294,7 +301,8 @@ final class TriggerLifecycle {
               trial.clock,
               key.scope.partition,
               keyOf(trial, doubt),
-              suspect));
+              suspect,
+              key.culprit(trial, doubt)));
       change(trial.check, trial.use, TriggerState.Change.DOUBTED);
     }
   }

@@ -48,7 +48,7 @@ public final class Coverage {
     long to = remark.to();
     switch (remark.kind()) {
       case MISSING_PIECES, LOST_EVENTS -> addLoss(known.lostEvents, remark.node(), from, to);
-      case UNMONITORED_PEER -> addLoss(known.lostEvents, NodeLosses.PEER, from, to);
+      case UNMONITORED_PEER -> addLoss(known.lostEvents, Loss.PEER, from, to);
       case LOST_STEPS -> addLoss(known.lostSteps, remark.node(), from, to);
       case TIES_SAID -> known.ties.noteSpoken(remark.node());
       case TIED -> tie(remark.node(), (int) remark.number(), from);
@@ -119,7 +119,7 @@ public final class Coverage {
         || known.lostEvents.overlaps(
             since,
             Long.MAX_VALUE,
-            other -> other == NodeLosses.ANY || (other != NodeLosses.PEER && areTied(seer, other)));
+            other -> other == NodeLosses.ANY || (other != Loss.PEER && areTied(seer, other)));
   }
 
   private boolean touches(NodeLosses losses, int seer, long from, long to) {
@@ -136,6 +136,11 @@ public final class Coverage {
   /** The losses of events that reach into a time, and could be ordered with a node's events. */
   public List<Loss> lossesFor(int seer, long from, long to) {
     return known.lostEvents.within(from, to, node -> counts(seer, node, from));
+  }
+
+  /** The one of those that ends last, or null. */
+  public @Nullable Loss latestLoss(int seer, long from, long to) {
+    return known.lostEvents.latest(from, to, (node, start) -> counts(seer, node, start));
   }
 
   public void skip(long from, long to) {

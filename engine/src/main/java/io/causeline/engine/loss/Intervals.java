@@ -4,6 +4,7 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A bounded set of inclusive spans of time. When it is full, the oldest spans run together. */
 public final class Intervals {
@@ -46,6 +47,11 @@ public final class Intervals {
 
   long latest() {
     return latest;
+  }
+
+  /** The start and the end of the last span that has begun by a time. */
+  Map.@Nullable Entry<Long, Long> lastBy(long time) {
+    return endByStart.floorEntry(time);
   }
 
   /** The ends of the spans that reach into a time, by their starts. */

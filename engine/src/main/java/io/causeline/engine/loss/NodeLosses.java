@@ -6,14 +6,14 @@ import it.unimi.dsi.fastutil.ints.IntPredicate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The times in which each node may have lost records. */
 final class NodeLosses {
   /** Stands for any node at all. */
   static final int ANY = -1;
-
-  /** Stands for every peer that has no agent. */
-  static final int PEER = 0;
 
   /** Past so many, the nodes whose losses are oldest become {@link #ANY}. */
   private static final int NODES_MAX = 1024;
@@ -79,6 +79,20 @@ final class NodeLosses {
       }
     }
     return losses;
+  }
+
+  @Nullable Loss latest(long from, long to, BiPredicate<Integer, Long> nodeAndStart) {
+    Loss latest = null;
+    long after = from;
+    for (int at = 0; at < byNode.size() && byNode.get(at).times.latest() >= after; at++) {
+      OfNode own = byNode.get(at);
+      Map.Entry<Long, Long> span = own.times.lastBy(to);
+      if (span != null && span.getValue() >= after && nodeAndStart.test(own.node, span.getKey())) {
+        latest = new Loss(own.node, span.getKey(), span.getValue());
+        after = span.getValue() + 1;
+      }
+    }
+    return latest;
   }
 
   void write(ByteWriter out) {

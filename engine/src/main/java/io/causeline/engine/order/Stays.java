@@ -2,6 +2,7 @@ package io.causeline.engine.order;
 
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -11,7 +12,7 @@ public final class Stays {
   /** An incarnation's timers and callbacks are taken to end within this time after it. */
   public static final long LINGER = 60_000_000;
 
-  private record Key(long actor, List<Loss> losses, long to) {}
+  private record Key(long actor, List<Loss> losses, long from, long to) {}
 
   private Stays() {}
 
@@ -21,20 +22,33 @@ public final class Stays {
    */
   public static boolean livedElsewhere(Graph graph, long actor, List<Loss> losses, long until) {
     long first = losses.stream().mapToLong(Loss::from).min().orElseThrow();
-    long last = losses.stream().mapToLong(Loss::to).max().orElseThrow();
-    long skew = graph.skewSince(first);
-    long from = first - skew;
-    long to = Math.min(last, until) + skew;
+    long from = first - graph.skewSince(first);
+    // What an earlier incarnation set up on a lost node may have sent in the entity's name.
+    return hasStayed(graph, actor, losses, from, until)
+        && (from <= graph.moment.horizon()
+            || graph.handOffs.of(actor, from - LINGER, from).stream()
+                .noneMatch(edge -> losses.stream().anyMatch(loss -> loss.node() == edge.node())));
+  }
+
+  /** Whether the incarnation that made a record went on living, away from the losses. */
+  public static boolean livedOn(Graph graph, Vertex record, List<Loss> losses, long until) {
+    long from = record.clock + Question.STAY_GRAIN;
+    return hasStayed(graph, record.actor, losses, from, until)
+        && graph.handOffs.of(record.actor, record.clock, from).stream()
+            .allMatch(edge -> edge.node() == record.node() && edge.id <= record.id);
+  }
+
+  private static boolean hasStayed(
+      Graph graph, long actor, List<Loss> losses, long from, long until) {
+    long last = Math.min(until, losses.stream().mapToLong(Loss::to).max().orElseThrow());
+    long to = Math.max(from, last + graph.skewSince(from));
     long[] subjects =
         LongStream.concat(LongStream.of(actor), losses.stream().mapToLong(Loss::node).distinct())
             .toArray();
     var question = new Question(Question.Kind.STAY, Walk.OWN, new long[0], subjects, from, to, 0);
-    if (graph.resume(new Key(actor, losses, to), () -> graph.ask(question)).await().partial) {
-      return false;
-    }
-    // What an earlier incarnation set up on a lost node may have sent in the entity's name.
-    return from <= graph.moment.horizon()
-        || graph.handOffs.of(actor, from - LINGER, from).stream()
-            .noneMatch(edge -> losses.stream().anyMatch(loss -> loss.node() == edge.node()));
+    return !graph
+        .resume(new Key(actor, losses, from, to), () -> graph.ask(question))
+        .await()
+        .partial;
   }
 }

@@ -123,7 +123,8 @@ final class Tally {
                 byCheck[at + 3],
                 List.of(),
                 List.of(),
-                byCheck[at + 4]);
+                byCheck[at + 4],
+                byCheck[at + 5]);
         if (!counts.equals(RuleCounts.NONE) && isCounted(check)) {
           add(check.rule.name(), counts);
         }

@@ -34,6 +34,9 @@ public record Question(
     }
   }
 
+  /** A stay is known from its start rounded up to this, so that it fits in a word with its node. */
+  public static final long STAY_GRAIN = 1 << 13;
+
   private static final Kind[] KINDS = Kind.values();
   private static final Walk[] WALKS = Walk.values();
 

@@ -1,6 +1,7 @@
 package io.causeline.engine.state;
 
 import io.causeline.engine.protocol.Messages;
+import io.causeline.engine.protocol.Question;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.RecordKind;
@@ -21,8 +22,7 @@ public final class Residences {
   private static final long OVERLAPPED = -1;
   private static final int EDGE_WORDS = 3;
 
-  /** A start's time is rounded up to 8 ms, so that it fits in one word with its node. */
-  private static final int TIME_SHIFT = 13;
+  private static final int TIME_SHIFT = Long.numberOfTrailingZeros(Question.STAY_GRAIN);
 
   private static final int NODE_BITS = 24;
   private static final int ENDED_MAX = 4_000;

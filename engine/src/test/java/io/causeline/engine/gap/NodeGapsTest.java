@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class NodeGapsTest {
   private final Progress progress = new Progress();
   private final Gaps gaps = new Gaps(progress);
-  private final NodeGaps nodeGaps = new NodeGaps(gaps, progress, new Roster());
+  private final NodeGaps nodeGaps = new NodeGaps(gaps, progress, new Roster(), new Incidents());
 
   @Test
   void aGapThatWasStatedAheadTakesInARuleInstalledMeanwhile() throws RuleException {
