@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ final class Outbox {
   final long session = ThreadLocalRandom.current().nextLong();
   private final Courier courier;
   private final Timers timers;
+  private final LongSupplier nanos;
   private final Queue<Write> queued = new ArrayDeque<>();
   private final List<Write> out = new ArrayList<>();
   private long number;
@@ -48,12 +50,14 @@ final class Outbox {
   private long resendNanos;
   private Urgency sentWith = Urgency.ROUTINE;
   private boolean full;
-  private long heldUntilNanos = System.nanoTime();
+  private long heldUntilNanos;
   private boolean waitingForHold;
   private CompletableFuture<?> delivery = CompletableFuture.completedFuture(null);
   private volatile long outSinceNanos;
 
-  Outbox(Courier courier, Timers timers) {
+  Outbox(Courier courier, Timers timers, LongSupplier nanos) {
+    this.nanos = nanos;
+    heldUntilNanos = nanos.getAsLong();
     this.courier = courier;
     this.timers = timers;
   }
@@ -73,7 +77,7 @@ final class Outbox {
 
   void onApplied(Map<Long, Receipt> sessions) {
     if (holdLeftNanos() <= 0) {
-      heldUntilNanos = System.nanoTime() + HOLD_NANOS;
+      heldUntilNanos = nanos.getAsLong() + HOLD_NANOS;
     }
     Receipt receipt = sessions.get(session);
     if (out.isEmpty() || receipt == null || receipt.number() != number) {
@@ -117,7 +121,7 @@ final class Outbox {
         !leader.equals(sentTo)
             || urgency.compareTo(sentWith) > 0
             || delivery.isCompletedExceptionally()
-            || System.nanoTime() - sentAtNanos
+            || nanos.getAsLong() - sentAtNanos
                 > resendNanos + (sentWith == Urgency.ROUTINE ? Leadership.ROUTINE_NANOS : 0);
     if (due && !out.isEmpty()) {
       byte[] batch = Entries.batch(session, number, out.stream().map(Write::json).toList());
@@ -125,7 +129,7 @@ final class Outbox {
       boolean taken = leader.equals(sentTo) && !delivery.isCompletedExceptionally();
       resendNanos = taken ? Math.min(2 * resendNanos, RESEND_NANOS_MAX) : RESEND_NANOS;
       sentTo = leader;
-      sentAtNanos = System.nanoTime();
+      sentAtNanos = nanos.getAsLong();
       sentWith = urgency;
       delivery = courier.send(leader, batch, urgency);
     }
@@ -139,7 +143,7 @@ final class Outbox {
   /** How long the batch that is out has gone unanswered. For any thread. */
   long stalledMillis() {
     long since = outSinceNanos;
-    return since == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since);
+    return since == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong() - since);
   }
 
   void failAll(RuntimeException cause) {
@@ -148,7 +152,7 @@ final class Outbox {
   }
 
   private long holdLeftNanos() {
-    return heldUntilNanos - System.nanoTime();
+    return heldUntilNanos - nanos.getAsLong();
   }
 
   private void endHold() {
@@ -176,7 +180,7 @@ final class Outbox {
       number++;
       full = !queued.isEmpty();
       sentTo = null;
-      outSinceNanos = System.nanoTime();
+      outSinceNanos = nanos.getAsLong();
     }
   }
 }

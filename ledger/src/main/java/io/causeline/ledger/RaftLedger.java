@@ -51,7 +51,7 @@ public final class RaftLedger implements Ledger {
   private final Peers peers;
   private final Observer observer;
   private final Supervisor supervisor;
-  private final Outbox outbox = new Outbox(new ToLeader(), events);
+  private final Outbox outbox = new Outbox(new ToLeader(), events, System::nanoTime);
 
   /** The life that has seen a write of its own come back, and so has caught up. */
   private @Nullable Life provenLife;

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.grpc.GrpcTlsConfig;
@@ -22,9 +21,9 @@ import org.slf4j.LoggerFactory;
  * leader gives no seat stays idle, and its {@link Observer} follows a voter.
  *
  * <p>A life begins idle. If some monitor leads, the life catches up with it and asks for the vote
- * of its earlier self. If none does, {@link Recovery} says when a new group may be founded; that
- * takes the acceptance of every life in it, and a life accepts only once. Whatever goes wrong, the
- * cure is to end the life, which to the others is just a crash.
+ * of its earlier self. If none does, {@link Recovery} says when a new group may be founded, and
+ * {@link Founding} does that. Whatever goes wrong, the cure is to end the life, which to the others
+ * is just a crash.
  */
 final class Supervisor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
@@ -36,7 +35,7 @@ final class Supervisor implements AutoCloseable {
   private static final long IGNORED_MILLIS = 4_000;
 
   /** How long a wait may last that nothing shows to be hopeless. */
-  private static final long PATIENCE_MILLIS = 10_000;
+  static final long PATIENCE_MILLIS = 10_000;
 
   /** Spaces out lives that fail before they get anywhere. */
   private static final long RETRY_MILLIS = 1_000;
@@ -55,8 +54,7 @@ final class Supervisor implements AutoCloseable {
   private final DiskRoom room;
 
   private volatile @Nullable Life life;
-  private volatile Replica.@Nullable Reach reach;
-  private volatile @Nullable Proposal accepted;
+  private volatile @Nullable Founding founding;
   private volatile @Nullable List<String> consent;
   private volatile @Nullable String problem = Views.STARTING.problem();
   private volatile long promised;
@@ -65,7 +63,6 @@ final class Supervisor implements AutoCloseable {
   private volatile boolean committed;
 
   private boolean voted;
-  private boolean askedForTail;
   private long calmAtNanos;
   private long waitedAtNanos;
   private long unledAtNanos;
@@ -170,14 +167,12 @@ final class Supervisor implements AutoCloseable {
   }
 
   private void begin() throws IOException {
-
-    accepted = null;
     committed = false;
     voted = false;
-    askedForTail = false;
     calmAtNanos = System.nanoTime();
     replica.reopen();
-    reach = replica.reach();
+    Founding fresh = new Founding(config, folder, replica, peers, transfer);
+    founding = fresh;
     promised = folder.promised();
     Map<Call, Peers.Handler> handlers = new EnumMap<>(leadership.handlers());
     handlers.putAll(transfer.handlers());
@@ -186,7 +181,8 @@ final class Supervisor implements AutoCloseable {
         Call.WATCH, new StateFeed(replica, () -> problem == null ? leader() : null)::answer);
     handlers.put(Call.QUERY, question -> RemoteArchive.answer(question, replica));
     handlers.put(Call.STANDING, question -> survey.answer(question, standing()));
-    handlers.put(Call.TAIL, request -> tailFor(Codec.read(request, TailTransfer.Request.class)));
+    handlers.put(
+        Call.TAIL, request -> fresh.tailFor(Codec.read(request, TailTransfer.Request.class)));
     life = new Life(config, folder, tls, Peers.service(handlers), limits.entriesKept());
   }
 
@@ -200,26 +196,22 @@ final class Supervisor implements AutoCloseable {
 
     List<Standing> answers = survey.take(standing());
     Standing leader = leaderAmong(answers).orElse(null);
+    Founding own = Objects.requireNonNull(founding);
+    Proposal accepted = own.accepted();
     if (accepted != null) {
-      honour(current, accepted, answers);
+      if (own.honour(accepted, answers, () -> committed = true)) {
+        enter(current, accepted.voters());
+      }
     } else if (leader != null) {
       join(current, leader);
     } else {
       Recovery plan = Recovery.plan(answers, System.currentTimeMillis());
       problem = survey.explain(plan.problem());
-      Optional<Proposal> offered =
-          answers.stream()
-              .map(Standing::accepted)
-              .filter(one -> one != null && one.voters().contains(current.self()))
-              .findAny()
-              .or(
-                  () ->
-                      Optional.ofNullable(plan.proposal())
-                          .filter(own -> own.proposer().equals(current.self())));
+      Optional<Proposal> offered = Founding.offered(current.self(), plan, answers);
       if (offered.isPresent()) {
         folder.promise(offered.get().generation());
         promised = folder.promised();
-        accepted = offered.get();
+        own.accept(current.self(), offered.get());
         calmAtNanos = System.nanoTime();
       }
     }
@@ -261,69 +253,6 @@ final class Supervisor implements AutoCloseable {
     return peers
         .call(leader.self().address(), Call.SEAT, Codec.write(config.self().name()))
         .thenApply(json -> Codec.read(json, Boolean.class));
-  }
-
-  /** Waits for the accepted group to be founded, and enters it. */
-  private void honour(Life current, Proposal proposal, List<Standing> answers) throws IOException {
-    List<Standing> bound = answers.stream().filter(one -> proposal.equals(one.accepted())).toList();
-    Optional<Standing> founded =
-        bound.stream()
-            .filter(one -> one.position().generation() == proposal.generation())
-            .findAny();
-    boolean own = proposal.proposer().equals(current.self());
-    boolean allAccepted = bound.size() == proposal.voters().size() - proposal.emptySeats();
-    Replica.Tail tail = allAccepted ? tailOf(proposal, own) : null;
-    if (tail != null) {
-      replica.found(proposal, tail, config.founders(), config.clock().getAsLong());
-      committed = true;
-      enter(current, proposal.voters());
-    } else if (founded.isPresent()) {
-      committed = true;
-      transfer.copyFrom(founded.get().self().address());
-      // Entries that the copy covers are never replayed, so it must not hide a change of voters.
-      if (!Set.copyOf(replica.membership().voters()).equals(Set.copyOf(proposal.voters()))) {
-        throw new IOException("the cluster's voters have changed");
-      }
-      enter(current, proposal.voters());
-    } else if (proposal.isBrokenBy(answers) || (own && calmMillis() > PATIENCE_MILLIS)) {
-      throw new IOException("a monitor left while the cluster was starting");
-    } else if (!own && bound.stream().anyMatch(one -> one.self().equals(proposal.proposer()))) {
-      calmAtNanos = System.nanoTime();
-    } else if (calmMillis() > PATIENCE_MILLIS) {
-      throw new IOException(proposal.proposer().name() + " left while the cluster was starting");
-    }
-  }
-
-  /** What this store lacks of the proposal's starting state; null if it must be copied instead. */
-  private Replica.@Nullable Tail tailOf(Proposal proposal, boolean own) {
-    if (own) {
-      return consumer -> replica.readBeyond(Objects.requireNonNull(reach), consumer);
-    }
-    // After a forced recovery, what this store holds need not be part of the proposer's history.
-    if (askedForTail || proposal.forced() || replica.clusterId() != proposal.clusterId()) {
-      return null;
-    }
-    askedForTail = true;
-    try {
-      return TailTransfer.fetch(peers, new TailTransfer.Request(proposal, replica.applied()))
-          ::forEach;
-    } catch (IOException e) {
-      LOG.info("this monitor must copy the ledger: {}", e.getMessage());
-      return null;
-    }
-  }
-
-  private byte[] tailFor(TailTransfer.Request request) throws IOException {
-    // Read first: a new life forgets what was accepted before it takes its own reach.
-    Replica.Reach proposed = reach;
-    Life current = life;
-    if (proposed == null
-        || current == null
-        || !isOwn(request.proposal())
-        || !request.proposal().proposer().equals(current.self())) {
-      throw new IOException("this monitor has not proposed that");
-    }
-    return TailTransfer.answer(request, proposed.position(), folder);
   }
 
   private void enter(Life current, List<Voter> voters) throws IOException {
@@ -379,7 +308,9 @@ final class Supervisor implements AutoCloseable {
           answers.stream().filter(one -> !one.idle() && voters.contains(one.self())).count();
       boolean hopeless = alive <= Membership.names(voters).size() / 2;
       boolean copying = answers.stream().anyMatch(one -> one.phase() == Phase.COPYING);
-      boolean invited = answers.stream().anyMatch(one -> one.idle() && isOwn(one.accepted()));
+      Founding own = Objects.requireNonNull(founding);
+      boolean invited =
+          answers.stream().anyMatch(one -> one.idle() && own.hasAccepted(one.accepted()));
       if (!plan.possible() || copying || invited) {
         waitedAtNanos = System.nanoTime();
       } else if (hopeless || millisSince(waitedAtNanos) > PATIENCE_MILLIS) {
@@ -409,10 +340,6 @@ final class Supervisor implements AutoCloseable {
       }
       var unused = peers.call(leader.self().address(), Call.JOIN, Codec.write(current.self()));
     }
-  }
-
-  private boolean isOwn(@Nullable Proposal proposal) {
-    return proposal != null && proposal.equals(accepted);
   }
 
   private void end(@Nullable String reason) {
@@ -445,10 +372,11 @@ final class Supervisor implements AutoCloseable {
 
   private Standing standing() {
     Life current = life;
-    Replica.Reach still = reach;
-    if (current == null || still == null) {
+    Founding own = founding;
+    if (current == null || own == null) {
       throw new UnavailableException(Objects.requireNonNullElse(problem, "between two lives"));
     }
+    Replica.Reach still = own.reach();
     Phase phase = Phase.IDLE;
     if (current.entered()) {
       phase = current.leading() ? Phase.LEADING : Phase.MEMBER;
@@ -473,7 +401,7 @@ final class Supervisor implements AutoCloseable {
         replica.membership().members().stream().map(Member::name).toList(),
         promised,
         folder.damaged(),
-        accepted,
+        own.accepted(),
         consent);
   }
 

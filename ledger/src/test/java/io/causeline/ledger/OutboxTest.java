@@ -6,33 +6,25 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
 class OutboxTest implements Outbox.Courier {
-  private final BlockingQueue<Runnable> timers = new LinkedBlockingQueue<>();
-  private final Outbox outbox =
-      new Outbox(
-          this,
-          (nanos, task) ->
-              CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, timers::add)
-                  .execute(task));
+  private long now = 1;
+  private final List<Runnable> timers = new ArrayList<>();
+  private final Outbox outbox = new Outbox(this, (nanos, task) -> timers.add(task), () -> now);
   private final List<Integer> batchSizes = new ArrayList<>();
 
   @Test
-  void writesWaitForTheRoundThatAnEntryBegan() throws Exception {
+  void writesWaitForTheRoundThatAnEntryBegan() {
     outbox.onApplied(Map.of());
     add(false);
     add(false);
     outbox.onApplied(Map.of());
     assertThat(batchSizes).isEmpty();
 
-    timers.take().run();
+    now += Outbox.HOLD_NANOS;
+    timers.remove(0).run();
 
     assertThat(batchSizes).containsExactly(2);
   }
@@ -47,15 +39,15 @@ class OutboxTest implements Outbox.Courier {
   }
 
   @Test
-  void aSlowLeaderGetsCopiesEverLessOften() throws Exception {
-    long start = System.nanoTime();
+  void aSlowLeaderGetsCopiesEverLessOften() {
+    long start = now;
     add(true);
     while (batchSizes.size() < 3) {
-      Thread.sleep(20);
+      now += 20_000_000;
       outbox.pump();
     }
 
-    assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofSeconds(3));
+    assertThat(Duration.ofNanos(now - start)).isGreaterThan(Duration.ofSeconds(3));
   }
 
   @Override

@@ -186,12 +186,17 @@ public final class GapBook {
 
   /** Whether any violation of a trigger was settled by {@code covered}, and so has been told. */
   public boolean isCovered(Unchecked trigger, long covered, OpenSince openSince) {
-    return plan.edition().rules().stream()
-        .anyMatch(
-            rule ->
-                rule.rule().name().equals(trigger.rule())
-                    && trigger.clock()
-                        < uncoveredFrom(rule, trigger.partition(), covered, openSince));
+    // A clause that has been removed may have reached further than its rule now does.
+    if (trigger.clock() > covered || trigger.doubt() == Doubt.REMOVED) {
+      return false;
+    }
+    for (InstalledRule rule : plan.edition().rules()) {
+      if (rule.rule().name().equals(trigger.rule())) {
+        return trigger.clock() + SECOND / 4
+            < uncoveredFrom(rule, trigger.partition(), covered, openSince);
+      }
+    }
+    return false;
   }
 
   private long uncoveredFrom(InstalledRule rule, int partition, long covered, OpenSince openSince) {

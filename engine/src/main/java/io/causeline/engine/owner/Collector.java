@@ -2,7 +2,6 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.host.Situation;
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Counts;
 import io.causeline.engine.judge.Output;
 import io.causeline.engine.judge.Visit;
@@ -96,9 +95,7 @@ final class Collector {
     cleared.addAll(output.cleared);
     long covered = Math.max(partition.covered, situation.flaggedThrough());
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
-    if (!output.unchecked.isEmpty() && pass.judgedThrough() < covered - Timing.RETRY) {
-      output.unchecked.removeIf(trigger -> gaps.isCovered(trigger, covered, situation.openSince()));
-    }
+    output.unchecked.removeIf(trigger -> gaps.isCovered(trigger, covered, situation.openSince()));
     output.unchecked.forEach(gaps::add);
     output.unjudged.forEach(
         stretch -> gaps.add(stretch, partition.number, covered, situation.openSince()));

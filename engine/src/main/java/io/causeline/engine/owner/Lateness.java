@@ -20,8 +20,8 @@ final class Lateness {
   /** Monitors that fall behind together go on from the same slice, so it is linked only once. */
   private static final long SKIPS_TO_MULTIPLE_OF = 2 * Timing.RETRY;
 
-  /** Keys that hold a partition up go without answers just before time would be put aside. */
-  private static final long ANSWERS_OVERDUE = Timing.OVERLOADED - Timing.RETRY / 2;
+  /** Keys that hold a partition up go without answers before it is so late that all are flagged. */
+  private static final long ANSWERS_OVERDUE = Timing.OVERLOADED - Timing.RETRY;
 
   private record Sample(long at, long lag) {}
 
@@ -57,7 +57,7 @@ final class Lateness {
     lastPresent = present;
     long excess = present - Math.max(covered, frontier) - Timing.OVERLOADED;
     long timeLeft = Math.max(0, deadline - present);
-    if (excess < GAIN_MIN * timeLeft || present - resumedAt < 2 * MEASURED_OVER) {
+    if (excess < GAIN_MIN * timeLeft || present - resumedAt < MEASURED_OVER) {
       return 0;
     }
     double gain = (double) (earlier.lag - lag) / (double) (present - earlier.at);
@@ -73,7 +73,7 @@ final class Lateness {
   /** The partition's keys that have waited for answers since before this time must go without. */
   long answersOverdueBefore(long covered, long frontier) {
     long overdue = lastPresent - ANSWERS_OVERDUE;
-    boolean holdUp = Math.max(covered, resumedAt) < overdue;
+    boolean holdUp = Math.max(covered, deadline - Timing.OVERLOADED) < overdue;
     return Math.max(
         skippedTo - Timing.RETRY, holdUp ? Math.min(overdue, frontier - Timing.RETRY) : 0);
   }

@@ -64,7 +64,7 @@ class LatenessTest {
       slice = lateness.review(present, frontier, frontier);
     }
 
-    assertThat(slice).isBetween(Slices.of(end - Timing.NODE_SILENT), Slices.of(end));
+    assertThat(slice).isBetween(Slices.of(end - Timing.OVERLOADED), Slices.of(end));
     assertThat(present - end).isLessThan(Timing.NODE_SILENT);
   }
 

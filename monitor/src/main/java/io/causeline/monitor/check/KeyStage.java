@@ -118,6 +118,7 @@ public final class KeyStage {
       engine.storeIsBehind(outbox.isFull());
       outbox.add(engine.tick(situation));
       partitions.checkpoint(engine, now, idle);
+      outbox.checkingIsLate(now - view.overallCheckedThrough() > Timing.NODE_SILENT);
     }
     for (; skipsCounted < engine.skips(); skipsCounted++) {
       skippedAt = now;

@@ -56,6 +56,7 @@ final class Outbox {
   private long writesStored;
   private long writtenAt = Long.MIN_VALUE / 2;
   private boolean hurried;
+  private boolean late;
 
   private record Write(CompletableFuture<Void> done, long startedAt, long bytes) {
     boolean isStored() {
@@ -97,6 +98,11 @@ final class Outbox {
     hurried = true;
   }
 
+  /** While checking is late, progress that waits for its turn could cost the leader's gap. */
+  void checkingIsLate(boolean isLate) {
+    late = isLate;
+  }
+
   boolean isFull() {
     return unsentBytes + sentBytes > bytesMax;
   }
@@ -112,7 +118,7 @@ final class Outbox {
       sentBytes -= writes.remove().bytes();
       writesStored++;
     }
-    boolean urgent = !reports.isEmpty() || !gaps.isEmpty();
+    boolean urgent = !reports.isEmpty() || !gaps.isEmpty() || late;
     long period = urgent ? FINDINGS_MICROS : idle ? IDLE_PROGRESS_MICROS : PROGRESS_MICROS;
     if (isEmpty()
         || (now - writtenAt < period && !hurried)

@@ -30,21 +30,22 @@ public final class Staffing {
 
   private static final long CALM_MICROS = 3_000_000;
 
-  /** A monitor that was too slow stays out for this long, and twice as long each further time. */
-  private static final long REST_MICROS = 5_000_000;
+  /** While checking is late, a move and a cold monitor would first make it later still. */
+  private static final long CALM_WHILE_LATE_MICROS = 2 * Timing.PROMISE;
 
-  private static final long REST_MICROS_MAX = 600_000_000;
-
+  /** Busy monitors are easily late with a heartbeat or a write, so they get this long. */
   private static final long STUMBLE_MICROS = Timing.NODE_SILENT;
+
+  /** After an outage the monitors do not all find the ledger at the same moment. */
+  private static final long REGROUPING_MICROS = 2 * Timing.RETRY;
+
   private static final long LATE_MICROS = 2_000_000;
+  private static final int BUSY_PERCENT = 75;
 
-  /** A worker that is this busy is too slow, if the median worker is at most a third as busy. */
-  private static final int SATURATED_PERCENT = 90;
-
+  private final SlowWorkers slow = new SlowWorkers();
   private final Map<String, Long> fitSince = new HashMap<>();
   private final Map<String, Long> unfitSince = new HashMap<>();
-  private final Map<String, Long> slowSince = new HashMap<>();
-  private final Map<String, Rest> rests = new HashMap<>();
+  private long noneFitAt = Long.MIN_VALUE / 2;
   private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
 
   /** How the cluster's checking stands. */
@@ -56,8 +57,6 @@ public final class Staffing {
     /** Busy and idle monitors change places by the second, and every one of them is needed. */
     OVERLOADED
   }
-
-  private record Rest(long micros, long until) {}
 
   /**
    * Every monitor calls it, so that a new leader knows who has been fit.
@@ -86,7 +85,7 @@ public final class Staffing {
     } else if (standing.diskFails()) {
       return "its disk fails";
     }
-    return slowSince.containsKey(name)
+    return slow.isSlow(name)
         ? "it is much slower than the others"
         : "it and another monitor do not hear each other";
   }
@@ -109,47 +108,51 @@ public final class Staffing {
     if (2 * fit.values().stream().filter(Standing::diskFails).count() < fit.size()) {
       fit.values().removeIf(Standing::diskFails);
     }
-    restSlowOnes(workers, fit, strain, now);
+    int load = medianLoad(workers, fit);
+    slow.remove(workers, fit, load, strain, now);
     removeBadlyLinked(workers, fit);
-    unfitSince.keySet().removeIf(name -> fit.containsKey(name) || !live.containsKey(name));
-    live.keySet().stream()
-        .filter(name -> !fit.containsKey(name))
-        .forEach(name -> unfitSince.putIfAbsent(name, now));
-    fitSince.keySet().retainAll(fit.keySet());
-    fit.keySet().forEach(name -> fitSince.putIfAbsent(name, now));
+    noteFitness(workers, fit.keySet(), now);
+
     List<String> chosen = new ArrayList<>(fit.keySet());
-    chosen.removeIf(
-        name -> !workers.contains(name) && strain != Strain.IDLE && !hasBeenCalm(name, now));
-    // With most of the workers gone, as after a restart of all, waiting would cost more.
-    List<String> best = 2 * chosen.size() > fit.size() ? chosen : List.copyOf(fit.keySet());
-    return best.size() >= Standing.COPIES ? best : withStumblingWorkers(best, workers, live, now);
+    chosen.removeIf(name -> !workers.contains(name) && !mayJoin(name, load, strain, now));
+    // With most of the workers gone, waiting would cost more.
+    Set<String> best = new TreeSet<>(2 * chosen.size() > fit.size() ? chosen : fit.keySet());
+    // Moving a worker's share costs more than a short wait if the others could not carry it.
+    boolean patient =
+        best.size() < Standing.COPIES
+            || load >= BUSY_PERCENT
+            || strain == Strain.OVERLOADED
+            || now - noneFitAt < REGROUPING_MICROS;
+    unfitSince.forEach(
+        (name, since) -> {
+          // Under overload a monitor that is not heard is most likely starved, and not dead.
+          boolean alive = live.containsKey(name) || strain == Strain.OVERLOADED;
+          if (patient && alive && !slow.isSlow(name) && now - since < STUMBLE_MICROS) {
+            best.add(name);
+          }
+        });
+    return fit.isEmpty() ? List.of() : List.copyOf(best);
   }
 
-  /**
-   * The last few workers are busy, so one of them is easily late with a heartbeat or a write. The
-   * others could not carry its work, and moving it costs more than waiting for a moment.
-   */
-  private List<String> withStumblingWorkers(
-      List<String> best, List<String> workers, Map<String, Standing> live, long now) {
-    Set<String> kept = new TreeSet<>(best);
-    for (String name : workers) {
-      if (live.containsKey(name) && now - unfitSince.getOrDefault(name, now) < STUMBLE_MICROS) {
-        kept.add(name);
-      }
-    }
-    return List.copyOf(kept);
+  private void noteFitness(List<String> workers, Set<String> fit, long now) {
+    noneFitAt = fit.isEmpty() ? now : noneFitAt;
+    unfitSince
+        .keySet()
+        .removeIf(name -> fit.isEmpty() || fit.contains(name) || !workers.contains(name));
+    workers.stream()
+        .filter(name -> !fit.contains(name))
+        .forEach(name -> unfitSince.putIfAbsent(name, now));
+    fitSince.keySet().retainAll(fit);
+    fit.forEach(name -> fitSince.putIfAbsent(name, now));
   }
 
-  private boolean hasBeenCalm(String name, long now) {
-    Rest rest = rests.get(name);
-    return now - fitSince.getOrDefault(name, now) >= CALM_MICROS
-        && (rest == null || now >= rest.until);
+  private boolean mayJoin(String name, int load, Strain strain, long now) {
+    long calm = strain == Strain.CURRENT ? CALM_MICROS : CALM_WHILE_LATE_MICROS;
+    return strain == Strain.IDLE
+        || (now - fitSince.getOrDefault(name, now) >= calm && !slow.isResting(name, load, now));
   }
 
-  private void restSlowOnes(
-      List<String> workers, Map<String, Standing> fit, Strain strain, long now) {
-    rests.values().removeIf(rest -> now - rest.until > Math.max(60_000_000, rest.micros));
-    slowSince.keySet().retainAll(workers);
+  private static int medianLoad(List<String> workers, Map<String, Standing> fit) {
     int[] loads =
         workers.stream()
             .map(fit::get)
@@ -157,23 +160,7 @@ public final class Staffing {
             .mapToInt(Standing::loadPercent)
             .sorted()
             .toArray();
-    boolean othersHaveRoom =
-        loads.length >= Standing.COPIES && 3 * loads[loads.length / 2] <= SATURATED_PERCENT;
-    boolean late = strain == Strain.LATE || strain == Strain.OVERLOADED;
-    long patience = strain == Strain.OVERLOADED ? Timing.NODE_SILENT : 0;
-    for (String name : workers) {
-      Standing standing = fit.get(name);
-      if (standing == null || standing.loadPercent() < SATURATED_PERCENT || !othersHaveRoom) {
-        slowSince.remove(name);
-      } else if (now - slowSince.computeIfAbsent(name, unused -> now) >= patience && late) {
-        fit.remove(name);
-        Rest last = rests.get(name);
-        if (last == null || now >= last.until) {
-          long micros = last == null ? REST_MICROS : Math.min(REST_MICROS_MAX, 2 * last.micros);
-          rests.put(name, new Rest(micros, now + micros));
-        }
-      }
-    }
+    return loads.length == 0 ? 0 : loads[loads.length / 2];
   }
 
   /** Workers ask each other questions, so each must reach all the others. */

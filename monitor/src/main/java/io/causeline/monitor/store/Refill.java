@@ -49,7 +49,9 @@ public final class Refill {
    * @param neededFrom no search goes back further than this
    */
   public boolean tick(View view, long neededFrom) {
-    if (done || !around.isCurrent(view) || !assignment.get().isLive(around.peers().self())) {
+    if (done
+        || !around.isCurrent(view)
+        || !assignment.get().live().contains(around.peers().self())) {
       return false;
     }
     next = next != 0 ? next : Slices.of(view.rosterTime());

@@ -28,6 +28,7 @@ class StaffingTest {
     live.remove("c");
     assertThat(after(1)).containsExactly("a", "b", "d", "e");
     stands("c", 0);
+    strain = Staffing.Strain.CURRENT;
     assertThat(after(3)).doesNotContain("c");
     assertThat(after(1)).isEqualTo(ALL);
   }
@@ -36,7 +37,9 @@ class StaffingTest {
   void aMonitorThatIsTooSlowStaysOutLongerEachTime() {
     for (int rest : new int[] {5, 10, 20}) {
       stands("b", 100);
+      strain = Staffing.Strain.LATE;
       assertThat(after(1)).doesNotContain("b");
+      strain = Staffing.Strain.CURRENT;
       stands("b", 0);
       assertThat(after(rest - 1)).doesNotContain("b");
       assertThat(after(1)).isEqualTo(ALL);
@@ -78,6 +81,36 @@ class StaffingTest {
     live.put("b", Standing.STARTING);
     assertThat(after(5)).containsExactly("a", "b", "c");
     assertThat(after(1)).containsExactly("a", "c");
+  }
+
+  @Test
+  void nobodyLosesItsShareForAShortFaultWhileAllAreOverloaded() {
+    strain = Staffing.Strain.OVERLOADED;
+    live.remove("d");
+    live.put("b", Standing.STARTING);
+    assertThat(after(5)).isEqualTo(ALL);
+    assertThat(after(1)).containsExactly("a", "c", "e");
+  }
+
+  @Test
+  void aWeakMachineStaysOutForMinutesUnlessTheOthersRunOutOfRoom() {
+    ALL.forEach(name -> stands(name, 45));
+    stands("b", 100);
+    assertThat(after(3)).isEqualTo(ALL);
+    assertThat(after(1)).doesNotContain("b");
+    stands("b", 0);
+    assertThat(after(60)).doesNotContain("b");
+    ALL.forEach(name -> stands(name, name.equals("b") ? 0 : 95));
+    assertThat(after(1)).isEqualTo(ALL);
+  }
+
+  @Test
+  void aMonitorJoinsLaterWhileCheckingIsLate() {
+    live.remove("c");
+    after(1);
+    stands("c", 0);
+    assertThat(after(20)).doesNotContain("c");
+    assertThat(after(1)).isEqualTo(ALL);
   }
 
   private void stands(String name, int load, String... unheard) {

@@ -1,0 +1,76 @@
+package io.causeline.monitor.leader;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.monitor.leader.Staffing.Strain;
+import io.causeline.monitor.peer.Standing;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Finds the workers that are much slower than the rest, and says how long each stays out. */
+final class SlowWorkers {
+  private static final int SATURATED_PERCENT = 90;
+
+  /** The others must be at most this busy once they have a slow worker's share too. */
+  private static final int ROOM_PERCENT = 60;
+
+  /** Up to this load the others are so idle that a saturated worker surely has a fault. */
+  private static final int IDLE_PERCENT = SATURATED_PERCENT / 3;
+
+  /** A slow monitor stays out for this long, and twice as long each further time. */
+  private static final long REST_MICROS = 5_000_000;
+
+  /** Under load it is more likely a weaker machine, and each new try costs the others a replay. */
+  private static final long REST_UNDER_LOAD_MICROS = 120_000_000;
+
+  private static final long REST_MICROS_MAX = 600_000_000;
+
+  private final Map<String, Long> slowSince = new HashMap<>();
+  private final Map<String, Rest> rests = new HashMap<>();
+
+  private record Rest(long micros, long until) {}
+
+  /** Takes the slow workers out of {@code fit}. {@code load} is the median worker's. */
+  void remove(List<String> workers, Map<String, Standing> fit, int load, Strain strain, long now) {
+    rests.values().removeIf(rest -> now - rest.until > Math.max(60_000_000, rest.micros));
+    slowSince.keySet().retainAll(workers);
+    long count = workers.stream().filter(fit::containsKey).count();
+    boolean idle = load <= IDLE_PERCENT;
+    boolean othersHaveRoom =
+        count >= Standing.COPIES
+            && (idle
+                || (strain != Strain.OVERLOADED && load * count <= ROOM_PERCENT * (count - 1)));
+    boolean late = strain == Strain.LATE || strain == Strain.OVERLOADED;
+    long patience =
+        strain == Strain.OVERLOADED ? Timing.NODE_SILENT : idle ? 0 : Timing.AGENT_RESENDS;
+    for (String name : workers) {
+      Standing standing = fit.get(name);
+      if (standing == null || standing.loadPercent() < SATURATED_PERCENT || !othersHaveRoom) {
+        slowSince.remove(name);
+      } else if (now - slowSince.computeIfAbsent(name, unused -> now) >= patience && late) {
+        fit.remove(name);
+        rest(name, idle ? REST_MICROS : REST_UNDER_LOAD_MICROS, now);
+      }
+    }
+  }
+
+  /** A rest ends early if the others have no room left, since then even a slow one helps. */
+  boolean isResting(String name, int load, long now) {
+    Rest rest = rests.get(name);
+    return rest != null
+        && now < rest.until
+        && (load < SATURATED_PERCENT || now < rest.until - rest.micros + 3 * Timing.PROMISE);
+  }
+
+  boolean isSlow(String name) {
+    return slowSince.containsKey(name);
+  }
+
+  private void rest(String name, long least, long now) {
+    Rest last = rests.get(name);
+    if (last == null || now >= last.until || now - (last.until - last.micros) > REST_MICROS) {
+      long micros = Math.min(REST_MICROS_MAX, Math.max(least, last == null ? 0 : 2 * last.micros));
+      rests.put(name, new Rest(micros, now + micros));
+    }
+  }
+}
