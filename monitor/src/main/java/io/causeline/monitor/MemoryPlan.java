@@ -41,7 +41,7 @@ record MemoryPlan(long heapBytes, long machineBytes) {
    * much again for linking, and for cells that wait, which a small heap must have room for.
    */
   long sliceBytes() {
-    return ofFreeHeap(heapBytes < SMALL_HEAP_BYTES ? 0.25 : 0.35);
+    return ofFreeHeap(heapBytes < SMALL_HEAP_BYTES ? 0.2 : 0.35);
   }
 
   /** On the heap, for each of the six queues between stages. Few are ever full at once. */

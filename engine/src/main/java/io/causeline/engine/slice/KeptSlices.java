@@ -66,7 +66,8 @@ final class KeptSlices {
     }
     tidiedAt = now;
     decodedSinceTidied = 0;
-    long decodedRoom = config.sliceBytes * 3 / 8;
+    long decodedRoom =
+        config.sliceBytes * 3 / 8 - spare.stream().mapToLong(Records::heapBytes).sum();
     long cellRoom = config.sliceBytes / 4;
     long indexRoom = config.sliceBytes / 4;
     for (Iterator<KeptSlice> all = slices.descendingMap().values().iterator(); all.hasNext(); ) {
@@ -76,7 +77,7 @@ final class KeptSlices {
       if (records != null && (decodedRoom < 0 || now - slice.linkedAt > DECODED_MICROS)) {
         slice.records = null;
         slice.keysOfUnreceived = Long2LongMaps.EMPTY_MAP;
-        if (spare.size() < SPARE_RECORDS_MAX) {
+        if (spare.size() < SPARE_RECORDS_MAX && records.heapBytes() < config.sliceBytes / 16) {
           spare.push(records);
         }
       }
@@ -99,7 +100,8 @@ final class KeptSlices {
       indexRoom -= slice.index == null ? 0 : slice.index.heapBytes();
       boolean idle =
           now - Math.max(slice.usedAt, slice.linkedAt) > Timing.RETRY && !slice.beingLinked;
-      if (idle && indexRoom < 0) {
+      // Searches can keep any number of slices in use, so past twice the room those go too.
+      if (indexRoom < (idle ? 0 : -config.sliceBytes / 4) && age > Timing.RETRY) {
         slice.index = null;
       }
       if (idle

@@ -41,7 +41,7 @@ public final class SliceOwner {
   private static final long WANTED_MICROS = 3 * Timing.RETRY;
 
   /** Roughly what a record takes while it is linked: decoded, indexed, and as cells twice. */
-  private static final int LINKING_BYTES_PER_RECORD = 150;
+  private static final int LINKING_BYTES_PER_RECORD = 180;
 
   private record Letter(String from, byte[] message) {}
 
@@ -305,8 +305,13 @@ public final class SliceOwner {
       return;
     }
     long bytes = (long) slice.table.size() * LINKING_BYTES_PER_RECORD;
-    if (linking > 0 && (linking + 1) * bytes > config.sliceBytes) {
+    long linkersMax = Math.max(1, config.sliceBytes / 2 / (bytes + 1));
+    if (linking >= linkersMax) {
       return;
+    }
+    // An idle linker keeps the arrays of the largest slice that it has read.
+    while (linking + idleLinkers.size() > linkersMax) {
+      idleLinkers.removeLast();
     }
     slice.beingLinked = true;
     linking++;
