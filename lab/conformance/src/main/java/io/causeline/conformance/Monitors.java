@@ -35,8 +35,7 @@ final class Monitors {
   private static final long RUN_OUT_MICROS = 13_000_000;
 
   /** With these, waits can add up until only the leader keeps the promise of ten seconds. */
-  private static final Set<Twist> MAY_RUN_LATE =
-      Set.of(Twist.SLOW_NETWORK, Twist.LOST_MESSAGES, Twist.LOST_BATCHES);
+  private static final Set<Twist> MAY_RUN_LATE = Set.of(Twist.SLOW_NETWORK, Twist.LOST_MESSAGES);
 
   final Ledger ledger = new Ledger();
 
