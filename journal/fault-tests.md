@@ -102,6 +102,35 @@ overloaded. They could not take the simulator in, and four are overloaded enough
 A message can now be linked and never judged, so `burst` also measures triggers a second. That measure is rough: late
 checking adds its counts in lumps, which can inflate the best rate.
 
+## A second check of the tests that changed with the design
+
+A test that changes with the code that it judges needs a reader who wrote neither. These changed between b2c270c and f9da452 with none.
+Each was read against its earlier self and the contract, and where it looked looser, it was run with the old strictness.
+
+| Test | What changed | Finding |
+|---|---|---|
+| The simulation's BURST | The cost moved from each partition's matching to each slice's judging. "No monitor skips" became "80% of the slices that there is time for are judged", and one pinned seed of the old design went | As strict. The overload was 1.0 to 2.7 times for a monitor's own partitions, and is 1.25 to 3.25 times. The limit of 85% unchecked stayed. Skipping is now the design, so that check had to go |
+| Its BACKLOG | A message costs five times as much, and only the monitor that links it pays | As strict: each monitor is still 67 to 90% busy |
+| Its settling time | Three current copies had to be back 12 s after a fault (18 s in three scenarios). A loop added up to 10 s, for monitors that had been slow twice | **Looser.** The loop excuses every run. Without it, 8 of 400 seeds and 6 of 20 restarts failed, two of them after faults of under a second |
+| The audit's `burst` | Its rate was messages read, times the share of partitions not shed. It is now messages linked, and also triggers judged | As strict, with both. Messages alone would not be: one run linked 59% of its best rate and judged 12%. But "best" comes from the same run, which may never show it, and the burst is no set multiple of the capacity. `triple-burst` and `tenfold-burst` measure the capacity first |
+| The property test's stand-in for the leader's gap | It excuses lateness under a slow network, lost messages or lost batches | **Looser** for lost batches, which had no excuse before, and that is restored. The other two faults are new, and the real leader does flag them. With no excuse at all, 3 cases were late in three runs of 3,000, each with lost batches and a bad network together |
+| `ChainDuties` | It asks for the three nearest matches where it asked for all, and lets a grown report stay complete | The contract changed in the same way, but the check went further in three places. Matches that counted towards `N of` excused a missing unordered one. Any three matches excused one that came after the verdict. And the trigger itself could be marked as cut short. The verifier's author was asked to close these |
+
+The build also runs fewer cases than it did, 600 for 3,000 and 60 seeds for 200, to stay within its time. Large runs make up for that only
+when someone starts them.
+
+### Measuring a capacity on one machine
+
+"Three times their capacity" needs the capacity, which differs by machine and by commit, so a first cluster measures it under a ramp.
+Five monitors must share one core for a simulator on the same machine to outrun them tenfold. That is harsher than any deployment,
+since their heartbeats starve too.
+
+The first ramp was already above the capacity when the monitors were confined to that core. They collapsed, the capacity came out as 4,000
+messages a second, and three times that was no overload at all. The ramp now starts lower, and a capacity below its start fails the scenario.
+
+A partition needed a trick too. Agents learn the monitors' addresses, so a relay on other ports would be bypassed. The relay takes the same ports
+on another loopback address, and only the simulator's JVM resolves `localhost` to it.
+
 ## Where the tests were wrong
 
 - **The recorder was the slow party.** In run 1 it called 62 reports late where `verify` found 7. It
