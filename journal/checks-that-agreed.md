@@ -67,17 +67,8 @@ remain showed a second fault: a root with a cause was not taken for a root, so n
 
 ## A dead node
 
-The limit of 1% unchecked [could not be met by any sound monitor](node-killed.md), and `verify --killed` replaces it. Release
-0.1.0 breaks all four of its limits, in one run of `lab/check node-killed`'s load.
-
-| Limit | 0.1.0 |
-|---|---|
-| At most 0.1% of the other triggers unchecked | 2,204 of 2,095,260, beside 97,167 exempt |
-| 90% of planted violations in flight are reports | 3 of 4 |
-| All planted violations after the removal are reports | 114 of 137 |
-| More than 268 in 422 violations are reports | 273 of 432 |
-
-Flows with a bug wait under 2 s, so the second row rests on very few.
+The limit of 1% unchecked could not be met by any sound monitor. [node-killed.md](node-killed.md#the-limit-that-replaced-it) has the limits of
+`verify --killed`, which replaces it.
 
 ## Many machines
 

@@ -45,6 +45,21 @@ be preceded by ...`, a lost `Delivered` is a lost trigger, which the node's own 
 unchecked key in place of 48,291. `billed-as-debited`, written as `when ... Debited(amount: a) then ... Delivered`, still
 had 48,605: a lost `Debited` with another amount would be another trigger. The run came to 2.30%.
 
+## The limit that replaced it
+
+Since no sound monitor could meet 1%, that check was wrong. The rules and the load stayed, and `verify --killed` asks four other things.
+The verifier's author wrote it, and two others who did not have since read it against the goal. Release 0.1.0 (b2c270c) breaks all four, in one run.
+
+| Limit | 0.1.0 |
+|---|---|
+| At most 0.1% of the triggers are unchecked, apart from the open matches of those two rules, each listed by key | 2,204 of 2,095,260, beside 97,167 exempt |
+| 90% of the planted violations in flight, away from the node, are reports | 3 of 4 |
+| All planted violations in flows that began after the removal are reports | 114 of 137 |
+| More than 268 in 422 violations are reports | 273 of 432 |
+
+The second row rests on about four violations, so it asks for all of them and one run says little. The audit's scenario adds that the
+incident reads as one gap.
+
 ## What was needless
 
 - **An entity that started afresh elsewhere had no known predecessor,** since its old incarnation never stopped. Every step
