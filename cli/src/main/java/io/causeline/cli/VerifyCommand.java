@@ -118,7 +118,12 @@ final class VerifyCommand implements Callable<Integer> {
     // Gaps first: a gap can narrow in favour of a report, but a report never gives way to a gap.
     List<Gap> gaps = client.gaps().stream().map(compactor::compact).toList();
     Map<String, Instant> installedAt = new HashMap<>();
-    status.rules().forEach(rule -> installedAt.put(rule.name(), rule.since()));
+    for (Status.Rule rule : status.rules()) {
+      installedAt.put(rule.name(), rule.since());
+      for (int clause = 1; clause <= rule.clausesSince().size(); clause++) {
+        installedAt.put(Claims.nameOf(rule.name(), clause), rule.clausesSince().get(clause - 1));
+      }
+    }
     List<Report> reports = client.reports().stream().map(compactor::compact).toList();
     return new Claims(reports, gaps, sightings, false, installedAt, checkedThrough(status));
   }

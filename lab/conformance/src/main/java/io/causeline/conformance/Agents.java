@@ -16,8 +16,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a recording as imperfect agents would: skewed, with drops, in uneven batches, late. */
 final class Agents {
@@ -43,6 +45,7 @@ final class Agents {
   final int faulty;
 
   final Leaps leaps;
+  final @Nullable Edits edits;
 
   /** What reaches the engine, in order of arrival. */
   final List<Arrival> arrivals = new ArrayList<>();
@@ -62,7 +65,14 @@ final class Agents {
   /** A batch, and when it reaches the engine. */
   record Arrival(long at, int node, byte[] batch) {}
 
-  Agents(Recording recording, Set<Twist> twists, Dice dice, long tickMicros, long seed) {
+  Agents(
+      Recording recording,
+      Set<Twist> twists,
+      Dice dice,
+      long tickMicros,
+      long seed,
+      @Nullable Edits edits) {
+    this.edits = edits;
     this.recording = recording;
     this.twists = twists;
     this.dice = dice;
@@ -72,6 +82,9 @@ final class Agents {
     end = all.stream().mapToLong(entry -> entry.clock).max().orElseThrow() + clockError + 1;
     disguise =
         new Disguise(twists, new Dice(seed, "hashing"), recording.nodes.size(), end, tickMicros);
+    if (edits != null) {
+      edits.schedule(recording.nodes.size(), end, tickMicros);
+    }
     boolean late = twists.contains(Twist.LATE_RULES);
     rulesInstalledAt = late ? dice.between(RandomRun.START_MICROS, end) : JOINED_AT - 1;
     oldPlanUntil = new long[recording.nodes.size() + 1];
@@ -188,7 +201,9 @@ final class Agents {
     boolean cutsAtSlices = dice.percent(60);
     for (long watermark = JOINED_AT; watermark < end; ) {
       int version =
-          watermark < oldPlanUntil[node] + 2L * clockError ? PLAN_VERSION - 1 : PLAN_VERSION;
+          edits != null
+              ? edits.followedBy(node, watermark + 1 - 2L * clockError).version()
+              : watermark < oldPlanUntil[node] + 2L * clockError ? PLAN_VERSION - 1 : PLAN_VERSION;
       boolean idle = earliestFrom[next] > watermark + 500_000;
       long stride = idle ? 1_000_000 : Math.min(1_000_000, tickMicros * 40);
       long cut =
@@ -223,7 +238,11 @@ final class Agents {
         disguise.role(
             node,
             entry,
-            oldPlan ? oldRoles.computeIfAbsent(who.role(), Agents::underOldPlan) : who.role()),
+            edits != null
+                ? edits.role(node, entry)
+                : oldPlan
+                    ? oldRoles.computeIfAbsent(who.role(), Agents::underOldPlan)
+                    : who.role()),
         disguise.id(node, entry),
         entry.step,
         entry.onStrand,
@@ -234,9 +253,15 @@ final class Agents {
           oldShapes.computeIfAbsent(
               entry.shape.name(), name -> new Shape(name, List.of(), List.of(), PLAN_VERSION - 1)));
     } else {
-      writer.message(entry.shape);
-      for (int field = 0; field < entry.values.size(); field++) {
-        writer.value(disguise.value(node, entry, field));
+      Shape shape =
+          edits == null || entry.shape == null
+              ? entry.shape
+              : edits.shape(node, entry, entry.shape);
+      writer.message(shape);
+      for (String field : shape == null ? List.<String>of() : shape.fields()) {
+        writer.value(
+            disguise.value(
+                node, entry, Objects.requireNonNull(entry.shape).fields().indexOf(field)));
       }
     }
   }

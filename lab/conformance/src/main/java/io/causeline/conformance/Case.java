@@ -83,15 +83,19 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
 
   Result run() {
     RuleSet ruleSet;
+    Edits edits;
     try {
       ruleSet = RandomRules.compile(rules, twists);
+      edits = Edits.areIn(twists) ? new Edits(seed, rules, twists) : null;
     } catch (RuleException e) {
       throw new IllegalStateException("Seed " + seed + " has bad rules", e);
     }
     Truth truth = truth();
     var dice = new Dice(seed, "faults");
-    var recording = new Recording(truth, ruleSet.capturePlan(Agents.PLAN_VERSION));
-    var agents = new Agents(recording, twists, dice, tickMicros, seed);
+    var recording =
+        new Recording(
+            truth, edits == null ? ruleSet.capturePlan(Agents.PLAN_VERSION) : edits.planOfAll);
+    var agents = new Agents(recording, twists, dice, tickMicros, seed, edits);
     var monitors = new Monitors(ruleSet, agents, truth.nodes().size(), twists, dice, tickMicros);
     Claims claims;
     try {
@@ -107,11 +111,16 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     }
     Duration tolerance = Duration.of(2L * agents.clockError, ChronoUnit.MICROS);
     List<Verdict> verdicts = Collections.synchronizedList(new ArrayList<>());
+    var verifier = new Verifier(truth, tolerance);
     Outcome outcome =
-        new Verifier(truth, tolerance).check(ruleSet, claims, Disguise.key(), verdicts::add);
-    List<String> faults = new ArrayList<>(outcome.details());
-    if (outcome.lateSpans().stream().allMatch(agents.leaps::excuses)) {
-      faults.removeIf(fault -> fault.startsWith("late: "));
+        verifier.check(
+            ruleSet, edits == null ? claims : edits.ofLast(claims), Disguise.key(), verdicts::add);
+    List<String> faults = faultsOf(outcome, agents.leaps);
+    if (edits != null && twists.contains(Twist.EDITED_RULES)) {
+      RuleSet first = edits.editions.get(0).rules();
+      faults.addAll(
+          faultsOf(
+              verifier.check(first, edits.ofFirst(claims), Disguise.key(), null), agents.leaps));
     }
     faults.addAll(monitors.ledger.faults);
     if (Twist.HARMLESS.containsAll(twists)) {
@@ -129,6 +138,14 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
       faults.removeIf(fault -> OPEN_FAULTS.stream().anyMatch(fault::contains));
     }
     return new Result(outcome, faults, claims);
+  }
+
+  private static List<String> faultsOf(Outcome outcome, Leaps leaps) {
+    List<String> faults = new ArrayList<>(outcome.details());
+    if (outcome.lateSpans().stream().allMatch(leaps::excuses)) {
+      faults.removeIf(fault -> fault.startsWith("late: "));
+    }
+    return faults;
   }
 
   /** A sequence's last event may count once, however many sets of values it is a trigger for. */

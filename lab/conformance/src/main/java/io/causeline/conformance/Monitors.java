@@ -5,6 +5,7 @@ import io.causeline.engine.Engine;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.RuleEdition;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -49,6 +50,7 @@ final class Monitors {
   private final List<InstalledRule> rules = new ArrayList<>();
   private final long rulesEndAt;
   private List<InstalledRule> installed = List.of();
+  private RuleEdition edition = RuleEdition.NONE;
   private List<EndedRule> ended = List.of();
   private final Map<String, Instant> installedAt = new HashMap<>();
 
@@ -215,6 +217,15 @@ final class Monitors {
   }
 
   private void changeRules() {
+    if (agents.edits != null) {
+      for (Edits.Edition next : agents.edits.editions) {
+        if (next.version() > edition.version() && now >= next.at() - agents.clockError) {
+          edition = edition.next(next.rules().rules(), next.version(), next.at());
+          engine.install(edition);
+        }
+      }
+      return;
+    }
     if (now >= agents.rulesInstalledAt - agents.clockError
         && installed.isEmpty()
         && ended.isEmpty()) {

@@ -25,8 +25,11 @@ import org.jspecify.annotations.Nullable;
  * so only this shows a gap that was needless. It speaks only of cases with one kind of fault.
  */
 final class Owed {
+  private static final long BATCH_MICROS_MAX = 1_100_000;
+
   private final Set<Twist> harmful;
   private final RuleSet rules;
+  private final @Nullable Edits edits;
   private final String lostNode;
   private final long lostFrom;
   private final List<TruthEvent> events = new ArrayList<>();
@@ -38,6 +41,7 @@ final class Owed {
     harmful = EnumSet.complementOf(EnumSet.copyOf(Twist.HARMLESS));
     harmful.retainAll(twists);
     this.rules = rules;
+    edits = agents.edits;
     lostNode = "n" + agents.faulty;
     lostFrom =
         agents.arrivals.stream()
@@ -71,6 +75,14 @@ final class Owed {
     boolean notInTime = verdict instanceof Violated found && !found.inTime();
     if (!harmful.isEmpty() && Twist.DELAYS.containsAll(harmful)) {
       return unreported ? "not checked late" : null;
+    } else if (edits != null && harmful.size() == 1) {
+      boolean owed =
+          broken == null
+              ? edits.leavesAlone(rule)
+              : notInTime
+                  && (edits.keeps(rule.name(), broken)
+                      || beginsAfter(edits.settledAt(), rule, broken, verdict));
+      return owed ? "lost to a change of rules" : null;
     } else if (verdict.node().equals(lostNode)) {
       return null;
     } else if (harmful.equals(Set.of(Twist.UNRELATED_DEATH)) && lostFrom > Agents.JOINED_AT) {
@@ -85,6 +97,16 @@ final class Owed {
       return whyOwedBesideLoss(rule, broken, verdict);
     }
     return null;
+  }
+
+  /** Whether all that the verdict rests on came after a time. */
+  private static boolean beginsAfter(long time, Rule rule, Clause clause, Verdict verdict) {
+    long back = clause.relation().forward() ? 0 : clause.withinMicros();
+    // A batch counts as read under the oldest plan of any part of it.
+    return rule.history() == null
+        && rule.when().size() == 1
+        && back != Clause.NONE
+        && verdict.micros() - back > time + BATCH_MICROS_MAX;
   }
 
   private static boolean ignoresUnrelatedNodes(Clause clause) {

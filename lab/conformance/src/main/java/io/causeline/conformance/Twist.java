@@ -83,7 +83,11 @@ enum Twist {
   /** A node's batches are held up for 70 s, and then all arrive. */
   LONG_SILENCE(false),
   /** Actors persist messages and leave them unhandled, and some rules say {@code never}. */
-  NOTES(false);
+  NOTES(false),
+  /** In mid-run clauses are added, removed, moved or changed. */
+  EDITED_RULES(true),
+  /** The first rule is switched off for a while. */
+  SWITCHED_RULE(true);
 
   /** With only these, the engine must still decide every trigger. */
   static final Set<Twist> HARMLESS =
@@ -92,11 +96,6 @@ enum Twist {
 
   /** These lose nothing for good, so every violation must become a report in the end. */
   static final Set<Twist> DELAYS = EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, SHEDDING);
-
-  /** Seeds that leave a remainder in this range, of 1,000, have one of the last twists. */
-  static final int SITUATIONS_FROM = 610;
-
-  static final int SITUATIONS_UNTIL = 780;
 
   /** Whether a chain may rightly lack events because of it. */
   final boolean cutsChains;
@@ -139,29 +138,36 @@ enum Twist {
     return twists;
   }
 
+  /** No rare seed from before the situations ends so. */
+  static boolean hasSituation(long seed) {
+    return seed % 1_000 >= 950 || (seed % 1_000 >= 610 && seed % 1_000 < 780);
+  }
+
   /**
    * Puts a case into one situation of real life. Half are cleared of other faults, so that a
    * needless gap shows. The rest keep them and may gain more, so that a guess shows.
    */
   static void addSituation(long seed, Set<Twist> twists) {
-    if (seed % 1_000 < SITUATIONS_FROM || seed % 1_000 >= SITUATIONS_UNTIL) {
+    if (!hasSituation(seed)) {
       return;
     }
     var dice = new Dice(seed, "situation");
     Twist situation =
-        dice.percent(3)
-            ? HOT_KEY
-            : dice.pick(
-                List.of(
-                    FEW_LINKS,
-                    FEW_LINKS,
-                    UNRELATED_DEATH,
-                    NEIGHBOUR_DEATH,
-                    NEIGHBOUR_DEATH,
-                    SPLIT_BRAIN,
-                    OLD_EVENTS,
-                    OLD_EVENTS,
-                    LONG_SILENCE));
+        seed % 1_000 >= 950
+            ? dice.pick(List.of(EDITED_RULES, EDITED_RULES, SWITCHED_RULE))
+            : dice.percent(3)
+                ? HOT_KEY
+                : dice.pick(
+                    List.of(
+                        FEW_LINKS,
+                        FEW_LINKS,
+                        UNRELATED_DEATH,
+                        NEIGHBOUR_DEATH,
+                        NEIGHBOUR_DEATH,
+                        SPLIT_BRAIN,
+                        OLD_EVENTS,
+                        OLD_EVENTS,
+                        LONG_SILENCE));
     if (dice.percent(50)) {
       twists.retainAll(HARMLESS);
     } else if (situation == NEIGHBOUR_DEATH) {
@@ -172,6 +178,9 @@ enum Twist {
           dice.pick(List.of(KILLED_NODE, KILLED_NODE, REMOVED_NODE, LOST_BATCHES, LOST_RECORDS)));
     }
     twists.add(situation);
+    if (Edits.areIn(twists)) {
+      twists.removeAll(Set.of(LATE_RULES, REMOVED_RULES, HASH_ADDED));
+    }
     twists.add(TIES);
     if (dice.percent(35)) {
       twists.add(NOTES);

@@ -10,7 +10,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EngineAgreesWithVerifierTest {
   @Test
   void onRandomRulesRunsAndFaults() {
-    Campaign campaign = Campaign.run(LongStream.range(0, 600));
+    Campaign campaign =
+        Campaign.run(
+            LongStream.range(0, 1_000).filter(seed -> seed < 600 || Twist.hasSituation(seed)));
     assertThat(campaign.failures).as("see 'lab/conformance/run seed SEED'").isEmpty();
     assertThat(campaign.reported).isGreaterThan(campaign.cases);
     assertThat(campaign.underGap).isPositive();

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param reports as they are served now
  * @param sightings what clients saw earlier, and when
  * @param recordsLost true if records are known to have been lost at times that no gap shows
- * @param installedAt by rule name; no earlier trigger is the rule's concern
+ * @param installedAt by rule name, or by {@link #nameOf} a clause that came later than its rule. No
+ *     earlier trigger is their concern
  * @param checkedThrough by node name, the time up to which the monitors have dealt with that node.
  *     They never heard of a node that is missing. Null if they have dealt with the whole run
  */
@@ -24,6 +25,10 @@ public record Claims(
     boolean recordsLost,
     Map<String, Instant> installedAt,
     @Nullable Map<String, Instant> checkedThrough) {
+
+  public static String nameOf(String rule, int clause) {
+    return rule + "#" + clause;
+  }
 
   /** For monitors that have dealt with the whole run. */
   public Claims(

@@ -69,6 +69,7 @@ final class Placement {
       }
     }
     findOptions();
+    slots.values().forEach(this::keepRecipientsRight);
     narrow(standing);
   }
 
@@ -94,6 +95,17 @@ final class Placement {
                 .thenComparingLong(event -> Math.abs(run.time(event) - time)))
         .mapToInt(event -> event)
         .toArray();
+  }
+
+  /** Two equal sends of one step differ only in who received them. */
+  private void keepRecipientsRight(Slot slot) {
+    IntArrayList right =
+        keep(
+            slot,
+            send ->
+                slot.described.to().stream()
+                    .allMatch(actor -> descriptions.wasReceivedBy(actor, send)));
+    slot.options = right.isEmpty() ? slot.options : right;
   }
 
   /** Tells twins in two incarnations of an entity apart, when the clock cannot. */

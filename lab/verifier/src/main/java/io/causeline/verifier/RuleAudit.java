@@ -132,7 +132,7 @@ final class RuleAudit {
     Desk own = desk.forAnotherThread();
     var settled = new Tally();
     List<Found> pairs = new ArrayList<>();
-    long installedAt = timeline.installedAt(rule.name());
+    long installedAt = timeline.installedAt(rule.name(), plan.clause().number());
     long concernedFrom = installedAt < desk.run().startMicros ? 0 : installedAt + desk.tolerance();
     for (int event = range.from(); event < range.to(); event++) {
       if (!triggers.last.mayMatch(event) || desk.run().time(event) <= concernedFrom) {
@@ -239,7 +239,7 @@ final class RuleAudit {
     List<Report> reports =
         timeline.reports.stream()
             .filter(report -> report.rule().equals(rule.name()))
-            .filter(report -> report.clause() == plan.clause().number())
+            .filter(report -> Editions.clauseOf(report, rule) == plan.clause().number())
             .toList();
     List<ReportAudit> audits =
         spread(

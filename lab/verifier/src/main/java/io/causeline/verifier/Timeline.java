@@ -86,8 +86,10 @@ final class Timeline {
     return firstSeen.getOrDefault(report.id(), unseen);
   }
 
-  long installedAt(String rule) {
-    return Times.micros(claims.installedAt().getOrDefault(rule, Instant.EPOCH)) - clusterAhead;
+  long installedAt(String rule, int clause) {
+    Instant ofRule = claims.installedAt().getOrDefault(rule, Instant.EPOCH);
+    return Times.micros(claims.installedAt().getOrDefault(Claims.nameOf(rule, clause), ofRule))
+        - clusterAhead;
   }
 
   boolean mayBeLost(long micros) {

@@ -74,10 +74,14 @@ public final class Verifier {
   }
 
   private static void checkClausesExist(RuleSet rules, List<Report> reports, Tally tally) {
-    Map<String, Integer> clauses = new HashMap<>();
-    rules.rules().forEach(rule -> clauses.put(rule.name(), rule.clauses().size()));
+    Map<String, Rule> byName = new HashMap<>();
+    rules.rules().forEach(rule -> byName.put(rule.name(), rule));
     for (Report report : reports) {
-      if (report.clause() < 1 || report.clause() > clauses.getOrDefault(report.rule(), 0)) {
+      Rule rule = byName.get(report.rule());
+      int clause = rule == null ? 0 : Editions.clauseOf(report, rule);
+      if (clause == Editions.FORGOTTEN) {
+        tally.doubtful++;
+      } else if (rule == null || clause < 1 || clause > rule.clauses().size()) {
         tally.fail(
             Failure.FALSE_REPORT,
             () -> "report " + report.id() + " names an unknown rule or clause: " + report.rule());
