@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** One random rule file, run and set of faults. All of it follows from the seed. */
 record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<String> rules) {
 
+  private static final Duration SHRINKING_MAX = Duration.ofSeconds(25);
   private static final Set<Twist> HASHED = Set.of(Twist.HASHED_IDS, Twist.HASHED_KEYS);
 
   /** The engine is known to have these. They count only when a twist or a seed is asked for. */
@@ -210,10 +211,11 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
   Case shrunk() {
     String kind = kindOfFault();
     Case smallest = this;
+    long giveUp = System.nanoTime() + SHRINKING_MAX.toNanos();
     for (Case smaller = this; smaller != null; ) {
       smallest = smaller;
       smaller =
-          smallest.simpler().filter(c -> c.kindOfFault().equals(kind)).findFirst().orElse(null);
+          smallest.simpler().takeWhile(c -> System.nanoTime() - giveUp < 0).filter(c -> c.kindOfFault().equals(kind)).findFirst().orElse(null);
     }
     return smallest;
   }
