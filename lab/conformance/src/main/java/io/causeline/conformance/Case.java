@@ -44,7 +44,6 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
           "not decided by",
           "matches that are not ordered before",
           "it lacks a matching event",
-          " fork",
           "it lacks a match that counted");
 
   static volatile boolean showsOpenFaults;
@@ -215,7 +214,12 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     for (Case smaller = this; smaller != null; ) {
       smallest = smaller;
       smaller =
-          smallest.simpler().takeWhile(c -> System.nanoTime() - giveUp < 0).filter(c -> c.kindOfFault().equals(kind)).findFirst().orElse(null);
+          smallest
+              .simpler()
+              .takeWhile(c -> System.nanoTime() - giveUp < 0)
+              .filter(c -> c.kindOfFault().equals(kind))
+              .findFirst()
+              .orElse(null);
     }
     return smallest;
   }

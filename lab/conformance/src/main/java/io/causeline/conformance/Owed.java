@@ -32,6 +32,7 @@ final class Owed {
   private final @Nullable Edits edits;
   private final String lostNode;
   private final long lostFrom;
+  private final long end;
   private final List<TruthEvent> events = new ArrayList<>();
 
   /** The events that are on the lost node, or have a cause there. */
@@ -42,6 +43,7 @@ final class Owed {
     harmful.retainAll(twists);
     this.rules = rules;
     edits = agents.edits;
+    end = agents.end;
     lostNode = "n" + agents.faulty;
     lostFrom =
         agents.arrivals.stream()
@@ -144,6 +146,10 @@ final class Owed {
     if (actor == null
         || !actor.kind().entity()
         || !actor.id().equals(verdict.bindings().get("x"))) {
+      return false;
+    }
+    // Once its host has exited, the entity could move to the lost node.
+    if (trigger.micros() + clause.reachMicros() >= end) {
       return false;
     }
     long from = trigger.micros() - (clause.relation().backward() ? clause.withinMicros() : 0);

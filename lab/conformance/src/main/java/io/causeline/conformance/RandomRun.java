@@ -8,6 +8,7 @@ import io.causeline.truth.TruthLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,15 @@ final class RandomRun {
 
   static final long FREEZE_MICROS = 6_000_000;
   private static final int EVENTS_BEFORE_FREEZE = 36;
+
+  private static final Set<Twist> LASTING_LOSSES =
+      Set.of(
+          Twist.LOST_BATCHES,
+          Twist.KILLED_NODE,
+          Twist.REMOVED_NODE,
+          Twist.SILENT_NODE,
+          Twist.SHEDDING,
+          Twist.LATE_RULES);
 
   private final Vocabulary words;
   private final Dice dice;
@@ -126,7 +136,9 @@ final class RandomRun {
     }
     if (twists.contains(Twist.OLD_EVENTS) && longPauses < 2 && dice.percent(2)) {
       longPauses++;
-      now += dice.pick(200, 600, 7_200) * 1_000_000L;
+      // The engine takes each slice of a loss in turn, so an hour of one would cost seconds.
+      int seconds = dice.pick(200, 600, 7_200);
+      now += (Collections.disjoint(twists, LASTING_LOSSES) ? seconds : 200) * 1_000_000L;
     }
     if (twists.contains(Twist.FROZEN_NODES) && events == EVENTS_BEFORE_FREEZE) {
       now += FREEZE_MICROS;

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,6 +106,15 @@ final class Mesh implements AutoCloseable {
     }
     poll(5);
     return peers.get(self).ready && peers.stream().allMatch(peer -> peer.ready || peer.done);
+  }
+
+  /** The lowest id that the monitors gave to a node of this worker or of a linked one. */
+  int lowestMonitorId() {
+    return Stream.concat(Stream.of(ownMonitorIds), peers.stream().map(peer -> peer.monitorIds))
+        .filter(Objects::nonNull)
+        .flatMapToInt(IntStream::of)
+        .min()
+        .orElseThrow();
   }
 
   /** Those that have not answered, or else those that still wait for another. */

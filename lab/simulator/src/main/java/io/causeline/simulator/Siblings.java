@@ -5,12 +5,14 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The workers of one process. They hand each other a round's envelopes at once, in memory. */
 final class Siblings {
   private final List<Queue<List<Envelope>>> mailboxes;
+  private final AtomicInteger lowest = new AtomicInteger(Integer.MAX_VALUE);
   private final CountDownLatch unready;
   private final CountDownLatch unfinished;
 
@@ -32,10 +34,12 @@ final class Siblings {
       mailboxes.forEach(mailbox -> outgoing.add(new ArrayList<>()));
     }
 
-    /** Returns when every worker has called it. */
-    void awaitAll() throws InterruptedException {
+    /** Returns when every worker has called it, with the lowest of the numbers that they gave. */
+    int awaitAll(int number) throws InterruptedException {
+      lowest.accumulateAndGet(number, Math::min);
       unready.countDown();
       unready.await();
+      return lowest.get();
     }
 
     void send(int sibling, Envelope envelope) {

@@ -132,13 +132,20 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   }
 
   private void connect() throws IOException, InterruptedException {
-    siblings.awaitAll();
+    int ofProcess = siblings.awaitAll(nodes.get(0).recorder().nodeId());
     long deadline = System.nanoTime() + Simulation.START_LIMIT.toNanos();
     while (!mesh.connect()) {
       dropLostProcesses();
       if (System.nanoTime() - deadline > 0) {
         throw new IOException("these simulators did not answer: " + mesh.awaited());
       }
+    }
+    // Two associations for each node join the whole fleet, as a real cluster's gossip would.
+    for (Node node : nodes) {
+      IntStream.of(ofProcess, mesh.lowestMonitorId())
+          .filter(other -> other != node.recorder().nodeId())
+          .forEach(node.recorder()::associated);
+      node.recorder().watchesPeers();
     }
     host.fleet().started();
   }

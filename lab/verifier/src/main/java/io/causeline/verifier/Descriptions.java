@@ -105,6 +105,10 @@ record Descriptions(Desk desk, long clusterAhead) {
         || lives.intStream().anyMatch(life -> life != Run.NONE && names(actor, life));
   }
 
+  boolean hasUnknownId(String actor) {
+    return idOf(actor).equals(UNKNOWN_ID);
+  }
+
   private boolean names(String actor, int life) {
     return actor.startsWith(desk.run().actorKind(life).name() + "/")
         && (idOf(actor).equals(desk.run().actorId(life)) || idOf(actor).equals(UNKNOWN_ID));

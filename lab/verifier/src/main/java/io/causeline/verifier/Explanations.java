@@ -20,6 +20,9 @@ final class Explanations {
   private final int trigger;
   private final List<Fault> faults = new ArrayList<>();
 
+  /** The monitors cannot tell whether an actor whose id they never had is on both chains. */
+  private final IntSet nameless = new IntOpenHashSet();
+
   Explanations(Report report, Chain chain, Descriptions descriptions) {
     this.report = report;
     this.chain = chain;
@@ -30,6 +33,10 @@ final class Explanations {
   }
 
   List<Fault> faults() {
+    report.events().stream()
+        .filter(
+            described -> described.actor() != null && descriptions.hasUnknownId(described.actor()))
+        .forEach(described -> nameless.add(chain.event(described.id())));
     for (Event described : report.events()) {
       int event = chain.event(described.id());
       if (event == Run.NONE || trigger == Run.NONE) {
@@ -82,6 +89,7 @@ final class Explanations {
     withCauses(match)
         .intStream()
         .filter(event -> chain.holds(event) && event != trigger)
+        .filter(event -> ofTrigger.contains(event) || !nameless.contains(event))
         .filter(
             event ->
                 ofTrigger.intStream().anyMatch(own -> event == own || isEarlierInActor(event, own)))

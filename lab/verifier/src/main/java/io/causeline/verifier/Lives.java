@@ -8,6 +8,8 @@ import java.util.function.IntConsumer;
 
 /** Finds actors by id, and completes the run's order with the hand-overs between incarnations. */
 final class Lives {
+  private static final int COVERED_LOOKED_PAST = 32;
+
   private final Run run;
   private final KeyIndex starts;
 
@@ -61,6 +63,7 @@ final class Lives {
       int start = starts.event(i);
       int life = run.lane(start);
       long coveredThrough = Long.MIN_VALUE;
+      int covered = 0;
       for (int j = i - 1; j >= 0 && run.actorKind(life).entity() && starts.sameHash(i, j); j--) {
         int earlier = run.lane(starts.event(j));
         int last = run.laneEnd(earlier) - 1;
@@ -68,9 +71,11 @@ final class Lives {
           continue;
         }
         if (run.time(last) < coveredThrough) {
-          break;
-        }
-        if (run.time(last) <= run.time(start) + 2 * run.clockErrorMicros) {
+          // An incarnation that began still earlier may have outlived this one, in a split brain.
+          if (++covered > COVERED_LOOKED_PAST) {
+            break;
+          }
+        } else if (run.time(last) <= run.time(start) + 2 * run.clockErrorMicros) {
           edges.add(Pairs.pack(last, start));
           coveredThrough = Math.max(coveredThrough, run.time(starts.event(j)));
         }
