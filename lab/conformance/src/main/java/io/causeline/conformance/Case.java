@@ -42,6 +42,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
           "not checked late",
           "touched by an unrelated death",
           "not decided by",
+          " fork",
           "matches that are not ordered before",
           "it lacks a matching event",
           "it lacks a match that counted");
