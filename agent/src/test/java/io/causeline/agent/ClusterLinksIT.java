@@ -3,11 +3,13 @@ package io.causeline.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -39,11 +41,13 @@ class ClusterLinksIT {
       options.add(App.agent(monitor, "cluster"));
       App.Result result = App.run(options, "ClusterApp");
       Records records = monitor.records();
+      List<Notice> said = monitor.transcript("cluster").notices();
       return Stream.concat(
           records.scenarioTests(result.log()),
           Stream.of(
               DynamicTest.dynamicTest("no loss", () -> noLoss(result, records)),
               DynamicTest.dynamicTest("entities", () -> entities(records)),
+              DynamicTest.dynamicTest("shards", () -> shards(said)),
               DynamicTest.dynamicTest("relays", () -> records.assertOnlyApplicationActors())));
     }
   }
@@ -58,6 +62,16 @@ class ClusterLinksIT {
                 .limit(3))
         .as("Artery's streams and connections")
         .isEmpty();
+  }
+
+  private static void shards(List<Notice> said) {
+    assertThat(said)
+        .anyMatch(
+            notice ->
+                notice instanceof Notice.Shards hosted
+                    && hosted.kind().equals("Par cel")
+                    && IntStream.of(hosted.shards())
+                        .anyMatch(shard -> shard == Notice.Shards.of("parcel/7", hosted.count())));
   }
 
   private static void entities(Records records) {

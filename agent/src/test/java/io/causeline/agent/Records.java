@@ -28,7 +28,9 @@ final class Records {
   Records(List<Transcript> nodes) {
     for (Transcript node : nodes) {
       node.entries().forEach(entry -> byId.put(entry.id(), entry));
-      node.notices().stream().filter(it -> !(it instanceof Notice.Ties)).forEach(notices::add);
+      node.notices().stream()
+          .filter(it -> !(it instanceof Notice.Ties || it instanceof Notice.Shards))
+          .forEach(notices::add);
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Node;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.Report;
@@ -84,6 +85,74 @@ class AbsenceTest {
     killWest(scene);
     assertThat(scene.reports()).hasSize(event.equals("stops") ? 1 : 0);
     assertThat(scene.suspects()).hasSize(event.equals("stops") ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stays", "moves afterwards", "monitors restart", "west is still silent"})
+  void anEntityWhoseShardLivedElsewhereNeedNeverHaveStarted(String then) throws RuleException {
+    Scene scene = scene(PAID);
+    Runnable stop = scene.east.hostsShardOf("Payment", 1);
+    scene.west.hostsShardOf("Payment", 2);
+    if (then.equals("west is still silent")) {
+      scene.pass(ofSeconds(1));
+      scene.west.fallsSilent();
+    } else {
+      killWest(scene);
+    }
+    if (then.equals("moves afterwards")) {
+      stop.run();
+    } else if (then.equals("monitors restart")) {
+      scene.checkpoint(true);
+      scene.restartMonitors();
+    }
+    scene.pass(ofSeconds(20));
+    release(scene, scene.fromOutside("go"));
+
+    assertThat(scene.reports())
+        .singleElement()
+        .extracting(Report::assumes)
+        .isEqualTo(Report.SINGLE_INCARNATION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "another shard",
+        "on both",
+        "stopped",
+        "stop was lost",
+        "restarted",
+        "host exited",
+        "just moved"
+      })
+  void aShardThatIsNotKnownToHaveLivedElsewhereProvesNothing(String life) throws RuleException {
+    Scene scene = scene(rule("must be preceded by Payment(s) sends Ack(shipment: s) within 20s"));
+    Node host = scene.join("host");
+    Runnable stopWest =
+        scene.west.hostsShardOf(
+            "Payment", life.equals("on both") || life.equals("just moved") ? 1 : 2);
+    Runnable stop = host.hostsShardOf("Payment", life.equals("another shard") ? 3 : 1);
+    scene.pass(ofSeconds(1));
+    switch (life) {
+      case "stopped", "restarted", "stop was lost" -> stop.run();
+      case "host exited" -> host.exits();
+      case "just moved" -> stopWest.run();
+      default -> {}
+    }
+    if (life.equals("stop was lost")) {
+      host.losesItsBatch();
+    }
+    scene.west.delayed = true;
+    scene.pass(ofSeconds(1));
+    if (life.equals("restarted")) {
+      host.hostsShardOf("Payment", 1);
+    }
+    killWest(scene);
+    release(scene, scene.fromOutside("go"));
+    scene.pass(ofSeconds(30));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.suspects()).hasSize(1);
   }
 
   @Test

@@ -25,6 +25,7 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Notice;
 import io.causeline.wire.Stamp;
 import java.time.Duration;
 import java.time.Instant;
@@ -307,6 +308,11 @@ final class Scene {
 
     void declaresLoss(String reason) {
       agent.recorder().loss(reason);
+    }
+
+    /** Starts the shard of an id, of ten. Returns what stops it. */
+    Runnable hostsShardOf(String kind, long id) {
+      return agent.recorder().shardStarts(kind, 10, Notice.Shards.of(Long.toString(id), 10));
     }
 
     void exits() {

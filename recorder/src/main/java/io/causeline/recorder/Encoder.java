@@ -3,7 +3,6 @@ package io.causeline.recorder;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Notice;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -107,6 +106,7 @@ final class Encoder {
     oldestPlanInBatch = Math.min(oldestPlanInBatch, plan.version());
     Assignment assignment = new Assignment(assigned, node, plan, hash.keyPrint(), off);
     copier.expect(assignment, hash);
+    ties.use(plan);
     application.follow(assignment);
     checkApplication();
   }
@@ -229,7 +229,7 @@ final class Encoder {
               declaredThrough + 1, clock.now(), Notice.Scope.ALL, "it was switched off"));
     }
     losses.take(declaredThrough + 1, clock).forEach(writer::notice);
-    Optional.ofNullable(ties.take(watermark)).ifPresent(writer::notice);
+    ties.take(watermark, last, clock).forEach(writer::notice);
     byte[] batch = writer.finish(watermark, takeClockError(), oldestPlanInBatch, last);
     declaredThrough = watermark;
     offInBatch = assignedOff || (offInBatch && awaitsApplication);

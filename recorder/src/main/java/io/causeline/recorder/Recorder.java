@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.causeline.recorder.jit.Stable;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.time.Duration;
@@ -232,6 +233,16 @@ public final class Recorder implements AutoCloseable {
   /** Names a monitored peer, before any message passes between the two in either direction. */
   public void associated(int nodeId) {
     scribe.ties.associate(nodeId);
+  }
+
+  /**
+   * Says that a shard lives here, of a kind whose entities are spread by {@link Notice.Shards#of}.
+   *
+   * @return what must be called before the shard can start on another node
+   */
+  public Runnable shardStarts(String kind, int count, int shard) {
+    scribe.ties.hostEntity();
+    return scribe.ties.shards().start(kind, count, shard);
   }
 
   /** Says that a peer with no agent is present, or is no longer. */

@@ -1,8 +1,10 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Notice;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What could carry an order between this node and others, in its {@link Segment}. With it the
@@ -19,12 +21,15 @@ final class Ties {
   static final int WORDS = PEERS + PEERS_MAX - Segment.TIES;
 
   private volatile Memory memory;
+  private volatile HostedShards shards;
 
   private long changesSaid = -1;
   private long periodSaid;
+  private boolean hidesShards = true;
 
   Ties(Memory memory) {
     this.memory = memory;
+    shards = new HostedShards(memory);
   }
 
   /** Carries over what can happen before there is an actor system, and so before any peer. */
@@ -32,6 +37,11 @@ final class Ties {
     shared.setVolatile(HOSTS_ENTITIES, memory.getVolatile(HOSTS_ENTITIES));
     shared.setVolatile(WATCHED, memory.getVolatile(WATCHED));
     memory = shared;
+    shards = new HostedShards(shared);
+  }
+
+  HostedShards shards() {
+    return shards;
   }
 
   synchronized void watch() {
@@ -59,17 +69,29 @@ final class Ties {
         .map(at -> (int) memory.getVolatile(PEERS + at));
   }
 
-  /** For the sender: what the batch with this watermark must say, if anything. */
-  Notice.@Nullable Ties take(long watermark) {
+  /** A shard starts with its first entity, so its number gives away some bits of that one's id. */
+  void use(CapturePlan plan) {
+    hidesShards = !plan.hashedKinds().isEmpty() || plan.captures().isEmpty();
+  }
+
+  /**
+   * For the sender: what the batch with this watermark must say. After the last, no shard lives.
+   */
+  List<Notice> take(long watermark, boolean last, ClusterClock clock) {
     long count = memory.getVolatile(PEERS_EVER);
     long hosts = memory.getVolatile(HOSTS_ENTITIES);
+    long changes = count + hosts + shards.changes();
     long period = watermark / Notice.Ties.REPEAT_MICROS;
     if (memory.getVolatile(WATCHED) == 0
-        || (count + hosts == changesSaid && period == periodSaid)) {
-      return null;
+        || (changes == changesSaid && period == periodSaid && !last)) {
+      return List.of();
     }
-    changesSaid = count + hosts;
+    changesSaid = changes;
     periodSaid = period;
-    return new Notice.Ties(peers(count).sorted().toArray(), hosts != 0);
+    List<Notice> notices = new ArrayList<>();
+    notices.add(new Notice.Ties(peers(count).sorted().toArray(), hosts != 0));
+    List<Notice> hosted = shards.take(clock);
+    notices.addAll(last || hidesShards ? List.of() : hosted);
+    return notices;
   }
 }

@@ -275,6 +275,23 @@ class RecorderTest {
   }
 
   @Test
+  void shardsAreSaidOnlyWhileIdsLeaveInTheClear() {
+    recorder.watchesPeers();
+    recorder.shardStarts("Dock", 10, 3);
+    tickAndFlush();
+    node.use(
+        new CapturePlan(2, List.of(), List.of(), List.of("Dock"), List.of(), List.of(RELEASES)),
+        false);
+    recorder.shardStarts("Dock", 10, 4);
+    tickAndFlush();
+
+    assertThat(transcript.notices())
+        .filteredOn(Notice.Shards.class::isInstance)
+        .map(notice -> Arrays.toString(((Notice.Shards) notice).shards()))
+        .containsExactly("[3]");
+  }
+
+  @Test
   void aKnownMessageAllocatesNothing() {
     Recorder roomy = new MemoryNode(1, plan(1, List.of(), RELEASES), batch -> {}).recorder();
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

@@ -48,6 +48,44 @@ public sealed interface Notice {
     }
   }
 
+  /**
+   * The shards of one entity type that live on this node. A batch that says its {@link Ties} says
+   * all of these, and one whose watermark passes a change says both. Only types that find an
+   * entity's shard by {@link #of} are said.
+   *
+   * @param count how many shards the type has
+   * @param since for each shard, a time from which it has lived here without a break
+   */
+  record Shards(String kind, int count, int[] shards, long[] since) implements Notice {
+    /** An entity's shard. It is negative for the one hash on which the frameworks differ. */
+    public static int of(String entityId, int count) {
+      int hash = entityId.hashCode();
+      return hash == Integer.MIN_VALUE ? -1 : Math.abs(hash % count);
+    }
+
+    private void write(ByteWriter out) {
+      out.text(kind).varint(count).varint(shards.length);
+      for (int at = 0; at < shards.length; at++) {
+        out.varint(shards[at]).varint(since[at]);
+      }
+    }
+
+    private static Shards read(ByteReader in) {
+      String kind = in.text();
+      int count = in.count();
+      int said = in.count();
+      if (count < 1 || said > in.remaining()) {
+        throw new WireException("a node's shards are out of range");
+      }
+      Shards read = new Shards(kind, count, new int[said], new long[said]);
+      for (int at = 0; at < said; at++) {
+        read.shards[at] = in.count();
+        read.since[at] = in.varint();
+      }
+      return read;
+    }
+  }
+
   /** What a loss may have hidden. The order is part of the wire format. */
   enum Scope {
     /** Only records that no rule names, on this node. */
@@ -66,6 +104,8 @@ public sealed interface Notice {
       out.int8(1).varint(gone.node()).varint(gone.clock());
     } else if (notice instanceof Ties ties) {
       ties.write(out.int8(2));
+    } else if (notice instanceof Shards shards) {
+      shards.write(out.int8(3));
     }
   }
 
@@ -74,6 +114,7 @@ public sealed interface Notice {
       case 0 -> new Loss(in.varint(), in.varint(), in.oneOf(Scope.values()), in.text());
       case 1 -> new Gone(in.count(), in.varint());
       case 2 -> Ties.read(in);
+      case 3 -> Shards.read(in);
       default -> throw new WireException("unknown notice");
     };
   }

@@ -23,10 +23,13 @@ import io.causeline.rules.Relation;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,12 @@ final class Absence {
   private static final int CAUSES_MAX = 1_000;
 
   private record Admitted(long code) {}
+
+  private record Entity(String kind, Object id) {
+    long address() {
+      return RecordType.address(kind, Keys.code(id));
+    }
+  }
 
   private final Key key;
   private final Row row;
@@ -61,7 +70,7 @@ final class Absence {
         || key.unreadOrDropped(check, trial.cell, check.target, from, to) != null) {
       return unseen;
     }
-    LongSet actors = owingActors(trials.withValues(trial));
+    Set<Entity> actors = owingActors(trials.withValues(trial));
     ruling.assumesOneIncarnation =
         !actors.isEmpty()
             && shown(
@@ -153,8 +162,8 @@ final class Absence {
   }
 
   /** The only actors that could give the event, or none if the trigger does not single them out. */
-  private static LongSet owingActors(Trial trial) {
-    LongSet actors = new LongLinkedOpenHashSet();
+  private static Set<Entity> owingActors(Trial trial) {
+    Set<Entity> actors = new LinkedHashSet<>();
     for (Pattern pattern : trial.check.clause.target().alternatives()) {
       ActorPattern actor = pattern.actor();
       Object id =
@@ -162,36 +171,47 @@ final class Absence {
               ? null
               : Route.valueOf(actor.id(), trial.bindings);
       if (actor.kind() == null || id == null || id == Route.UNBOUND || id == Values.UNREADABLE) {
-        return LongSet.of();
+        return Set.of();
       }
-      actors.add(RecordType.address(actor.kind(), Keys.code(id)));
+      actors.add(new Entity(actor.kind(), id));
     }
     return actors;
   }
 
-  /** No callback can start, stop or fail, so what came before the trigger does not matter. */
-  private boolean awaitsOwnLifecycle(Trial trial, LongSet actors) {
-    return trial.check.relation.forward()
-        && !row.is(trial.cell, Cell.ON_STRAND)
-        && actors.equals(LongSet.of(row.actor(trial.cell)))
-        && trial.check.clause.target().alternatives().stream().allMatch(it -> it.type() == null);
-  }
-
-  private boolean livedElsewhere(Trial trial, LongSet actors, long from, long to) {
+  private boolean livedElsewhere(Trial trial, Set<Entity> actors, long from, long to) {
     int viewer = Coverage.viewerFor(trial.check, key.node(trial.cell));
-    List<Loss> inWindow = key.coverage.lossesFor(viewer, from, to);
-    if (inWindow.stream().anyMatch(Loss::isOfAnyNode)) {
-      return false;
-    } else if (awaitsOwnLifecycle(trial, actors)) {
-      return Stays.livedOn(key.graph(), key.vertex(trial.cell), inWindow, to);
-    }
+    IntSet lost =
+        IntOpenHashSet.toSet(
+            key.coverage.lossesFor(viewer, from, to).stream().mapToInt(Loss::node));
     // An earlier loss of those nodes could hide an incarnation whose callbacks are still running.
     List<Loss> losses =
         key.coverage.lossesFor(Coverage.EVERYWHERE, from - Stays.LINGER, to).stream()
-            .filter(loss -> inWindow.stream().anyMatch(own -> own.node() == loss.node()))
+            .filter(loss -> lost.contains(loss.node()))
             .toList();
-    return actors
-        .longStream()
-        .allMatch(actor -> Stays.livedElsewhere(key.graph(), actor, losses, to));
+    return losses.stream().noneMatch(Loss::isOfAnyNode)
+        && actors.stream().allMatch(actor -> livedElsewhere(trial, actor, losses, to));
+  }
+
+  /** Its shard's homes are known without asking, and also while the entity is passivated. */
+  private boolean livedElsewhere(Trial trial, Entity actor, List<Loss> losses, long to) {
+    Graph graph = key.graph();
+    List<Loss> left =
+        losses.stream()
+            .filter(loss -> !Stays.shardLivedElsewhere(graph, actor.kind, actor.id, loss, to))
+            .toList();
+    if (left.isEmpty()) {
+      return true;
+    }
+    return awaitsOwnLifecycle(trial, actor)
+        ? Stays.livedOn(graph, key.vertex(trial.cell), left, to)
+        : Stays.livedElsewhere(graph, actor.address(), left, to);
+  }
+
+  /** No callback can start, stop or fail, so what came before the trigger does not matter. */
+  private boolean awaitsOwnLifecycle(Trial trial, Entity actor) {
+    return trial.check.relation.forward()
+        && !row.is(trial.cell, Cell.ON_STRAND)
+        && actor.address() == row.actor(trial.cell)
+        && trial.check.clause.target().alternatives().stream().allMatch(it -> it.type() == null);
   }
 }

@@ -72,7 +72,7 @@ public final class Coverage {
             .add(remark.key(), Math.max(0, from - skew), to + skew);
         noteNewLoss(from);
       }
-      case UNREADABLE_VALUE, MATCHED -> {}
+      case UNREADABLE_VALUE, MATCHED, SHARDS -> {}
     }
   }
 

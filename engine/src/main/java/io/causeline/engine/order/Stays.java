@@ -30,6 +30,15 @@ public final class Stays {
                 .noneMatch(edge -> losses.stream().anyMatch(loss -> loss.node() == edge.node())));
   }
 
+  /** The same for the entity's shard, and one loss. */
+  public static boolean shardLivedElsewhere(
+      Graph graph, String kind, Object id, Loss loss, long until) {
+    long skew = graph.skewSince(loss.from());
+    long to = Math.min(loss.to(), until) + skew;
+    return graph.roster.shards.livedElsewhere(
+        kind, id, loss.from() - skew, to, LINGER, loss.node());
+  }
+
   /** Whether the incarnation that made a record went on living, away from the losses. */
   public static boolean livedOn(Graph graph, Vertex record, List<Loss> losses, long until) {
     long from = record.clock + Question.STAY_GRAIN;

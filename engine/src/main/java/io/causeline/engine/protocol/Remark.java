@@ -53,7 +53,12 @@ public record Remark(
     /** An order could pass between the node and the numbered one. */
     TIED,
     /** The node has said what all its ties are, and this slice's remarks hold them. */
-    TIES_SAID
+    TIES_SAID,
+    /**
+     * The node hosts shards of the subject's kind, which has so many. The key holds pairs of a
+     * shard and the time since which it has lived there. These follow each {@link #TIES_SAID}.
+     */
+    SHARDS
   }
 
   public static Remark of(Kind kind, int node, long from, long to, String reason) {

@@ -107,6 +107,13 @@ final class Remarks {
         if (ties.hostsEntities()) {
           groups.tie(node, Groups.HOSTS);
         }
+      } else if (notice instanceof Notice.Shards hosted) {
+        List<@Nullable Object> pairs = new ArrayList<>();
+        for (int at = 0; at < hosted.shards().length; at++) {
+          pairs.add((long) hosted.shards()[at]);
+          pairs.add(hosted.since()[at]);
+        }
+        add(new Remark(Remark.Kind.SHARDS, node, 0, 0, hosted.kind(), "", hosted.count(), pairs));
       }
     }
     if (header.abandonsEntities()) {
