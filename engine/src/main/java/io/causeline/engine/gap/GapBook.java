@@ -14,6 +14,8 @@ import io.causeline.engine.protocol.Remark;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
@@ -186,8 +188,12 @@ public final class GapBook {
 
   /** Whether any violation of a trigger was settled by {@code covered}, and so has been told. */
   public boolean isCovered(Unchecked trigger, long covered, OpenSince openSince) {
-    // A clause that has been removed may have reached further than its rule now does.
-    if (trigger.clock() > covered || trigger.doubt() == Doubt.REMOVED) {
+    // A clause that has been removed may have reached further than its rule now does. A match that
+    // has long been under a gap is still to be shown when it closes as a suspect.
+    Report suspect = trigger.suspect();
+    if (trigger.clock() > covered
+        || trigger.doubt() == Doubt.REMOVED
+        || (suspect != null && Times.micros(suspect.settledAt()) > covered)) {
       return false;
     }
     for (InstalledRule rule : plan.edition().rules()) {
