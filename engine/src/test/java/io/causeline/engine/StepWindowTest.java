@@ -11,11 +11,25 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.rules.RuleException;
+import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 /** An open step window sleeps until its actor moves, and must miss no step for that. */
 class StepWindowTest {
+  @Test
+  void aTwinsStepsAreNotAddedToACountThatWasBegunEarlier() throws RuleException {
+    Scene split = new Scene(Freight.CONFIRMED);
+    Scene.Sent release = split.east.start("Dock", 1).wakes().sends(new Freight.Release(7));
+    split.east.start("Truck", 7).receives(release);
+    split.pass(Duration.ofSeconds(5));
+    split.west.start("Truck", 7).wakes().wakes().wakes().wakes().wakes();
+    split.pass(Duration.ofSeconds(5));
+
+    assertThat(split.reports()).isEmpty();
+    assertThat(split.counts("confirmed").unchecked()).isEqualTo(1);
+  }
+
   @Test
   void aWindowStillWakesIfItsKeyHasNewsInATakersFirstSlice() throws RuleException {
     Scene scene = new Scene(CONFIRMED);

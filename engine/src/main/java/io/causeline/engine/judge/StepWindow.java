@@ -138,6 +138,9 @@ final class StepWindow {
       long through = last != null && steps.size() == wanted ? last.clock : until;
       doubt = found.doubt() != null ? found.doubt() : uncountable(trial, from, through);
       doubt = doubt != null || last == null ? doubt : namesake(trial, last);
+      if (doubt == null && last != null && count.last != Stamp.NONE) {
+        doubt = Steps.breakBetween(key.graph(), count.last, trial.clock, steps.get(0));
+      }
       count =
           new Count(count.steps + steps.size(), through, last == null ? count.last : last.id, null);
     }

@@ -90,6 +90,17 @@ public final class Steps {
         .toList();
   }
 
+  /**
+   * Why a step may not go on from one that was counted earlier, as a twin's does not; or null.
+   *
+   * @param notBefore a time at which the counted step had not begun
+   */
+  public static @Nullable Doubt breakBetween(
+      Graph graph, long counted, long notBefore, Vertex next) {
+    Vertex earlier = new Vertex(counted, notBefore, next.type, false, next.actor);
+    return graph.handOffs.inOrder(earlier, next) == Answer.YES ? null : Doubt.HAND_OFF;
+  }
+
   /** A count goes by the clock, so it needs one actor whose incarnations are surely in order. */
   private static @Nullable Doubt disorder(
       Graph graph, List<Vertex> steps, long from, long through) {
