@@ -72,6 +72,19 @@ final class MonitorCommand implements Callable<Integer> {
   int logMinutes = (int) MonitorConfig.DEFAULT_LOG_AGE.toMinutes();
 
   @Option(
+      names = "--archive-size",
+      paramLabel = "SIZE",
+      converter = Size.class,
+      description = "The most disk for the records around old events. Default: 8g.")
+  long archiveBytes = MonitorConfig.DEFAULT_ARCHIVE_BYTES;
+
+  @Option(
+      names = "--archive-hours",
+      paramLabel = "N",
+      description = "How long to keep them, within that size. Default: 48.")
+  int archiveHours = (int) MonitorConfig.DEFAULT_ARCHIVE_AGE.toHours();
+
+  @Option(
       names = "--state-size",
       paramLabel = "SIZE",
       converter = Size.class,
@@ -133,6 +146,8 @@ final class MonitorCommand implements Callable<Integer> {
             webhooks,
             logBytes,
             Duration.ofMinutes(logMinutes),
+            archiveBytes,
+            Duration.ofHours(archiveHours),
             stateBytes,
             threads);
     if (credentials != null) {

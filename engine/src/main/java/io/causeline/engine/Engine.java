@@ -1,5 +1,7 @@
 package io.causeline.engine;
 
+import io.causeline.engine.archive.MemoryFiles;
+import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.EngineConfig;
@@ -13,6 +15,7 @@ import io.causeline.engine.owner.KeyOwner;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.pieces.PieceSource;
+import io.causeline.engine.slice.OldSlices;
 import io.causeline.engine.slice.SliceOwner;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -31,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,13 +86,23 @@ public final class Engine {
   private final class Monitor implements Post, PieceSource {
     final int number;
     final String name;
-    SliceOwner slices = new SliceOwner(config, this, this);
-    KeyOwner keys = new KeyOwner(config, this);
+    ArchiveFiles files;
+    OldSlices old;
+    SliceOwner slices;
+    KeyOwner keys;
     boolean hasMail;
 
-    Monitor(int number) {
+    Monitor(int number, ArchiveFiles files) {
+      this.files = files;
       this.number = number;
       name = Integer.toString(number);
+      start();
+    }
+
+    void start() {
+      old = new OldSlices(config, () -> files, this, () -> {}, problem -> {});
+      slices = new SliceOwner(config, this, old, this);
+      keys = new KeyOwner(config, this);
     }
 
     @Override
@@ -153,9 +167,14 @@ public final class Engine {
   }
 
   public Engine(EngineConfig config, int monitorCount) {
+    this(config, monitorCount, unused -> new MemoryFiles());
+  }
+
+  /** {@code archives} gives each monitor the place for its old slices, by its number. */
+  public Engine(EngineConfig config, int monitorCount, IntFunction<ArchiveFiles> archives) {
     this.config = config;
     for (int number = 0; number < monitorCount; number++) {
-      monitors.add(new Monitor(number));
+      monitors.add(new Monitor(number, archives.apply(number)));
     }
   }
 
@@ -205,6 +224,11 @@ public final class Engine {
     pieces.of(Slices.of(time)).forEach(piece -> ((InMemory) piece).bytes = null);
   }
 
+  /** Gives a monitor an empty archive from its next {@link #restart} on. */
+  public void loseArchive(int monitor) {
+    monitors.get(monitor).files = new MemoryFiles();
+  }
+
   /** Lets the monitors work until none has anything to do, and returns what they have found. */
   public Findings advance() {
     Merged merged = new Merged();
@@ -226,6 +250,7 @@ public final class Engine {
         for (boolean due = first || monitor.hasMail; due; busy = true) {
           monitor.hasMail = false;
           due = monitor.slices.tick(situation);
+          due |= monitor.old.tick();
         }
       }
     }
@@ -245,9 +270,7 @@ public final class Engine {
 
   /** Starts a monitor afresh. Its partitions must then be given to it with {@link #adopt}. */
   public void restart(int number) {
-    Monitor monitor = monitors.get(number);
-    monitor.slices = new SliceOwner(config, monitor, monitor);
-    monitor.keys = new KeyOwner(config, monitor);
+    monitors.get(number).start();
   }
 
   /** As {@link KeyOwner#adopt}, with the time through which the ledger has the partition. */
@@ -268,7 +291,7 @@ public final class Engine {
     return monitors.stream().mapToLong(monitor -> monitor.slices.messages()).sum();
   }
 
-  /** The bytes that open matches, look-back events and their excerpts take up. */
+  /** The bytes that open matches and look-back events take up. */
   public long stateBytes() {
     return monitors.stream().mapToLong(monitor -> monitor.keys.stateBytes()).sum();
   }

@@ -9,6 +9,7 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Gap;
 import io.causeline.rules.RuleException;
 import java.time.Duration;
@@ -39,13 +40,15 @@ class ActorIdTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "not"})
   void anExpiredPathIsNotAnotherActors(String not) throws RuleException {
-    assertUnchecked(releaseAfter(not, ofSeconds(200)));
+    EngineConfig config = new EngineConfig(256 << 20);
+    config.archiveBytes = 0;
+    assertUnchecked(releaseAfter(config, not, ofSeconds(200)));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "not"})
   void anIdIsKnownForAsLongAsAnyRecordOfItsActor(String not) throws RuleException {
-    Scene scene = releaseAfter(not, ofSeconds(110));
+    Scene scene = releaseAfter(new EngineConfig(256 << 20), not, ofSeconds(200));
     scene.pass(ofSeconds(5));
 
     assertThat(scene.counts("r").held()).isEqualTo(not.isEmpty() ? 1 : 0);
@@ -53,13 +56,14 @@ class ActorIdTest {
     assertThat(scene.gaps()).isEmpty();
   }
 
-  private static Scene releaseAfter(String not, Duration wait) throws RuleException {
-    Scene scene = new Scene(paid(not, "through Shipment(s), Clerk"));
+  private static Scene releaseAfter(EngineConfig config, String not, Duration wait)
+      throws RuleException {
+    Scene scene = new Scene(config, paid(not, "through Shipment(s), Clerk"));
     Entity shipment = scene.west.start("Shipment", 7);
     Entity payment = scene.east.start("Payment", 7);
     Entity dock = scene.east.start("Dock", 1);
     scene.pass(ofMinutes(5));
-    // The path is longer than what the ack keeps of its future.
+
     Sent onward = payment.wakes().sends(new Ack(7));
     for (int clerk = 1; clerk < 60; clerk++) {
       onward = scene.east.start("Clerk", clerk).receives(onward).sends("on");

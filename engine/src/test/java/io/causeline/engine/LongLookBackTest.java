@@ -15,6 +15,7 @@ import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
@@ -25,17 +26,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A search goes back two minutes. These verdicts need events that are much older. */
+/** Memory holds two minutes of slices. These verdicts need events that are much older. */
 class LongLookBackTest {
-  private static void outgrowTrail(Entity entity) {
+  private static Scene withoutArchive(String rules) throws RuleException {
+    EngineConfig config = new EngineConfig(256 << 20);
+    config.archiveBytes = 0;
+    return new Scene(config, rules);
+  }
+
+  private static void keepBusy(Entity entity) {
     for (int step = 0; step < 100; step++) {
       entity.wakes();
     }
   }
 
   @Test
-  void anAckADayOldStillCounts() throws RuleException {
-    Scene scene = new Scene(PAID);
+  void anAckADayOldStillCountsWithNoOldSlice() throws RuleException {
+    Scene scene = withoutArchive(PAID);
     Entity dock = scene.east.start("Dock", 1);
     Entity shipment = scene.west.start("Shipment", 7);
     shipment.receives(scene.east.start("Payment", 7).wakes().sends(new Ack(7)));
@@ -75,8 +82,8 @@ class LongLookBackTest {
 
   @ParameterizedTest(name = "it moves after {0} hours")
   @ValueSource(ints = {0, 12, 24})
-  void anAckADayOldCountsAfterItsEntityHasMoved(int hours) throws RuleException {
-    Scene scene = new Scene(PAID);
+  void anAckADayOldCountsAfterItsEntityHasMovedWithNoOldSlice(int hours) throws RuleException {
+    Scene scene = withoutArchive(PAID);
     Entity dock = scene.east.start("Dock", 1);
     Entity shipment = scene.west.start("Shipment", 7);
     shipment.receives(scene.east.start("Payment", 7).wakes().sends(new Ack(7)));
@@ -115,11 +122,11 @@ class LongLookBackTest {
 
   @Test
   void anOldAckWhosePathHasExpiredIsNeverAViolation() throws RuleException {
-    Scene scene = new Scene(PAID);
+    Scene scene = withoutArchive(PAID);
     Entity dock = scene.east.start("Dock", 1);
     Entity shipment = scene.west.start("Shipment", 7);
     shipment.receives(scene.east.start("Payment", 7).wakes().sends(new Ack(7)));
-    outgrowTrail(shipment);
+    keepBusy(shipment);
     scene.pass(ofHours(12));
     dock.receives(shipment.wakes().sends("paid"));
     scene.pass(ofHours(12));
@@ -158,6 +165,19 @@ class LongLookBackTest {
   }
 
   @Test
+  void anHoursDeadlineIsReportedWithItsTriggerAloneOnceItsSliceIsGone() throws RuleException {
+    Scene scene = withoutArchive(CONFIRMED);
+    Entity dock = scene.east.start("Dock", 1).wakes();
+    scene.west.start("Truck", 7).receives(dock.wakes().sends(new Release(7)));
+    scene.pass(ofMinutes(61));
+
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.reports()).singleElement().matches(report -> !report.complete());
+    assertThat(chain(scene.reports().get(0))).containsExactly("Dock/1 SEND Release");
+    assertThat(scene.reports().get(0).events().get(0).step()).isEqualTo(2);
+  }
+
+  @Test
   void aMessageThatOutlastsItsSendStillLeadsToTheActor() throws RuleException {
     Scene scene = new Scene(CONFIRMED.replace("5 steps or 1h", "5m"));
     Sent release = scene.east.start("Dock", 1).wakes().sends(new Release(7));
@@ -191,13 +211,12 @@ class LongLookBackTest {
 
   @ParameterizedTest(name = "within {0}")
   @ValueSource(strings = {"10m", "5 steps or 10m"})
-  void twoMessagesThatEachOutlastTheirSlicesGiveNoWrongAnswer(String window) throws RuleException {
+  void twoMessagesThatEachOutlastTheirSlicesAreFollowed(String window) throws RuleException {
     Scene scene = new Scene(CONFIRMED.replace("5 steps or 1h", window));
     Entity dock = scene.east.start("Dock", 1);
     Sent unconfirmed = dock.wakes().sends(new Release(7));
     Sent confirmed = dock.wakes().sends(new Release(8));
-    Instant released = scene.now();
-    outgrowTrail(dock);
+    keepBusy(dock);
     scene.pass(ofSeconds(290));
     unconfirmed = scene.west.start("Yard", 7).receives(unconfirmed).sends("go");
     confirmed = scene.west.start("Yard", 8).receives(confirmed).sends("go");
@@ -207,9 +226,10 @@ class LongLookBackTest {
     scene.pass(ofSeconds(30));
 
     assertThat(shipments(scene.reports())).containsExactly(7L);
-    assertThat(scene.reports().get(0).complete()).isFalse();
-    assertThat(scene.isUnderGap("confirmed", 8, released)).isTrue();
-    assertThat(scene.gaps()).allMatch(gap -> gap.reason().contains("is older than what is kept"));
+    assertThat(scene.reports().get(0).complete()).isTrue();
+    assertThat(chain(scene.reports().get(0))).contains("Yard/7 RECEIVE Release");
+    assertThat(scene.counts("confirmed").held()).isEqualTo(1);
+    assertThat(scene.gaps()).isEmpty();
   }
 
   @ParameterizedTest(name = "it confirms in step {0}")

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What follows an old event is tracked while it is little, so its order stays known. */
+/** The order of an old event is found in the monitors' archives. */
 @SuppressWarnings("NullAway.Init") // Each test begins with pay().
 class OldAckTest {
   private static final String STRICT = PAID.replace("within", "through Shipment(s) within");
@@ -142,7 +142,7 @@ class OldAckTest {
 
   @ParameterizedTest(name = "the rule has through: {0}")
   @ValueSource(booleans = {false, true})
-  void anAckToABusyLedgerIsDecidedOnlyIfThePathMayNotPassIt(boolean through) throws RuleException {
+  void anAckToABusyLedgerCountsUnlessThePathMayNotPassIt(boolean through) throws RuleException {
     pay(through ? STRICT : PAID);
     Entity ledger = scene.west.start("Ledger", 1).receives(ack);
     keepBusy(ledger);
@@ -153,7 +153,7 @@ class OldAckTest {
     if (through) {
       assertReported();
     } else {
-      assertUnchecked();
+      assertHeld();
     }
   }
 
@@ -217,19 +217,38 @@ class OldAckTest {
     assertUnchecked();
   }
 
-  @Test
-  void heardAcksLeaveRoomForOneThatNobodyHeard() throws RuleException {
+  @ParameterizedTest(name = "it is delivered: {0}")
+  @ValueSource(booleans = {false, true})
+  void anAckFromBeforeTheArchivesAgeLeavesTheTriggerUnchecked(boolean delivered)
+      throws RuleException {
     EngineConfig config = new EngineConfig(256 << 20);
-    config.recordsFollowed = 1;
-    Scene crowded = new Scene(config, PAID);
-    for (int other = 100; other < 120; other++) {
-      Sent heard = crowded.east.start("Payment", other).wakes().sends(new Ack(other));
-      crowded.west.start("Shipment", other).receives(heard);
+    config.archiveMicros = 600_000_000;
+    config.archiveBytes = 1 << 18;
+    pay(new Scene(config, PAID));
+    scene.pass(ofMinutes(5));
+    if (delivered) {
+      shipment.receives(ack);
     }
-    crowded.pass(ofSeconds(10));
-    pay(crowded);
+    scene.pass(ofHours(2));
+    release();
+
+    assertUnchecked();
+    assertThat(scene.gaps()).allMatch(gap -> gap.reason().contains("is older than what is kept"));
+  }
+
+  @Test
+  void anArchiveThatIsLostLeavesTheTriggerUnchecked() throws RuleException {
+    pay(PAID);
+    // Whichever monitor has lost its archive, neither side of the search can be seen whole.
+for (int slice = 0; slice < 4; slice++) {
+scene.pass(ofMillis(100));
+shipment.wakes();
+}
+scene.pass(ofMinutes(10)); scene.checkpoint(true); scene.engine.loseArchive(1);
+    scene.restartMonitors();
     scene.pass(ofMinutes(10));
     release();
-    assertReported();
+
+    assertUnchecked();
   }
 }

@@ -69,6 +69,8 @@ public final class Exchange {
     figures.put("messagesCheckedTotal", stages.slices.messages());
     figures.put("logBytes", stages.store.bytes());
     figures.put("logSeconds", stages.store.retentionMicros() / 1_000_000);
+    figures.put("archiveBytes", stages.old.bytes());
+    figures.put("archiveSeconds", stages.old.reachMicros() / 1_000_000);
     figures.put("stateBytes", stages.keys.stateBytes());
     figures.put("partitionsCheckedLate", (long) stages.keys.partitionsCheckedLate());
     figures.put("clockErrorMicros", clock.error());

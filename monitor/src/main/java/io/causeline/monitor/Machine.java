@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.monitor.checkpoint.ChainFiles;
 import io.causeline.monitor.store.SegmentFiles;
@@ -31,6 +32,9 @@ public interface Machine {
   SegmentFiles segmentFiles();
 
   ChainFiles chainFiles();
+
+  /** Call it once the cluster is known. */
+  ArchiveFiles archiveFiles(long cluster);
 
   /** The settings for a new half of the engine. The last key owner's state memory is taken back. */
   EngineConfig engineConfig(boolean forKeys);

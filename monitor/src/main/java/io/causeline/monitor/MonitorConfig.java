@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param webhooks where reports and gaps are posted
  * @param logBytes the most disk that recent batches may take
  * @param logAge how long they are kept within that size
+ * @param archiveBytes the most disk that old slices may take
+ * @param archiveAge how long they are kept within that size
  * @param stateBytes the most disk that open matches and look-back events may take
  * @param threads how many threads may check at once
  */
@@ -30,15 +32,22 @@ public record MonitorConfig(
     List<URI> webhooks,
     long logBytes,
     Duration logAge,
+    long archiveBytes,
+    Duration archiveAge,
     long stateBytes,
     int threads) {
 
   public static final long DEFAULT_LOG_BYTES = 8L << 30;
   public static final Duration DEFAULT_LOG_AGE = Duration.ofMinutes(10);
+  public static final long DEFAULT_ARCHIVE_BYTES = 8L << 30;
+  public static final Duration DEFAULT_ARCHIVE_AGE = Duration.ofHours(48);
   public static final long DEFAULT_STATE_BYTES = 16L << 30;
 
   private static final long DISK_BYTES_MIN = 16 << 20;
   private static final int DEFAULT_THREADS_MAX = 8;
+
+  /** A day of its slices takes about 12 MB of the heap. */
+  private static final int ARCHIVE_DAYS_MAX = 31;
 
   public MonitorConfig {
     members = List.copyOf(members);
@@ -54,6 +63,13 @@ public record MonitorConfig(
     }
     if (logAge.isNegative() || logAge.compareTo(Duration.ofDays(365)) > 0) {
       throw new IllegalArgumentException("the log's age must be between 0 and 365 days");
+    }
+    if (archiveBytes < DISK_BYTES_MIN) {
+      throw new IllegalArgumentException("the archive needs at least 16m of disk");
+    }
+    if (archiveAge.toHours() < 1 || archiveAge.toDays() > ARCHIVE_DAYS_MAX) {
+      throw new IllegalArgumentException(
+          "the archive's age must be between 1 hour and " + ARCHIVE_DAYS_MAX + " days");
     }
     if (threads < 1) {
       throw new IllegalArgumentException("a monitor needs at least one thread for checking");
@@ -72,6 +88,8 @@ public record MonitorConfig(
         List.of(),
         DEFAULT_LOG_BYTES,
         DEFAULT_LOG_AGE,
+        DEFAULT_ARCHIVE_BYTES,
+        DEFAULT_ARCHIVE_AGE,
         DEFAULT_STATE_BYTES,
         defaultThreads());
   }

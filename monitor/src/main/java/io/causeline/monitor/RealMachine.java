@@ -1,10 +1,12 @@
 package io.causeline.monitor;
 
+import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.monitor.check.SpillingState;
 import io.causeline.monitor.checkpoint.ChainFiles;
 import io.causeline.monitor.checkpoint.DiskChains;
 import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.store.DiskArchive;
 import io.causeline.monitor.store.DiskSegments;
 import io.causeline.monitor.store.SegmentFiles;
 import io.causeline.report.Times;
@@ -12,6 +14,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** This process's threads, clocks and disk. */
 final class RealMachine implements Machine, AutoCloseable {
@@ -27,6 +30,7 @@ final class RealMachine implements Machine, AutoCloseable {
   private final DiskChains chains;
   private final SpillingState state;
   private final BusyTime linking = new BusyTime();
+  private @Nullable DiskArchive archive;
 
   RealMachine(
       MonitorConfig config,
@@ -100,10 +104,18 @@ final class RealMachine implements Machine, AutoCloseable {
   }
 
   @Override
+  public synchronized ArchiveFiles archiveFiles(long cluster) {
+    archive = archive != null ? archive : new DiskArchive(config.dir().resolve("archive"), cluster);
+    return archive;
+  }
+
+  @Override
   public EngineConfig engineConfig(boolean forKeys) {
     var settings = new EngineConfig(memory.sliceBytes());
     settings.skipsWhenLate = true;
     settings.slicesMove = true;
+    settings.archiveBytes = config.archiveBytes();
+    settings.archiveMicros = config.archiveAge().toMillis() * 1_000;
     settings.threads = config.threads();
     settings.executor = forKeys ? engine : this::link;
     if (forKeys) {
@@ -123,8 +135,11 @@ final class RealMachine implements Machine, AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     state.close();
+    if (archive != null) {
+      archive.close();
+    }
   }
 
   private void link(Runnable task) {

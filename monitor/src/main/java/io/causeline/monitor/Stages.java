@@ -3,6 +3,7 @@ package io.causeline.monitor;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.owner.KeyOwner;
+import io.causeline.engine.slice.OldSlices;
 import io.causeline.engine.slice.SliceOwner;
 import io.causeline.ledger.View;
 import io.causeline.monitor.check.KeyStage;
@@ -12,6 +13,7 @@ import io.causeline.monitor.checkpoint.Keeper;
 import io.causeline.monitor.intake.Intake;
 import io.causeline.monitor.intake.Relay;
 import io.causeline.monitor.leader.Pulse;
+import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.PeerLinks;
@@ -44,6 +46,7 @@ public final class Stages {
   final Relay relay;
   final Intake intake;
   final SliceStage slices;
+  final OldSlices old;
   final KeyStage keys;
   final Keeper keeper;
 
@@ -56,6 +59,7 @@ public final class Stages {
   private final Machine.Loop keyLoop;
   private final Machine.Loop keeperLoop;
   private final Machine.Loop storeLoop;
+  private final Machine.Loop archiveLoop;
   private final LoadMeter load = new LoadMeter();
   private final long searchMicros;
   private volatile Assignment assignment;
@@ -85,6 +89,7 @@ public final class Stages {
     keyLoop = machine.loop("keys");
     keeperLoop = machine.loop("checkpoints");
     storeLoop = machine.loop("store");
+    archiveLoop = machine.loop("archive");
     searchMicros = machine.engineConfig(false).searchMicros;
     rulebook = new Rulebook(machine.compilerThread(), around.counters());
     store = new PieceStore(machine.segmentFiles(), limits.store(), around.counters());
@@ -95,6 +100,13 @@ public final class Stages {
     fetchServer = new FetchServer(around, store, intake, machine.readerThread());
     keeper = new Keeper(around, machine.chainFiles(), assigned, keeperLoop::wake, bytes);
     Post post = new EnginePost();
+    old =
+        new OldSlices(
+            machine.engineConfig(false),
+            () -> machine.archiveFiles(around.ledger().view().clusterId()),
+            post,
+            archiveLoop::wake,
+            problem -> around.counters().warn(Counters.Count.DISK_ERRORS, problem));
     slices = new SliceStage(around, rulebook, assigned, () -> newSliceOwner(post), bytes);
     keys =
         new KeyStage(
@@ -113,6 +125,7 @@ public final class Stages {
     keyLoop.start(keys::tick);
     keeperLoop.start(keeper::tick);
     storeLoop.start(this::keepStore);
+    archiveLoop.start(() -> old.tick() ? 0 : Timing.RETRY);
     machine.loop("pulse").start(new Pulse(around)::tick);
   }
 
@@ -201,7 +214,7 @@ public final class Stages {
   }
 
   private SliceOwner newSliceOwner(Post post) {
-    SliceOwner owner = new SliceOwner(machine.engineConfig(false), fetcher, post);
+    SliceOwner owner = new SliceOwner(machine.engineConfig(false), fetcher, old, post);
     owner.onLinked(sliceLoop::wake);
     return owner;
   }

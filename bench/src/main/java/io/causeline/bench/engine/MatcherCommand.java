@@ -1,6 +1,7 @@
 package io.causeline.bench.engine;
 
 import io.causeline.rules.RuleException;
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 
@@ -13,7 +14,7 @@ public final class MatcherCommand implements Callable<Integer> {
   private static final int MEASURED_MS = 60_000;
 
   @Override
-  public Integer call() throws RuleException {
+  public Integer call() throws IOException, RuleException {
     Rig rig = new Rig(DockStream.RULES);
     DockStream stream = new DockStream(rig, WARM_MS + MEASURED_MS);
     stream.play(WARM_MS);

@@ -1,17 +1,18 @@
 package io.causeline.bench.engine;
 
 import io.causeline.rules.RuleException;
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** What open matches take up once the step log has moved on, and how they slow other events. */
+/** What open matches take up once their slices have left memory, and how they slow other events. */
 @Command(
     name = "open-matches",
     description = "Bytes for each open match, and the cost of an event beside them.")
 public final class OpenMatchesCommand implements Callable<Integer> {
   private static final int WINDOW_SECONDS = 3_600;
-  private static final int UNTIL_AGED_SECONDS = 100;
+  private static final int UNTIL_OLD_SECONDS = 150;
   private static final int OPENED_PER_ROUND = 50_000;
   private static final int TRAFFIC_PER_ROUND = 5_000;
   private static final int TRAFFIC_ROUNDS = 300;
@@ -23,7 +24,7 @@ public final class OpenMatchesCommand implements Callable<Integer> {
   int open = 10_000_000;
 
   @Override
-  public Integer call() throws RuleException {
+  public Integer call() throws IOException, RuleException {
     Releases releases = new Releases(WINDOW_SECONDS, open + 2 * TRAFFIC_ROUNDS * TRAFFIC_PER_ROUND);
     measureBytes(releases);
     traffic(releases, open);
@@ -42,7 +43,7 @@ public final class OpenMatchesCommand implements Callable<Integer> {
     }
     releases.idle(2);
     System.out.printf("ns_per_old_match_closed=%d%n", (Rig.processNanos() - before) / open);
-    releases.idle(WINDOW_SECONDS + UNTIL_AGED_SECONDS);
+    releases.idle(WINDOW_SECONDS + UNTIL_OLD_SECONDS);
     return releases.rig.checkAnswers() ? 0 : 1;
   }
 
@@ -56,16 +57,13 @@ public final class OpenMatchesCommand implements Callable<Integer> {
       }
     }
     releases.idle(2);
-    // Nothing has aged yet, so whatever state is added from here on is for chains.
-    double matches = (double) rig.reservedBytes / open;
-    long before = Rig.processNanos();
-    releases.idle(UNTIL_AGED_SECONDS);
-    long ageing = (Rig.processNanos() - before) / open;
+    releases.idle(UNTIL_OLD_SECONDS);
+
     double heap = (double) (Rig.liveHeap() - emptyHeap) / open;
     double state = (double) rig.reservedBytes / open;
     System.out.printf(
-        "open=%d bytes_each=%.0f heap=%.0f state=%.0f chain_bytes_each=%.0f ns_per_chain_kept=%d%n",
-        rig.openMatches(), heap + matches, heap, matches, state - matches, ageing);
+        "open=%d bytes_each=%.0f heap=%.0f state=%.0f %n",
+        rig.openMatches(), heap + state, heap, state);
   }
 
   /** Shipments that are confirmed a second after their release. */

@@ -60,6 +60,9 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Option(names = "--awkward", description = "The load with slow hops and long chains.")
   boolean awkward;
 
+  @Option(names = "--old-acks", description = "A third of the acks are so many seconds old.")
+  int oldAckSeconds;
+
   @Option(names = "--tapes", description = "Where recorded runs are kept for the next time.")
   Path tapes = Path.of(System.getProperty("causeline.root", "."), "bench", "target");
 
@@ -74,30 +77,35 @@ public final class ReferenceCommand implements Callable<Integer> {
     RuleSet rules = RuleCompiler.compile("reference.rules", RuleFile.REFERENCE.text());
     Path file =
         tapes.resolve(
-            "%s-%d-%d-%d-%d.tape"
-                .formatted(awkward ? "awkward" : "reference", rate, nodes, seconds, seed));
+            "%s-%d-%d-%d-%d-%d.tape"
+                .formatted(
+                    awkward ? "awkward" : "reference", rate, nodes, seconds, seed, oldAckSeconds));
     if (!Files.exists(file)) {
       Load load =
           new Load(rate, seconds, Load.REFERENCE_BUG_RATE, List.of(), Load.Burst.NONE)
-              .with(new Hardships(awkward, 0));
+              .with(new Hardships(awkward, oldAckSeconds));
       Tape.record(file, seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), seconds);
     }
     var config = new EngineConfig(SLICE_BYTES);
     config.stateMemory = Rig::offHeap;
-    Engine engine = new Engine(config, monitors);
+    config.archiveBytes = Archives.BYTES / monitors;
+    Archives archives = new Archives();
+    Engine engine = new Engine(config, monitors, archives);
     engine.install(Rig.installed(rules, VirtualRun.START_MICROS));
     try (Tape tape = new Tape(file)) {
       play(tape, engine);
     }
     System.out.printf(
-        "triggers=%d held=%d reports=%d (digest %08x) unplanted=%d incomplete_chains=%d gaps=%d%n",
+        "triggers=%d held=%d reports=%d (digest %08x) unplanted=%d incomplete_chains=%d gaps=%d"
+            + " archive_mb=%d%n",
         counts.triggers(),
         counts.held(),
         reportIds.size(),
         reportIds.hashCode(),
         unplanted,
         incompleteChains,
-        gaps);
+        gaps,
+        archives.megabytes());
     return unplanted == 0 && gaps == 0 && !reportIds.isEmpty() ? 0 : 1;
   }
 

@@ -7,6 +7,7 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
+import java.io.IOException;
 import java.util.Arrays;
 
 /**
@@ -52,7 +53,7 @@ final class Releases {
   private final long[] truckSteps;
 
   /** No shipment may stay open while {@code span} later ones are released. */
-  Releases(int windowSeconds, int span) throws RuleException {
+  Releases(int windowSeconds, int span) throws IOException, RuleException {
     rig = new Rig(RULES.replace("WINDOW", windowSeconds + "s"));
     truckSteps = new long[span];
     Arrays.setAll(docks, id -> new Resident(id % Nodes.COUNT, DOCK, id));

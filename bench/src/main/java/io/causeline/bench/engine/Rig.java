@@ -12,6 +12,7 @@ import io.causeline.rules.Rule;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
 import java.nio.ByteBuffer;
@@ -42,10 +43,11 @@ final class Rig {
 
   private record Violation(long shipment, int clause) {}
 
-  Rig(String rules) throws RuleException {
+  Rig(String rules) throws IOException, RuleException {
     var config = new EngineConfig(1L << 30);
     config.stateMemory = this::reserve;
-    engine = new Engine(config);
+    config.archiveBytes = Archives.BYTES;
+    engine = new Engine(config, 1, new Archives());
     engine.install(installed(RuleCompiler.compile("bench.rules", rules), Nodes.START));
     engine.roster(roster, Nodes.START);
   }

@@ -44,6 +44,7 @@ public final class Chain {
   private final Map<String, List<String>> recipients = new HashMap<>();
   private boolean complete = true;
   private boolean lacksEvents;
+  private @Nullable Vertex recalled;
 
   private record Placed(Event event, long record, int index) {}
 
@@ -80,7 +81,13 @@ public final class Chain {
   }
 
   private @Nullable Vertex find(long record) {
-    return graph.findForChain(record, clock);
+    Vertex found = graph.findForChain(record, clock);
+    return found == null && recalled != null && recalled.id == record ? recalled : found;
+  }
+
+  /** Gives what is known of an event, in case its slice is gone. */
+  public void recall(Vertex event) {
+    recalled = event;
   }
 
   public boolean isComplete() {

@@ -8,14 +8,14 @@ public final class EngineConfig {
   /** Heap for slices that are kept decoded or indexed, and for their cells. */
   public final long sliceBytes;
 
-  /** How far back a search may go. Older events keep an excerpt of the records around them. */
+  /** Slices are searched in memory up to this age, and after it in the monitors' archives. */
   public long searchMicros = 120_000_000;
 
-  /**
-   * How many records around old events one monitor goes on following. Each costs a look-up in every
-   * slice. Events that a clause waits for, and that seem to have gone unheard, get as many again.
-   */
-  public int recordsFollowed = 10_000;
+  /** How long an archive keeps a slice, within {@link #archiveBytes}. */
+  public long archiveMicros = Long.MAX_VALUE;
+
+  /** The most that one monitor's archive may take. */
+  public long archiveBytes;
 
   /** The most records that one search may visit. */
   public int searchBudget = 400_000;
@@ -48,5 +48,6 @@ public final class EngineConfig {
 
   public EngineConfig(long sliceBytes) {
     this.sliceBytes = sliceBytes;
+    archiveBytes = sliceBytes / 2;
   }
 }

@@ -4,8 +4,8 @@ import java.nio.LongBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where open matches, look-back events and their chains are kept. A monitor uses memory first and
- * then a mapped file. Several threads may call it at once.
+ * Where open matches and look-back events are kept. A monitor uses memory first and then a mapped
+ * file. Several threads may call it at once.
  */
 @FunctionalInterface
 public interface StateMemory {

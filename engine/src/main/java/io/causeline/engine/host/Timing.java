@@ -25,6 +25,9 @@ public final class Timing {
   /** An agent finds another monitor, and sends again what was not confirmed, within this time. */
   public static final long AGENT_RESENDS = PROMISE * 30 / 100;
 
+  /** An archive that has not answered by now is taken to hold nothing. */
+  public static final long ARCHIVE_AWAITED = PROMISE * 25 / 100;
+
   /** A monitor that has not been heard for this long is taken for dead. */
   public static final long MONITOR_SILENT = PROMISE * 12 / 100;
 
@@ -52,6 +55,7 @@ public final class Timing {
             CLOCK_ERROR_MAX,
             RETRY,
             MONITOR_SILENT,
+            ARCHIVE_AWAITED,
             AGENT_RESENDS,
             NODE_SILENT,
             ANSWER_AWAITED,

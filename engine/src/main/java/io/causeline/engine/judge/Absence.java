@@ -113,7 +113,7 @@ final class Absence {
    */
   private boolean knowsAllCauses(Trial trial, long from) {
     Graph graph = key.graph();
-    Vertex trigger = graph.find(key.record(trial.cell), Walk.CAUSES, trial.clock);
+    Vertex trigger = graph.find(trial.record, Walk.CAUSES, trial.clock);
     List<Vertex> causes =
         trigger == null ? null : Causes.allSince(graph, trigger, from, CAUSES_MAX);
     if (causes == null) {

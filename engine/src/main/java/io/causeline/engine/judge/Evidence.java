@@ -106,7 +106,7 @@ final class Evidence {
     return shown;
   }
 
-  /** Null if the trigger is gone, or a forbidden event or the path to it. */
+  /** Null if a forbidden event is gone, or the path to it. */
   @Nullable Report report(
       String id, Trial trial, Ruling ruling, IntArrayList matches, long settledAt) {
     Check check = trial.check;
@@ -114,14 +114,14 @@ final class Evidence {
     Graph graph = key.graph();
     // A chain gives up on old records after many rounds, but a report cannot do without these.
     for (int cell : matches) {
-      graph.find(key.record(cell), Walk.CAUSES, key.moment.horizon());
+      graph.find(row.id(cell), Walk.CAUSES, 0);
     }
     List<LongArrayList> paths = forbiddenPaths(trial, ruling);
     List<LongArrayList> sequence = ways.ofSequence(trial);
     Chain.fetch(
         graph,
         IntStream.concat(IntStream.of(trial.cell), matches.intStream())
-            .mapToLong(key::record)
+            .mapToLong(row::id)
             .toArray(),
         trial.clock);
     Ways.Way way =
@@ -129,6 +129,7 @@ final class Evidence {
     List<String> assumptions = assumptions(trial, ruling, matches);
 
     Chain chain = new Chain(graph, trial.clock);
+    chain.recall(key.recalled(trial.use));
     Event trigger = chain.event(trial.record);
     if (trigger == null || (clause.negated() && !canShow(trial, matches, paths))) {
       return null;
@@ -261,7 +262,7 @@ final class Evidence {
 
   /** The clock of the latest root among an event's causes, or 0. One that waited is a root too. */
   private long latestRoot(int cell) {
-    Vertex event = key.graph().findForChain(key.record(cell), row.clock(cell));
+    Vertex event = key.graph().findForChain(row.id(cell), row.clock(cell));
     return event == null
         ? 0
         : Causes.nearest(key.graph(), event, Chain.EVENTS_MAX).stream()

@@ -15,10 +15,8 @@ import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.protocol.Vertex;
-import io.causeline.engine.protocol.VertexReader;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
-import io.causeline.wire.Definitions;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -35,14 +33,11 @@ final class Key {
   Coverage coverage;
   Moment moment;
 
-  /** Whether answers that the witnesses give are noted too, since those may soon be dropped. */
-  boolean notesEverything;
-
   /** The addresses of the actors that this visit has begun to watch. */
   final LongArrayList watched = new LongArrayList();
 
   private final RecordTypes types;
-  private final Definitions<RecordType> typeReader;
+
   private final GraphMaker graphs;
   private @Nullable Graph graph;
 
@@ -70,16 +65,14 @@ final class Key {
     long oldestTrigger;
   }
 
-  private record ExcerptOf(long event) {}
-
   Key(Plan plan, RecordTypes types, GraphMaker graphs) {
     this.plan = plan;
     this.types = types;
     this.graphs = graphs;
-    typeReader = types.newReader();
+
     coverage = new Coverage();
     scope = new Scope(0, coverage, new Long2ObjectLinkedOpenHashMap<>());
-    moment = new Moment(0, 0, 0, 0, 0);
+    moment = new Moment(0, 0, 0, 0);
   }
 
   /** Call it once the row has been loaded. */
@@ -87,7 +80,7 @@ final class Key {
     scope = in;
     moment = at;
     graph = fetched;
-    notesEverything = false;
+
     watched.clear();
     visit++;
     row.parse();
@@ -133,32 +126,19 @@ final class Key {
     return row.values(cell, type(cell));
   }
 
-  /** A cell's record, which the graph can find from now on if anything can. */
-  long record(int cell) {
-    long id = row.id(cell);
-    if (row.is(cell, Cell.OLD)) {
-      graph().resume(new ExcerptOf(id), () -> addExcerpt(id));
-    }
-    return id;
-  }
-
-  private boolean addExcerpt(long id) {
-    Excerpt excerpt = excerpt(id);
-    if (excerpt != null) {
-      graph().addExcerpt(id, excerpt.trail(), excerpt.records());
-    }
-    return excerpt != null;
-  }
-
-  @Nullable Excerpt excerpt(long event) {
-    byte[] bytes = row.notes.excerpt(event);
-    return bytes == null ? null : Excerpt.read(bytes, new VertexReader(typeReader));
-  }
-
   /** A cell as the first event of a search, which needs nothing that led to it. */
   Vertex vertex(int cell) {
     return new Vertex(
-        record(cell), row.clock(cell), type(cell), row.is(cell, Cell.ON_STRAND), row.actor(cell));
+        row.id(cell), row.clock(cell), type(cell), row.is(cell, Cell.ON_STRAND), row.actor(cell));
+  }
+
+  /** A trigger as a chain shows it when its slice is gone. Nothing is known of what led to it. */
+  Vertex recalled(int use) {
+    int cell = row.cellOf(use);
+    Vertex trigger = vertex(cell);
+    trigger.step = Use.step(row.use(use));
+    trigger.setValues(row.encodedValues(cell));
+    return trigger;
   }
 
   /** As {@link Graph#fallSince}. */

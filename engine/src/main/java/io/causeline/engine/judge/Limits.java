@@ -12,8 +12,6 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class Limits {
   private final int chainEventsPerSecond;
-  private final Budget followingUnheard;
-  private final Budget followingOthers;
   private final Map<Integer, OfClause> byCheck = new ConcurrentHashMap<>();
 
   /** Keys that gaps may name. Past it, a gap names only their key ranges. */
@@ -34,13 +32,6 @@ public final class Limits {
 
   public Limits(EngineConfig config) {
     chainEventsPerSecond = config.chainEventsPerSecond;
-    followingUnheard = new Budget(config.recordsFollowed, 20);
-    followingOthers = new Budget(config.recordsFollowed, 20);
-  }
-
-  /** For trails, in records times seconds. Correct flows must not crowd out likely violations. */
-  Budget following(boolean unheard) {
-    return unheard ? followingUnheard : followingOthers;
   }
 
   /** Reports are limited for the whole cluster, since one ledger stores them all. */

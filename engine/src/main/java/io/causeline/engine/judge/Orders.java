@@ -50,14 +50,17 @@ final class Orders {
       return Answer.NO;
     }
     boolean shown = witnesses.showOrder(a, b, through);
-    if (shown && !key.notesEverything) {
+    if (shown && !asker.check.asksAgainLater) {
       return Answer.YES;
     }
     long code = asker.code(Trial.NoteKind.BEFORE, subject(a, b, through));
     return noted(
         asker,
         code,
-        () -> shown || (through == null && causesReach(a, b)) ? Order.YES : search(a, b, through));
+        () ->
+            shown || hasMoved(a, b, through) || (through == null && causesReach(a, b))
+                ? Order.YES
+                : search(a, b, through));
   }
 
   Answer causes(Trial asker, int a, int b, @Nullable Through through) {
@@ -65,7 +68,7 @@ final class Orders {
       return Answer.NO;
     }
     boolean shown = witnesses.showCause(a, b, through);
-    if (shown && !key.notesEverything) {
+    if (shown && !asker.check.asksAgainLater) {
       return Answer.YES;
     }
     long code = asker.code(Trial.NoteKind.CAUSES, subject(a, b, through));
@@ -74,15 +77,11 @@ final class Orders {
 
   /** The exact answer with its path, which witnesses do not have. */
   Order search(int a, int b, @Nullable Through through) {
-    return Search.before(key.graph(), key.vertex(a), key.record(b), through);
+    return Search.before(key.graph(), key.vertex(a), row.id(b), through);
   }
 
   Order walkCauses(int a, int b, @Nullable Through through) {
-    Order order = Causes.causes(key.graph(), key.vertex(a), key.record(b), through);
-    // What is not after an event is not caused by it, and the event's trail may still show that.
-    return order.doubt() == Doubt.EXPIRED && search(a, b, through).answer() == Answer.NO
-        ? Order.NO
-        : order;
+    return Causes.causes(key.graph(), key.vertex(a), row.id(b), through);
   }
 
   Answer noted(Trial asker, long code, Supplier<Order> find) {
@@ -100,6 +99,25 @@ final class Orders {
     return Answer.UNKNOWN;
   }
 
+  /**
+   * Whether the witnesses show the order, but for an entity that has since moved to another node.
+   */
+  private boolean hasMoved(int a, int b, @Nullable Through through) {
+    long received = row.clock(a) + Cell.FIRST_RECEIVE_WITHIN;
+    return received <= key.moment.horizon()
+        && witnesses.anyLeadsTo(
+            a,
+            b,
+            through,
+            (record, actor) -> {
+              Vertex later =
+                  witnesses.isElsewhere(a, record, actor)
+                      ? key.graph().find(record, Walk.CAUSES, key.moment.horizon() + 1)
+                      : null;
+              return later != null && key.graph().hasMovedSince(row.clock(a), received, later);
+            });
+  }
+
   /** The usual reason for a question is that the later event's causes leave its slice. */
   private boolean causesReach(int a, int b) {
     boolean received =
@@ -108,7 +126,7 @@ final class Orders {
     if (!received && row.clock(b) - row.clock(a) > Timing.RETRY) {
       return false;
     }
-    long id = key.record(b);
+    long id = row.id(b);
     for (int left = CAUSES_TRIED; left > 0 && Stamp.isRecord(id); left--) {
       Vertex record = key.graph().find(id, Walk.CAUSES, row.clock(a));
       if (record == null || record.clock < row.clock(a)) {

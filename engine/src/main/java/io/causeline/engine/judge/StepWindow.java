@@ -67,7 +67,7 @@ final class StepWindow {
         || (lastOlderStep <= trial.record && Stamp.node(row.id(cell)) == Stamp.node(trial.record))
         || olderStepsAreNotAfter(trial, use)
         || (!row.is(cell, Cell.ON_STRAND)
-            && !key.notesEverything
+            && !trial.check.asksAgainLater
             && key.allUpToAreBefore(lastOlderStep, earliest))) {
       return Answer.YES;
     }
@@ -107,7 +107,7 @@ final class StepWindow {
     boolean resumes = count.doubt == null && count.through != 0;
     int room = trial.check.clause.withinSteps() - (resumes ? count.steps : 0);
     long from = resumes ? firstUncounted(trial, count) : earliestAfter(trial);
-    Steps.Found found = Steps.upTo(key.graph(), key.record(cell), from, room + 1);
+    Steps.Found found = Steps.upTo(key.graph(), row.id(cell), from, room + 1);
     if (found.steps().size() <= room) {
       return found.doubt() == null ? Order.YES : Order.unknown(found.doubt());
     } else if (resumes && count.steps > 0) {

@@ -13,7 +13,6 @@ import io.causeline.report.Report;
 import io.causeline.rules.Relation;
 import io.causeline.wire.Keys;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,7 @@ final class TriggerLifecycle {
   private static final int SUSPECTS_REMEMBERED = 4_096;
 
   final Judge judge;
-  final Excerpts excerpts;
+
   private final Key key;
   private final Row row;
   private final Limits limits;
@@ -57,9 +56,7 @@ final class TriggerLifecycle {
     trials = new Trials(key, orders);
     counter = new RelationCounter(key, orders, stepWindow);
     judge = new Judge(key, orders, counter, stepWindow, new Absence(key, orders, trials, limits));
-    Ways ways = new Ways(key, orders);
-    evidence = new Evidence(key, orders, ways);
-    excerpts = new Excerpts(key, ways, limits);
+    evidence = new Evidence(key, orders, new Ways(key, orders));
   }
 
   /**
@@ -141,15 +138,6 @@ final class TriggerLifecycle {
     if (doubt != null) {
       settledAt = key.moment.frontier();
       flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
-    }
-  }
-
-  /** Adds to an old trigger's excerpt what its report would need. */
-  void keepEvidence(Check check, int use, LongLinkedOpenHashSet into) {
-    for (Trial bare : List.copyOf(trials.of(check, use))) {
-      bare.watched = true;
-      judge.judge(bare, ruling);
-      excerpts.addChainOf(trials.withValues(bare), ruling, into);
     }
   }
 

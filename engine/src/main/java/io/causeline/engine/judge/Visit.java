@@ -17,7 +17,6 @@ import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
 import io.causeline.rules.Clause;
 import io.causeline.wire.Keys;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
@@ -92,11 +91,7 @@ public final class Visit {
       }
     }
     if (!waits) {
-      try {
-        tidy();
-      } catch (NotYet asked) {
-        waits = true;
-      }
+      tidy();
     }
     row.compact();
     return waits ? key.graph() : null;
@@ -245,7 +240,7 @@ public final class Visit {
     Moment moment = key.moment;
     long skew = key.skewSince(0);
     long tidyAt = Rows.NEVER;
-    long oldestNew = Rows.NEVER;
+
     for (int use = 0; use < row.useCount; use++) {
       Slot slot = row.slot(use) == 0 ? null : key.slot(use);
       int cell = row.cellOf(use);
@@ -257,12 +252,6 @@ public final class Visit {
         }
         tidyAt = Math.min(tidyAt, unneededAt);
       }
-      if (slot != null && slot.needsOrder()) {
-        oldestNew = Math.min(oldestNew, agesFrom(cell));
-      }
-    }
-    if (oldestNew <= moment.agedThrough()) {
-      oldestNew = age();
     }
     for (int number = 0; number < row.cellCount; number++) {
       int cell = row.cellAt(number);
@@ -271,9 +260,6 @@ public final class Visit {
       } else if (hasTrigger) {
         due = Math.min(due, row.clock(cell));
       }
-    }
-    if (oldestNew != Rows.NEVER) {
-      due = Math.min(due, oldestNew + moment.frontier() - moment.agedThrough());
     }
     due = tidyAt == Rows.NEVER ? due : Math.min(due, tidyAt + TIDY_DELAY);
   }
@@ -298,85 +284,6 @@ public final class Visit {
       unneededAt = Math.min(unneededAt, history.endedAt + skew);
     }
     return unneededAt;
-  }
-
-  /** Gives the old events their excerpts, extends their trails, and returns what ages next. */
-  private long age() {
-    key.notesEverything = true;
-    long oldest = Rows.NEVER;
-    NotYet asked = null;
-    boolean sequenceAges = false;
-    for (int use = 0; use < row.useCount; use++) {
-      sequenceAges |=
-          row.slot(use) != 0
-              && key.slot(use).part == Slot.Part.EARLIER
-              && isAgeing(row.cellOf(use));
-    }
-    for (int first = 0, end = 0; first < row.useCount; first = end) {
-      int cell = row.cellOf(first);
-      LongLinkedOpenHashSet evidence = new LongLinkedOpenHashSet();
-      boolean needed = false;
-      boolean keeps = isAgeing(cell);
-      for (end = first; end < row.useCount && row.cellOf(end) == cell; end++) {
-        Slot slot = row.slot(end) == 0 ? null : key.slot(end);
-        needed |= slot != null && slot.needsOrder();
-        // An open trigger outlives the start of its sequence, so it keeps the paths from there now.
-        keeps |=
-            sequenceAges
-                && slot != null
-                && slot.part == Slot.Part.TRIGGER
-                && slot.check != null
-                && !slot.check.earlier.isEmpty()
-                && row.clock(cell) <= key.moment.frontier();
-      }
-      try {
-        if (needed && keeps) {
-          keepExcerpt(cell, first, end, evidence);
-        }
-        if (needed && row.is(cell, Cell.OLD) && agesFrom(cell) <= key.moment.agedThrough()) {
-          lifecycle.excerpts.follow(cell);
-        }
-      } catch (NotYet question) {
-        asked = question;
-      }
-      oldest = needed ? Math.min(oldest, agesFrom(cell)) : oldest;
-    }
-    if (asked != null) {
-      throw asked;
-    }
-    return oldest;
-  }
-
-  /** The earliest time whose slices a cell has yet to take something from. */
-  private long agesFrom(int cell) {
-    if (!row.is(cell, Cell.OLD)) {
-      return row.clock(cell);
-    }
-    long followedThrough = row.notes.excerptHead(row.id(cell));
-    return followedThrough == 0 ? Rows.NEVER : followedThrough + 1;
-  }
-
-  private boolean isAgeing(int cell) {
-    return row.clock(cell) <= key.moment.agedThrough() && !row.is(cell, Cell.OLD);
-  }
-
-  private void keepExcerpt(int cell, int firstUse, int endUse, LongLinkedOpenHashSet evidence) {
-    boolean isAwaited = false;
-    for (int use = firstUse; use < endUse; use++) {
-      Slot slot = row.slot(use) == 0 ? null : key.slot(use);
-      isAwaited |=
-          slot != null
-              && slot.part == Slot.Part.TARGET
-              && slot.check != null
-              && slot.check.relation.backward()
-              && !slot.check.clause.negated();
-      if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null) {
-        lifecycle.keepEvidence(slot.check, use, evidence);
-        row.notes.keepNotesOf(row.id(cell));
-      }
-    }
-    lifecycle.excerpts.keep(cell, evidence, isAwaited);
-    row.set(cell, Cell.OLD, true);
   }
 
   private void thinOut() {

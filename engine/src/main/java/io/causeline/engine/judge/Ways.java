@@ -111,7 +111,7 @@ final class Ways {
 
   private Way byEffects(Trial trial, Ruling ruling, int stepsShown) {
     Graph graph = key.graph();
-    Vertex trigger = graph.findForChain(key.record(trial.cell), trial.clock);
+    Vertex trigger = graph.findForChain(trial.record, trial.clock);
     if (trigger == null) {
       return new Way(new LongArrayList(), List.of(), true, false);
     }

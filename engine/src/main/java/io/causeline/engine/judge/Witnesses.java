@@ -13,6 +13,11 @@ final class Witnesses {
   private final Key key;
   private final Row row;
 
+  /** A record that is not positive is a continuation's. */
+  interface RecordTest {
+    boolean passes(long record, long actor);
+  }
+
   Witnesses(Key key) {
     this.key = key;
     row = key.row;
@@ -40,19 +45,24 @@ final class Witnesses {
 
   /** Whether {@code a} is sure to have happened before {@code b}. */
   boolean showOrder(int a, int b, @Nullable Through through) {
+    return anyLeadsTo(a, b, through, (record, actor) -> follows(a, record, actor));
+  }
+
+  /** Whether a record that leads to {@code b} by an allowed path is {@code a}, or passes a test. */
+  boolean anyLeadsTo(int a, int b, @Nullable Through through, RecordTest test) {
     if (mayChangeStrands(a, b, through)) {
       return false;
     }
     for (int cell = b; cell != Row.NO_CELL && admits(row.actor(cell), a, b, through); ) {
       long head = row.words[cell];
       if (cell == a
-          || follows(a, (head & Cell.ON_STRAND) == 0 ? row.id(cell) : 0, row.actor(cell))) {
+          || test.passes((head & Cell.ON_STRAND) == 0 ? row.id(cell) : 0, row.actor(cell))) {
         return true;
       }
       for (int at = cell + Cell.sendersAt(head); at < cell + Cell.valuesAt(head); at += 2) {
         if (!admits(row.words[at + 1], a, b, through)) {
           return false;
-        } else if (follows(a, row.words[at], row.words[at + 1])) {
+        } else if (test.passes(row.words[at], row.words[at + 1])) {
           return true;
         }
       }
@@ -76,6 +86,21 @@ final class Witnesses {
         || ((head & Cell.HAS_FIRST_RECEIVE) != 0
             && actor == row.words[receive + 1]
             && isAtOrAfter(record, row.words[receive]));
+  }
+
+  /** Whether a record is of the actor of {@code a}, or of its first receive, on another node. */
+  boolean isElsewhere(int a, long record, long actor) {
+    long head = row.words[a];
+    int receive = a + Cell.firstReceiveAt(head);
+    long earlier =
+        actor == row.actor(a) && (head & Cell.ON_STRAND) == 0
+            ? row.id(a)
+            : (head & Cell.HAS_FIRST_RECEIVE) != 0 && actor == row.words[receive + 1]
+                ? row.words[receive]
+                : Stamp.NONE;
+    return Stamp.isRecord(record)
+        && Stamp.isRecord(earlier)
+        && Stamp.node(record) != Stamp.node(earlier);
   }
 
   private static boolean isAtOrAfter(long record, long other) {

@@ -85,7 +85,7 @@ public final class Causes {
     if (whole && found == null && !unknownId) {
       return Order.NO;
     }
-    boolean expired = a.clock <= graph.moment.horizon();
+    boolean expired = graph.isOld(a.clock);
     return Order.unknown(
         walk.size() > limit
             ? Doubt.SEARCH

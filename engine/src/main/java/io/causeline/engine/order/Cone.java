@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Cone {
   private static final int FIRST_LIMIT = 24;
   private static final int LIMIT_MAX = 4096;
+  private static final int FEW_RECORDS = 64;
 
   final Reached reached = new Reached(1);
 
@@ -29,12 +30,9 @@ final class Cone {
   /** How many times a slice has been asked about a record. */
   long work;
 
-  /** How many answers have been taken in. */
-  int rounds;
-
   private final Graph graph;
   private final Walk walk;
-  private final long since;
+
   private final long until;
   private final long lastSlice;
   private final Predicate<Vertex> admits;
@@ -48,45 +46,30 @@ final class Cone {
   private long askedThrough;
   private long span;
   private int limit = FIRST_LIMIT;
-  private int excerptsSeen;
 
   /**
    * {@code span} is how many slices the first round asks. Later ones ask more if they find little.
    */
   Cone(Graph graph, Vertex first, Walk walk, long until, long span, Predicate<Vertex> admits) {
-    this(graph, first, walk, 0, until, span, admits);
-  }
-
-  /** The excerpts hold all that follows up to {@code since}, so no earlier slice is asked. */
-  Cone(
-      Graph graph,
-      Vertex first,
-      Walk walk,
-      long since,
-      long until,
-      long span,
-      Predicate<Vertex> admits) {
     this.graph = graph;
-    this.since = since;
+
     this.walk = walk;
     this.until = until;
     this.span = span;
     this.admits = admits;
     lastSlice = Math.min(graph.moment.lastSlice(), Slices.of(until));
-    partial = Math.max(first.clock, since) <= graph.moment.horizon();
+
     add(first, null);
   }
 
   void add(Vertex record, Reached.@Nullable Visit from) {
     add(record, from, false);
-    // The excerpts may hold what follows it.
-    excerptsSeen = 0;
   }
 
   /** Only this cone's own answers have been followed through their slice on its terms. */
   private void add(Vertex record, Reached.@Nullable Visit from, boolean answered) {
     Reached.Visit visit = reached.add(record, from);
-    long firstSlice = graph.firstKnownToReach(Math.max(record.clock, since));
+    long firstSlice = graph.firstKnownToReach(record.clock);
     visit.askedThrough = answered && record.followedIn == firstSlice ? firstSlice : firstSlice - 1;
     if (graph.hidesEarlier(firstSlice)) {
       visit.askedThrough = firstSlice - 1;
@@ -97,35 +80,31 @@ final class Cone {
 
   /** Takes in what has been answered. Returns false if an answer is still awaited. */
   boolean absorb() {
-    if (excerptsSeen < graph.excerpts().size()) {
-      excerptsSeen = graph.excerpts().size();
-      addLinked(graph.excerpts(), false);
-    }
     if (lookup != null && lookup.done) {
       for (Reached.Visit asked : open.subList(0, askedCount)) {
         asked.askedThrough = Math.max(asked.askedThrough, askedThrough);
       }
-      rounds++;
+
       partial |= lookup.reply.partial;
       boolean foundLittle = lookup.reply.records.size() < limit;
       span = foundLittle ? Math.min(2 * span, Integer.MAX_VALUE) : Math.max(1, span / 2);
       limit = foundLittle ? limit : Math.min(2 * limit, LIMIT_MAX);
-      addLinked(lookup.reply.records, true);
+      addLinked(lookup.reply.records);
       lookup = null;
     }
     return lookup == null;
   }
 
-  private void addLinked(List<Vertex> records, boolean answered) {
+  private void addLinked(List<Vertex> records) {
     List<Vertex> left = new ArrayList<>(records);
     left.sort(Vertex.BY_CLOCK);
     // Records with equal clocks can come before those that lead to them.
-    while (left.removeIf(record -> addIfLinked(record, answered)) && !left.isEmpty()) {
+    while (left.removeIf(this::addIfLinked) && !left.isEmpty()) {
       work += left.size();
     }
   }
 
-  private boolean addIfLinked(Vertex record, boolean answered) {
+  private boolean addIfLinked(Vertex record) {
     if (record.clock > until || reached.of(record.id) != null) {
       return true;
     }
@@ -134,7 +113,7 @@ final class Cone {
       from = reached.of(record.previous);
     }
     if (from != null && admits.test(record)) {
-      add(record, from, answered);
+      add(record, from, true);
     }
     return from != null;
   }
@@ -158,10 +137,12 @@ final class Cone {
       return;
     }
     for (Reached.Visit visit : unplaced) {
-      visit.askedThrough = graph.firstReaching(Math.max(visit.record.clock, since)) - 1;
+      visit.askedThrough = graph.firstReaching(visit.record.clock) - 1;
     }
     unplaced.clear();
-    long last = Math.min(lastSlice, Slices.of(front()) + span - 1);
+    // An archive skips the slices in which a few records have no follower at no cost.
+    boolean skips = open.size() <= FEW_RECORDS && graph.isOld(front());
+    long last = skips ? lastSlice : Math.min(lastSlice, Slices.of(front()) + span - 1);
     long first = last;
     long from = Long.MAX_VALUE;
     LongArrayList subjects = new LongArrayList();

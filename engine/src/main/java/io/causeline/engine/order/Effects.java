@@ -1,8 +1,8 @@
 package io.causeline.engine.order;
 
+import io.causeline.wire.EventKind;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
-import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -17,7 +17,7 @@ public final class Effects {
   /** A loop of timers goes through a slice a round, and need not end. */
   private static final int ROUNDS_MAX = 150;
 
-  private static final long SOON_MICROS = 2_000_000;
+  
 
   private static final int RECIPIENTS_MAX = 4;
 
@@ -42,20 +42,11 @@ public final class Effects {
 
   private Effects() {}
 
-  /** A record and its first effects. Whatever later comes from one of their actors is after it. */
-  public static List<Vertex> first(Graph graph, Vertex record, int limit) {
-    Predicate<Cone> enough = grown -> grown.reached.size() >= limit;
-    Cone cone = grow(graph, record, Walk.CAUSES, record.clock + SOON_MICROS, 2, enough);
-    // Every later slice must be asked, so only a send that nobody has yet received is worth it.
-    if (cone.reached.size() == 1 && record.kind().event() == EventKind.SEND) {
-      cone = grow(graph, record, Walk.CAUSES, graph.moment.frontier(), Integer.MAX_VALUE, enough);
-    }
-    return cone.reached.inOrder.stream().limit(limit).map(visit -> visit.record).toList();
-  }
+  
 
   /** The first receives of a send that lie in its own slice or the next. */
   public static List<Vertex> promptReceives(Graph graph, Vertex send) {
-    if (send.type.event() != EventKind.SEND || send.clock <= graph.moment.horizon()) {
+    if (send.type.event() != EventKind.SEND ) {
       return List.of();
     }
     Cone cone =

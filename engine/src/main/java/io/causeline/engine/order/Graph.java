@@ -4,6 +4,7 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.ClockErrors;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.Slices;
@@ -29,10 +30,13 @@ public final class Graph {
 
   private static final int FETCHED_WITH_ONE = 48;
 
+  /** Only the archives know in which slice an old time begins. */
+  static final long ANY_OLD_SLICE = 0;
+
   /** Where a record is. */
   enum Place {
     HERE,
-    /** A slice's owner has it. */
+    /** A slice's owner, or an archive, may have it. */
     ELSEWHERE,
     /** It is from before the time that matters. */
     EARLIER,
@@ -54,8 +58,6 @@ public final class Graph {
   private final LongSet asked = new LongOpenHashSet();
   private final Map<Object, Object> underWay = new HashMap<>();
   private final List<Lookup> open = new ArrayList<>();
-  private final List<Vertex> excerpts = new ArrayList<>();
-  private final Long2ObjectMap<Trail> trails = new Long2ObjectOpenHashMap<>(0);
   private int rounds;
   private boolean unanswered;
   private boolean directoryLacksSlices;
@@ -83,6 +85,9 @@ public final class Graph {
     for (Lookup lookup : open) {
       lookup.done = true;
       lookup.reply.partial |= !all || lacksWhatCounts(lookup);
+      if (lookup.ofArchives && lookup.question != null) {
+        takeFromArchives(lookup.question, lookup.reply);
+      }
       lookup.reply.records.forEach(record -> known.putIfAbsent(record.id, record));
       if (lookup.question != null && lookup.question.kind() == Question.Kind.PAST) {
         LongStream.of(lookup.question.subjects())
@@ -105,20 +110,22 @@ public final class Graph {
             .anyMatch(node -> coverage.counts(node, question.from()));
   }
 
-  /** Adds records that a key has kept from slices which may be gone. */
-  public void addExcerpt(long event, Trail trail, List<Vertex> records) {
-    excerpts.addAll(records);
-    records.forEach(record -> known.putIfAbsent(record.id, record));
-    trails.put(event, trail);
-    handOffs.note(trail.handOffs());
+  /** An archive may lack slices, and two may have the same. */
+  private void takeFromArchives(Question question, Reply reply) {
+    LongSet seen = new LongOpenHashSet();
+    reply.records.removeIf(record -> !seen.add(record.id));
+    long first = Math.max(question.slices()[0], reply.reachedFrom);
+    // While the roster has the very first node, it shows when time began.
+    first = roster.get(1) == null ? first : Math.max(first, firstSlice());
+    reply.partial |=
+        question.kind() != Question.Kind.PAST
+            && !reply.holdings.cover(
+                first, question.slices()[1], node -> coverage.counts(node, question.from()));
   }
 
-  Trail trailOf(long event) {
-    return trails.getOrDefault(event, Trail.NONE);
-  }
-
-  List<Vertex> excerpts() {
-    return excerpts;
+  /** As {@link HandOffs#hasMovedSince}. */
+  public boolean hasMovedSince(long from, long to, Vertex later) {
+    return handOffs.hasMovedSince(from, to, later);
   }
 
   public int size() {
@@ -165,7 +172,7 @@ public final class Graph {
    */
   public @Nullable Vertex findForChain(long id, long eventClock) {
     long recent = rounds < CHAIN_ROUNDS ? 0 : eventClock - Timing.PROMISE;
-    return find(id, Walk.CAUSES, Math.max(recent, moment.horizon()));
+    return find(id, Walk.CAUSES, recent);
   }
 
   /** Whether a record that {@link #find} did not give may be from the given time or later. */
@@ -190,16 +197,27 @@ public final class Graph {
     long latest = slice == 0 ? directory.latestOfUnknown(id) : directory.latestIn(slice);
     if (Math.max(latest, slice != 0 && latest == 0 ? moment.horizon() : 0) < notBefore) {
       return Place.EARLIER;
-    } else if (slice != 0) {
-      return latest <= moment.horizon() || unanswered || lost.contains(id)
-          ? Place.LOST
-          : Place.ELSEWHERE;
-    } else if (latest <= moment.horizon()) {
-      return Place.LOST;
     }
-    Directory.Cover cover = cover(firstReaching(notBefore), moment.lastSlice(), Long.MAX_VALUE);
-    directoryLacksSlices |= !cover.whole() && !coverage.lacksRecords(notBefore, moment.frontier());
-    return cover.whole() && notBefore > moment.horizon() ? Place.EARLIER : Place.LOST;
+    if (slice == 0 && latest > moment.horizon()) {
+      long from = Math.max(notBefore, moment.horizon() + 1);
+      Directory.Cover cover = cover(firstReaching(from), moment.lastSlice(), Long.MAX_VALUE);
+      directoryLacksSlices |=
+          !cover.whole() && !coverage.lacksRecords(notBefore, moment.frontier());
+      if (!isOld(notBefore)) {
+        return cover.whole() ? Place.EARLIER : Place.LOST;
+      }
+    }
+    return unanswered || lost.contains(id) ? Place.LOST : Place.ELSEWHERE;
+  }
+
+  /** Whether the slices of a time are sought in the archives. */
+  public boolean isOld(long clock) {
+    return clock <= moment.horizon();
+  }
+
+  /** Whether a record that is {@link Place#ELSEWHERE} is in no recent slice. */
+  boolean isArchived(long id) {
+    return isOld(directory.latestIn(directory.sliceOf(id)));
   }
 
   /** Asks for records that are {@link Place#ELSEWHERE}, each with what leads to it in its slice. */
@@ -208,7 +226,11 @@ public final class Graph {
     for (int at = 0; at < ids.size(); at++) {
       long id = ids.getLong(at);
       if (asked.add(id)) {
-        bySlice.computeIfAbsent(directory.sliceOf(id), unused -> new LongArrayList()).add(id);
+        bySlice
+            .computeIfAbsent(
+                isArchived(id) ? ANY_OLD_SLICE : directory.sliceOf(id),
+                unused -> new LongArrayList())
+            .add(id);
       }
     }
     bySlice.forEach(
@@ -217,15 +239,21 @@ public final class Graph {
                 new Question(
                     Question.Kind.PAST,
                     walk,
-                    new long[] {slice},
+                    slice == ANY_OLD_SLICE
+                        ? new long[] {slice, moment.lastSlice()}
+                        : new long[] {slice},
                     own.toLongArray(),
                     notBefore,
                     moment.frontier(),
-                    own.size() + limit)));
+                    own.size() + limit),
+                slice == ANY_OLD_SLICE));
   }
 
   /** Asks the slices in {@code first..last} that hold records of the question's time. */
   Lookup ask(Question question, long first, long last) {
+    if (isOld(question.from())) {
+      return ask(question.about(new long[] {first, Math.min(last, moment.lastSlice())}), true);
+    }
     Directory.Cover cover = cover(first, Math.min(last, moment.lastSlice()), question.from());
     // Asking about what was put aside would make an overloaded cluster link it after all.
     boolean skipped = cover.slices().removeIf((long slice) -> wasSkipped(slice));
@@ -235,7 +263,11 @@ public final class Graph {
   }
 
   Lookup ask(Question question) {
-    Lookup lookup = new Lookup(question, new long[0]);
+    return ask(question, false);
+  }
+
+  private Lookup ask(Question question, boolean ofArchives) {
+    Lookup lookup = new Lookup(question, new long[0], ofArchives);
     lookup.reply.partial = unanswered;
     lookup.done = unanswered || (question.slices().length == 0 && !question.kind().isForKeyOwner());
     if (!lookup.done) {
@@ -244,7 +276,7 @@ public final class Graph {
     return lookup;
   }
 
-  /** The first slice, of those that are kept, that may hold a record of this time or later. */
+  /** The first slice that may hold a record of this time or later. */
   long firstReaching(long clock) {
     long slice = firstKnownToReach(clock);
     if (hidesEarlier(slice)) {
@@ -255,12 +287,12 @@ public final class Graph {
 
   /** The same without asking, so it is too late if it {@link #hidesEarlier}. */
   long firstKnownToReach(long clock) {
-    return directory.firstReaching(Math.max(clock, moment.horizon()), firstSlice());
+    return isOld(clock) ? ANY_OLD_SLICE : directory.firstReaching(clock, firstSlice());
   }
 
   /** Only a slice's extent says whether earlier slices hold records of its time. */
   boolean hidesEarlier(long slice) {
-    return slice <= moment.lastSlice() && !directory.knows(slice);
+    return slice != ANY_OLD_SLICE && slice <= moment.lastSlice() && !directory.knows(slice);
   }
 
   private long firstSlice() {
@@ -282,7 +314,7 @@ public final class Graph {
     LongArrayList unknown = cover.unknown();
     boolean skipped = unknown.removeIf((long slice) -> wasSkipped(slice));
     if (!unknown.isEmpty() && !unanswered) {
-      open.add(new Lookup(null, unknown.toLongArray()));
+      open.add(new Lookup(null, unknown.toLongArray(), false));
       throw NotYet.INSTANCE;
     }
     return new Directory.Cover(

@@ -8,8 +8,6 @@ import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -34,28 +32,13 @@ public final class HandOffs {
     }
   }
 
-  private record Overlap(long earlier, int laterNode) {}
+  private record Overlap(long actor, long since, int laterNode) {}
 
   private final Graph graph;
   private final Long2ObjectMap<List<Asked>> byActor = new Long2ObjectOpenHashMap<>(0);
-  private final Long2LongMap startByStop = new Long2LongOpenHashMap(0);
 
   HandOffs(Graph graph) {
     this.graph = graph;
-  }
-
-  /** Takes a trail's pairs of a stop and the next start. A start that was not kept is no use. */
-  void note(LongArrayList pairs) {
-    for (int at = 0; at < pairs.size(); at += 2) {
-      if (graph.peek(pairs.getLong(at + 1)) != null) {
-        startByStop.put(pairs.getLong(at), pairs.getLong(at + 1));
-      }
-    }
-  }
-
-  /** The start that a trail has after a stop, or {@link Stamp#NONE}. */
-  long noted(long stop) {
-    return startByStop.getOrDefault(stop, Stamp.NONE);
   }
 
   /** Asks at once about all these entities. Returns whether everything about them is here. */
@@ -192,28 +175,49 @@ public final class HandOffs {
       return Answer.YES;
     }
     // The hand-off may have expired. Then it counts unless two incarnations ever overlapped.
-    boolean expired = earlier.clock <= graph.moment.horizon() && !endSeen && !overlap(known);
+    boolean expired = graph.isOld(earlier.clock) && !endSeen && !overlap(known);
     return expired
             && earlier.clock < (began != 0 ? began : later.clock) - skew
-            && !mayHaveOverlapped(earlier, later)
+            && !mayHaveOverlapped(earlier.actor, earlier.clock, later.node())
         ? Answer.YES
         : Answer.UNKNOWN;
   }
 
-  boolean mayHaveOverlapped(Vertex earlier, Vertex later) {
+  /**
+   * Whether an entity's record is after all that it did on other nodes in an old time. It reads no
+   * old slice, since after a deploy this is asked of every correct flow.
+   */
+  public boolean hasMovedSince(long from, long to, Vertex later) {
+    return graph.isOld(to)
+        && later.type.role.outlivesIncarnations()
+        && to < later.clock - graph.skewSince(from)
+        && !mayHaveOverlapped(later.actor, from, later.node());
+  }
+
+  /** Whether the entity of one of these records may have lived twice at once since. */
+  boolean mayAnyHaveOverlapped(List<Vertex> records) {
+    List<Lookup> asked =
+        records.stream()
+            .map(record -> askOverlap(record.actor, record.clock, record.node()))
+            .toList();
+    return asked.stream().anyMatch(lookup -> lookup.await().partial);
+  }
+
+  private boolean mayHaveOverlapped(long actor, long since, int laterNode) {
+    return askOverlap(actor, since, laterNode).await().partial;
+  }
+
+  private Lookup askOverlap(long actor, long since, int laterNode) {
     var question =
         new Question(
             Question.Kind.OVERLAP,
             Walk.OWN,
             new long[0],
-            new long[] {earlier.actor, later.node()},
-            earlier.clock,
+            new long[] {actor, laterNode},
+            since,
             graph.moment.frontier(),
             0);
-    return graph
-        .resume(new Overlap(earlier.id, later.node()), () -> graph.ask(question))
-        .await()
-        .partial;
+    return graph.resume(new Overlap(actor, since, laterNode), () -> graph.ask(question));
   }
 
   /**

@@ -12,10 +12,14 @@ public final class Lookup {
   /** The slices of which it is not known which records they hold. */
   public final long[] extents;
 
+  /** Whether it is about old time, and so goes to every monitor's archive. */
+  public final boolean ofArchives;
+
   public final Reply reply = new Reply();
   boolean done;
 
-  Lookup(@Nullable Question question, long[] extents) {
+  Lookup(@Nullable Question question, long[] extents, boolean ofArchives) {
+    this.ofArchives = ofArchives;
     this.question = question;
     this.extents = extents;
   }

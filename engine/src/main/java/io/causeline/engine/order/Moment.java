@@ -6,8 +6,6 @@ package io.causeline.engine.order;
  * @param lastSlice the last slice that it has taken
  * @param frontier events up to this time are judged. All that came before them is in those slices
  * @param previousFrontier every key, or this one if it has waited, was judged through this time
- * @param horizon records with this clock or an earlier one may no longer be kept
- * @param agedThrough events with this clock or an earlier one need their excerpts
+ * @param horizon records with this clock or an earlier one are sought in the monitors' archives
  */
-public record Moment(
-    long lastSlice, long frontier, long previousFrontier, long horizon, long agedThrough) {}
+public record Moment(long lastSlice, long frontier, long previousFrontier, long horizon) {}

@@ -28,11 +28,19 @@ import org.jspecify.annotations.Nullable;
  * and every bound here is wider by that much, unless it is known that no clock fell.
  */
 public final class Search {
-  /** A search that cannot end in "no" by crossing gets this share of the budget. */
+  /**
+   * A search of old time, or one that cannot end in "no" by crossing, gets this share of the
+   * budget.
+   */
   private static final int SHARE_WHEN_IN_DOUBT = 32;
 
-  /** An excerpt's records are met soon or not at all. */
-  private static final int SHARE_WHEN_EXPIRED = 256;
+  private static final int SHARE_AGAINST_CLOCKS = 256;
+
+  /** Each record of an old time costs reads of every monitor's disk. */
+  private static final int OLD_RECORDS_MAX = 2_000;
+
+  /** What follows an old event is mostly so little that the other side need not be asked. */
+  private static final int OLD_RECORDS_FIRST = 96;
 
   private static final int FIRST_LIMIT = 32;
   private static final int LIMIT_MAX = 4096;
@@ -52,13 +60,13 @@ public final class Search {
   private final long skew;
   private final long fall;
 
-  /** Nothing earlier is searched. It is later than the first event where that has a trail. */
+  /** No earlier hand-off matters. */
   private final long since;
 
   /** The backward side goes no further back than this. */
   private final long earliest;
 
-  private final boolean usesTrail;
+  private final boolean old;
   private final Passage passage;
   private final Cone forward;
   private final Reached backward = new Reached(-1);
@@ -69,6 +77,7 @@ public final class Search {
   private int forwardSeen;
   private int limit = FIRST_LIMIT;
   private int rounds;
+  private int oldRecordsAsked;
   private boolean pastIsWhole = true;
 
   /** A record could not be fetched, though no loss is known that it could lie in. */
@@ -84,11 +93,10 @@ public final class Search {
     skew = graph.skewSince(Math.min(from.clock, to.clock));
     fall = graph.fallSince(Math.min(from.clock, to.clock));
     passage = new Passage(graph, from, to, through);
-    Trail trail = graph.trailOf(from.id);
-    usesTrail = from.clock - skew <= graph.moment.horizon() && holdsAllPaths(trail);
-    since = (usesTrail ? trail.through() : from.clock) - skew;
-    earliest = usesTrail ? since : from.clock - fall;
-    forward = new Cone(graph, from, Walk.ORDER, since, to.clock + fall, 2, passage::admits);
+    since = from.clock - skew;
+    earliest = from.clock - fall;
+    old = graph.isOld(since);
+    forward = new Cone(graph, from, Walk.ORDER, to.clock + fall, 2, passage::admits);
     seeForward();
     reachBack(to, null);
   }
@@ -105,7 +113,7 @@ public final class Search {
     Vertex later = graph.find(b, Walk.ORDER, notBefore);
     if (later == null) {
       return graph.isLost(b, notBefore)
-          ? Order.unknown(a.clock <= graph.moment.horizon() ? Doubt.EXPIRED : Doubt.ORDER)
+          ? Order.unknown(graph.isOld(a.clock) ? Doubt.EXPIRED : Doubt.ORDER)
           : Order.NO;
     }
     if (a.clock > later.clock + graph.fallSince(later.clock)) {
@@ -114,18 +122,6 @@ public final class Search {
     return graph
         .resume(new Key(a.id, b, through), () -> new Search(graph, a, later, through))
         .run();
-  }
-
-  /** Whether any path to the later event lies in the trail, and then in slices that are kept. */
-  private boolean holdsAllPaths(Trail trail) {
-    return trail.whole()
-        && trail.through() - skew > graph.moment.horizon()
-        && !graph.coverage.lacksLinks(from.clock, to.clock)
-        && trail
-            .looseEnds()
-            .longStream()
-            .mapToObj(graph::peek)
-            .noneMatch(end -> end == null || passage.admits(end));
   }
 
   private Order run() {
@@ -223,12 +219,7 @@ public final class Search {
     boolean crossed = false;
     for (Iterator<Reached.Visit> all = edges.iterator(); all.hasNext() && result == null; ) {
       Reached.Visit edge = all.next();
-      Vertex noted = graph.peek(graph.handOffs.noted(edge.record.id));
-      if (noted != null) {
-        all.remove();
-        crossed = true;
-        reachForward(noted, edge);
-      } else if (graph.handOffs.isHere(edge.record.actor, since, to.clock + skew)) {
+      if (graph.handOffs.isHere(edge.record.actor, since, to.clock + skew)) {
         all.remove();
         long other = graph.handOffs.across(edge.record, since, to.clock + skew);
         Vertex record = graph.peek(other);
@@ -266,40 +257,41 @@ public final class Search {
 
   /** Null while more must be asked. */
   private @Nullable Order conclude() {
-    boolean kept = since > graph.moment.horizon();
-    boolean noLoss = kept && !lostLink && !graph.coverage.lacksLinks(from.clock, to.clock);
+
+    boolean noLoss = !lostLink && !graph.coverage.lacksLinks(from.clock, to.clock);
     boolean nothingLost = noLoss && !forward.partial;
     long back = backwardFront();
     boolean exhausted = back == Long.MIN_VALUE;
-    boolean crossed = exhausted || (kept && forwardFront() - fall > back);
+    boolean crossed = exhausted || forwardFront() - fall > back;
     if ((exhausted && (pastIsWhole || noLoss)) || (crossed && nothingLost)) {
-      return handOffInDoubt || (usesTrail && trailMayHaveTwin())
+      return handOffInDoubt || (old && !exhausted && mayHaveMissedTwin())
           ? Order.unknown(Doubt.HAND_OFF)
           : passage.metUnknownId ? Order.unknown(Doubt.ID) : Order.NO;
     }
     Doubt missing =
-        !kept
+        old && (lostLink || forward.partial) && !graph.coverage.lacksLinks(from.clock, to.clock)
             ? Doubt.EXPIRED
             : graph.coverage.idsHideHandOff(from.clock, to.clock) ? Doubt.ID : Doubt.ORDER;
-    int share = nothingLost ? 1 : kept ? SHARE_WHEN_IN_DOUBT : SHARE_WHEN_EXPIRED;
+    int share = nothingLost && !old ? 1 : SHARE_WHEN_IN_DOUBT;
     // Against the clocks only a fall can order the two, and the whole skew must be searched for it.
-    share = from.clock > to.clock ? SHARE_WHEN_EXPIRED : share;
+    share = from.clock > to.clock ? SHARE_AGAINST_CLOCKS : share;
     long work = forward.work + forward.reached.size() + backward.size();
     if (work > Math.max(graph.budget / share, Math.min(graph.budget, 1000))
-        || rounds > ROUNDS_MAX) {
+        || rounds > ROUNDS_MAX
+        || oldRecordsAsked > OLD_RECORDS_MAX) {
       return Order.unknown(nothingLost ? Doubt.SEARCH : missing);
     }
     return exhausted || (crossed && !pastIsWhole) ? Order.unknown(missing) : null;
   }
 
-  /** A second incarnation beside one on the trail would leave no mark on it. */
-  private boolean trailMayHaveTwin() {
+  /** A second incarnation beside one that the first event reached leaves no mark on that one. */
+  private boolean mayHaveMissedTwin() {
     LongSet seen = new LongOpenHashSet();
-    return forward.reached.inOrder.stream()
-        .map(visit -> visit.record)
-        .filter(record -> record.clock <= since + skew && record.type.role.outlivesIncarnations())
-        .anyMatch(
-            record -> seen.add(record.actor) && graph.handOffs.mayHaveOverlapped(record, record));
+    return graph.handOffs.mayAnyHaveOverlapped(
+        forward.reached.inOrder.stream()
+            .map(visit -> visit.record)
+            .filter(record -> record.type.role.outlivesIncarnations() && seen.add(record.actor))
+            .toList());
   }
 
   /** Every record that leads to the later event, and has a later clock than this, is reached. */
@@ -326,24 +318,52 @@ public final class Search {
     rounds++;
     int ahead = forward.reached.size();
     int behind = backward.size();
-    boolean mayGoForward =
-        since + skew > graph.moment.horizon() && forward.front() - fall <= backwardFront();
+    boolean mayGoForward = forward.front() - fall <= backwardFront();
+    if (old && askWithoutOldPast(mayGoForward, ahead <= OLD_RECORDS_FIRST + behind / 16)) {
+      return;
+    }
+    oldRecordsAsked += old ? edges.size() + Math.min(limit, elsewhere.size()) : 0;
+    ask(
+        mayGoForward && (ahead <= 4 * behind + 256 || elsewhere.isEmpty()),
+        edges,
+        !mayGoForward || behind <= 4 * ahead + 256 ? elsewhere : List.of());
+  }
+
+  /**
+   * An old event either reached few actors, and then following it settles the matter, or reached a
+   * busy one, which the later event's recent past soon meets. Returns false if neither is left.
+   */
+  private boolean askWithoutOldPast(boolean mayGoForward, boolean reachedFew) {
+    List<Reached.Visit> stops =
+        edges.stream().filter(edge -> edge.record.kind() == RecordKind.STOP).toList();
+    if (reachedFew && (mayGoForward || !stops.isEmpty())) {
+      ask(mayGoForward, stops, List.of());
+      return true;
+    }
+    List<Link> recent = elsewhere.stream().filter(link -> !graph.isArchived(link.record)).toList();
+    ask(false, List.of(), recent);
+    return false;
+  }
+
+  /** It throws unless only the forward side waits. */
+  private void ask(boolean goForward, List<Reached.Visit> someEdges, List<Link> someLinks) {
     LongArrayList actors = new LongArrayList();
-    edges.forEach(edge -> actors.add(edge.record.actor));
-    boolean edgesAreHere = !actors.isEmpty() && graph.handOffs.want(actors, since, to.clock + skew);
-    if (mayGoForward && (ahead <= 4 * behind + 256 || elsewhere.isEmpty())) {
+    someEdges.forEach(edge -> actors.add(edge.record.actor));
+    boolean edgesAreHere = actors.isEmpty() || graph.handOffs.want(actors, since, to.clock + skew);
+    if (goForward) {
       forward.ask();
     }
-    if (!elsewhere.isEmpty() && (!mayGoForward || behind <= 4 * ahead + 256)) {
+    if (!someLinks.isEmpty()) {
       // The latest links come first, since they hold the front back.
-      elsewhere.sort(Comparator.comparingLong(link -> -link.from.record.clock));
       LongArrayList ids = new LongArrayList();
-      elsewhere.stream().limit(limit).forEach(link -> ids.add(link.record));
+      someLinks.stream()
+          .sorted(Comparator.comparingLong(link -> -link.from.record.clock))
+          .limit(limit)
+          .forEach(link -> ids.add(link.record));
       graph.fetch(ids, Walk.ORDER, earliest, limit);
       limit = Math.min(2 * limit, LIMIT_MAX);
-      throw NotYet.INSTANCE;
     }
-    if (!actors.isEmpty() && !edgesAreHere) {
+    if (!edgesAreHere || !someLinks.isEmpty()) {
       throw NotYet.INSTANCE;
     }
   }

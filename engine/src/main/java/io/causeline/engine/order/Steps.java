@@ -69,7 +69,9 @@ public final class Steps {
    * For the chain of a count that is in doubt: the earliest steps in this time, of any namesake.
    */
   public static List<Vertex> earliest(Graph graph, long address, long from, long until) {
-    return inOrder(list(graph, address, from, until, FIRST_LIMIT));
+    // A busy actor has steps in every old slice.
+    long recent = Math.max(from, graph.moment.horizon() + 1);
+    return inOrder(list(graph, address, recent, until, FIRST_LIMIT));
   }
 
   private static Reply list(Graph graph, long address, long from, long until, int limit) {
@@ -133,10 +135,7 @@ public final class Steps {
       if (at == null || at.clock < from) {
         // A record that is missing lies in some loss. If there was none since, it is from before.
         boolean mayMatter =
-            id == Stamp.UNKNOWN
-                || from <= graph.moment.horizon()
-                || id == record
-                || graph.coverage.lacksRecords(from, reached);
+            id == Stamp.UNKNOWN || id == record || graph.coverage.lacksRecords(from, reached);
         doubt =
             at == null && graph.isLost(id, from) && (mayMatter || graph.isAnswerMissing(id))
                 ? Doubt.LOSS
@@ -150,9 +149,7 @@ public final class Steps {
       id = at.previous;
       if (at.kind() == RecordKind.START && at.type.boundsIncarnation() && id == Stamp.NONE) {
         id = graph.handOffs.across(at, from, at.clock + graph.skewSince(from));
-        // An excerpt may hold a start whose earlier incarnation has expired.
-        boolean mayHide =
-            from <= graph.moment.horizon() || graph.coverage.lacksLinks(from, at.clock);
+        boolean mayHide = graph.coverage.lacksLinks(from, at.clock);
         if (id == Stamp.UNKNOWN || (id == Stamp.NONE && mayHide)) {
           doubt = id == Stamp.UNKNOWN ? Doubt.HAND_OFF : Doubt.LOSS;
           break;

@@ -332,7 +332,7 @@ public final class KeyOwner {
         partitions.values().stream().filter(partition -> partition.latePass != null).count();
   }
 
-  /** The bytes that open matches, look-back events and their excerpts take up. */
+  /** The bytes that open matches and look-back events take up. */
   public long stateBytes() {
     return allPasses().mapToLong(pass -> pass.rows.arena().bytesHeld()).sum();
   }

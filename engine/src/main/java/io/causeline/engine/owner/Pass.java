@@ -95,7 +95,7 @@ final class Pass {
     this.nextSlice = nextSlice;
     rows = new Rows(arena);
     rows.moveTo(nextSlice - 1);
-    moment = new Moment(nextSlice - 1, judgedThrough, judgedThrough, 0, 0);
+    moment = new Moment(nextSlice - 1, judgedThrough, judgedThrough, 0);
   }
 
   /** Every violation that was settled by this time has been said, or is under a gap. */
@@ -119,7 +119,7 @@ final class Pass {
   }
 
   boolean canTake() {
-    // A key that waits must not miss the time in which its old events keep their excerpts.
+    // What was recent when a key began to wait must still be kept when it asks.
     return waiting.isEmpty()
         || (waiting.size() < WAITING_MAX
             && moment.frontier() - judgedThrough() < config.searchMicros / 6);
@@ -180,11 +180,7 @@ final class Pass {
         judge(
             worker,
             new Moment(
-                moment.lastSlice(),
-                moment.frontier(),
-                key.moment.frontier(),
-                moment.horizon(),
-                moment.agedThrough()),
+                moment.lastSlice(), moment.frontier(), key.moment.frontier(), moment.horizon()),
             key.laterReasons);
         Waiting again = waiting.get(key.key);
         if (again != null && (key.laterReasons & Visit.LOSSES) != 0) {
@@ -205,13 +201,7 @@ final class Pass {
     // Records must not expire in the same step in which they are first judged.
     long horizon =
         Math.max(moment.horizon(), Math.min(frontier, Slices.firstMicro(nextSlice) - 1) - kept);
-    moment =
-        new Moment(
-            outline.extent().lastSlice(),
-            frontier,
-            moment.frontier(),
-            horizon,
-            frontier - kept * 2 / 3);
+    moment = new Moment(outline.extent().lastSlice(), frontier, moment.frontier(), horizon);
     nextSlice = moment.lastSlice() + 1;
     rows.moveTo(moment.lastSlice());
 

@@ -53,6 +53,13 @@ final class Questions {
       this.firstAskedAt = firstAskedAt;
       this.askedAt = askedAt;
     }
+
+    /** No other monitor has an archive's slices, so then it is given up, and holds nothing. */
+    long patience() {
+      return lookup.ofArchives
+          ? Timing.ARCHIVE_AWAITED
+          : Math.max(Timing.RETRY, askedAt - firstAskedAt);
+    }
   }
 
   private record ExtentsWanted(Waiting waiting, LongArrayList slices, long since) {}
@@ -100,6 +107,12 @@ final class Questions {
       String monitor = linker != null && owners.isLive(linker) ? linker : owners.ofSlice(slice);
       byMonitor.computeIfAbsent(monitor, unused -> new LongArrayList()).add(slice);
     }
+    if (lookup.ofArchives) {
+      byMonitor.clear();
+      owners
+          .live()
+          .forEach(monitor -> byMonitor.put(monitor, LongArrayList.wrap(question.slices())));
+    }
     boolean ofKeys = question.kind().isForKeyOwner();
     if (ofKeys) {
       byMonitor.put(
@@ -117,7 +130,9 @@ final class Questions {
 
   private void write(Part part, long ticket) {
     Letters letters = part.question.kind().isForKeyOwner() ? toKeys : toSlices;
-    part.question.write(letters.begin(part.monitor, Messages.Part.QUESTION).varint(ticket));
+    Messages.Part kind =
+        part.lookup.ofArchives ? Messages.Part.QUESTION_OF_ARCHIVE : Messages.Part.QUESTION;
+    part.question.write(letters.begin(part.monitor, kind).varint(ticket));
   }
 
   void answered(ByteReader in, VertexReader vertices) {
@@ -144,14 +159,14 @@ final class Questions {
         .values()
         .removeIf(
             part ->
-                (now - part.askedAt >= Math.max(Timing.RETRY, part.askedAt - part.firstAskedAt)
+                (now - part.askedAt >= part.patience()
                         || part.waiting.isOverdue()
                         || !situation.owners().isLive(part.monitor))
                     && overdue.add(part));
     for (Part part : overdue) {
       if (now - part.firstAskedAt >= Timing.ANSWER_AWAITED || part.waiting.isOverdue()) {
         part.waiting.allAnswered = false;
-      } else if (!part.waiting.pass.isClosed()) {
+      } else if (!part.waiting.pass.isClosed() && !part.lookup.ofArchives) {
         send(part.waiting, part.lookup, part.question, part.firstAskedAt, situation);
       }
       settle(part.waiting);

@@ -1,5 +1,6 @@
 package io.causeline.engine.plan;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.report.InstalledClause;
 import io.causeline.rules.ActorPattern;
 import io.causeline.rules.Clause;
@@ -42,6 +43,14 @@ public final class Check {
   /** Whether an unseen event of the sequence could give the trigger other values. */
   public final boolean hasEarlierVariables;
 
+  /** How far from a trigger an event that bears on it can be. */
+  public final long reachMicros;
+
+  /**
+   * Whether a trigger can stay open for long after an order was found to hold, and need it again.
+   */
+  public final boolean asksAgainLater;
+
   public final boolean hasTime;
   public final boolean hasSteps;
 
@@ -71,6 +80,11 @@ public final class Check {
     trigger = when.get(when.size() - 1);
     hasTime = clause.withinMicros() != Clause.NONE;
     hasSteps = clause.withinSteps() != Clause.NONE;
+    reachMicros = hasTime && earlier.isEmpty() ? clause.withinMicros() : Clause.FOREVER;
+    asksAgainLater =
+        relation.forward()
+            && (!earlier.isEmpty() || clause.count() > 1)
+            && (!hasTime || clause.withinMicros() > Timing.PROMISE);
     closesWithHistory = !relation.backward() && !hasTime && !hasSteps;
     namedActors =
         clause.target().alternatives().stream()

@@ -213,4 +213,9 @@ public final class Plan {
   public Set<String> steppedKinds() {
     return steppedKinds;
   }
+
+  /** The longest time between a trigger and an event that bears on it. */
+  public long reachMicros() {
+    return checks.stream().mapToLong(check -> check.reachMicros).max().orElse(0);
+  }
 }

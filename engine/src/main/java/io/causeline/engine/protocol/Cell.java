@@ -29,6 +29,9 @@ public final class Cell {
   public static final int USES_MAX = (1 << 12) - 1;
   public static final int VALUE_WORDS_MAX = (1 << 16) - 1;
 
+  /** A first receive's clock is no more than this after its send's. */
+  public static final long FIRST_RECEIVE_WITHIN = 2_000_000;
+
   public static final long ON_STRAND = 1L << 48;
   public static final long HAS_FIRST_RECEIVE = 1L << 49;
 
@@ -43,9 +46,6 @@ public final class Cell {
 
   /** The key's open triggers have not yet been held against it. */
   public static final long NEW = 1L << 53;
-
-  /** It has got its excerpt, as far as one could be made. */
-  public static final long OLD = 1L << 54;
 
   private static final long TYPE_MASK = (1L << RecordTypes.BITS) - 1;
   private static final int USES_SHIFT = 20;

@@ -17,6 +17,8 @@ public final class Messages {
     WITHDRAWAL,
     /** To either owner: a {@link Question}. */
     QUESTION,
+    /** To a slice's owner: a {@link Question} for its archive. */
+    QUESTION_OF_ARCHIVE,
     /** From one slice's owner to another, alone: a slice, and the witnesses that may lie in it. */
     WITNESSES_WANTED,
     /** The reply to that, alone. One with nothing but the request's code asks for more time. */
@@ -58,12 +60,12 @@ public final class Messages {
     return words;
   }
 
-  static void writeNodes(ByteWriter out, IntCollection nodes) {
+  public static void writeNodes(ByteWriter out, IntCollection nodes) {
     out.varint(nodes.size());
     nodes.forEach((int node) -> out.varint(node));
   }
 
-  static IntList nodes(ByteReader in) {
+  public static IntList nodes(ByteReader in) {
     int count = in.count();
     IntList nodes = count == 0 ? IntList.of() : new IntArrayList();
     for (int left = count; left > 0; left--) {

@@ -2,10 +2,12 @@ package io.causeline.engine.protocol;
 
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
  * Asks for records of some slices.
  *
+ * @param slices for an archive, only the first and the last
  * @param from and {@code to} are the clocks beyond which no link is followed
  * @param limit about how many records each slice may return
  */
@@ -42,6 +44,10 @@ public record Question(
 
   public Question about(long[] someSlices) {
     return new Question(kind, walk, someSlices, subjects, from, to, limit);
+  }
+
+  public Question of(LongList someSubjects) {
+    return new Question(kind, walk, slices, someSubjects.toLongArray(), from, to, limit);
   }
 
   public void write(ByteWriter out) {

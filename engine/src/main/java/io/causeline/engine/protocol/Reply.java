@@ -20,8 +20,15 @@ public final class Reply {
   /** The limit has left out records with this clock or later ones. */
   public long cutAt = Long.MAX_VALUE;
 
+  /** The slices that the archives have searched. */
+  public final Holdings holdings = new Holdings();
+
+  /** An archive knows that no slice before this one has a record of the question's time. */
+  public long reachedFrom;
+
   public void write(ByteWriter out, VertexWriter vertices) {
     Messages.writeNodes(out, lacking);
+    holdings.write(out.varint(reachedFrom));
     out.int8(partial ? 1 : 0).varint(cutAt == Long.MAX_VALUE ? 0 : cutAt).varint(records.size());
     records.forEach(record -> vertices.write(out, record));
   }
@@ -29,6 +36,8 @@ public final class Reply {
   /** Adds one owner's part. */
   public void read(ByteReader in, VertexReader vertices) {
     lacking.addAll(Messages.nodes(in));
+    reachedFrom = Math.max(reachedFrom, in.varint());
+    holdings.read(in);
     partial |= in.int8() != 0;
     long cut = in.varint();
     cutAt = cut == 0 ? cutAt : Math.min(cutAt, cut);

@@ -10,7 +10,7 @@ import io.causeline.engine.plan.Slot;
  * </pre>
  *
  * The two distances are for the event of a window of N steps. All of its actor's steps before the
- * last N lie at least that far back.
+ * last N lie at least that far back. A trigger has its actor's step in their place.
  */
 public final class Use {
   /** A value is unreadable, so the event may or may not match. */
@@ -66,5 +66,14 @@ public final class Use {
 
   public static long microsBack(long use) {
     return use >>> MICROS_SHIFT;
+  }
+
+  /** A step that is too high is left out. */
+  public static long withStep(long use, long step) {
+    return step >>> Long.SIZE - RECORDS_SHIFT == 0 ? use | step << RECORDS_SHIFT : use;
+  }
+
+  public static long step(long use) {
+    return use >>> RECORDS_SHIFT;
   }
 }

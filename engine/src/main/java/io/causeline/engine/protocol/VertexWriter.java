@@ -4,7 +4,7 @@ import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 
-/** Writes the records of one message or excerpt. It spells out each type at its first use. */
+/** Writes the records of one message. It spells out each type at its first use. */
 public final class VertexWriter {
   static final int ON_STRAND = 1;
   static final int FOLLOWED = 2;

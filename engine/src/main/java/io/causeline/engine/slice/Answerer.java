@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Answerer {
   private final Decoder decoder;
   private final RecordTypes types;
-  private final KeptSlices kept;
+  private final LongConsumer decoded;
   private final ByteReader in = new ByteReader(new byte[0]);
   private final ByteWriter values = new ByteWriter();
   private final IntArrayList found = new IntArrayList();
@@ -90,7 +91,7 @@ final class Answerer {
       }
     }
 
-    void future(RecordIndex index) {
+    void future(RecordFinder index) {
       long[] subjects = question.subjects();
       for (int at = 0; at < subjects.length; at += 2) {
         if (subjects[at + 1] < slice.number()) {
@@ -104,7 +105,7 @@ final class Answerer {
       }
     }
 
-    private void offerFollowers(RecordIndex index, long id) {
+    private void offerFollowers(RecordFinder index, long id) {
       found.clear();
       index.find(id, found);
       int own = slice.table.position(id);
@@ -133,7 +134,7 @@ final class Answerer {
       }
     }
 
-    void incarnations(RecordIndex index) {
+    void incarnations(RecordFinder index) {
       for (long actor : question.subjects()) {
         found.clear();
         index.find(actor, found);
@@ -149,7 +150,7 @@ final class Answerer {
       }
     }
 
-    void steps(RecordIndex index) {
+    void steps(RecordFinder index) {
       long address = question.subjects()[0];
       found.clear();
       index.find(RecordIndex.stepsKey(address), found);
@@ -192,9 +193,10 @@ final class Answerer {
     }
   }
 
-  Answerer(RecordTypes types, KeptSlices kept) {
+  /** {@code decoded} is told the heap that each piece takes which it decodes. */
+  Answerer(RecordTypes types, LongConsumer decoded) {
     this.types = types;
-    this.kept = kept;
+    this.decoded = decoded;
     decoder = new Decoder(types);
   }
 
@@ -208,14 +210,14 @@ final class Answerer {
     return question.walk() == Walk.OWN_FOR_SHOW;
   }
 
-  void answer(Question question, KeptSlice slice, Reply reply) {
+  void answer(Question question, KeptSlice slice, @Nullable RecordFinder index, Reply reply) {
     reply.lacking.addAll(slice.lacking);
     Inquiry inquiry = new Inquiry(slice, question, reply);
     switch (question.kind()) {
       case PAST -> inquiry.past();
-      case FUTURE -> inquiry.future(Objects.requireNonNull(slice.index));
-      case INCARNATIONS -> inquiry.incarnations(Objects.requireNonNull(slice.index));
-      case STEPS -> inquiry.steps(Objects.requireNonNull(slice.index));
+      case FUTURE -> inquiry.future(Objects.requireNonNull(index));
+      case INCARNATIONS -> inquiry.incarnations(Objects.requireNonNull(index));
+      case STEPS -> inquiry.steps(Objects.requireNonNull(index));
       case OVERLAP, STAY ->
           throw new WireException("a slice cannot tell whether an entity overlapped");
     }
@@ -230,7 +232,7 @@ final class Answerer {
       records.putMissing(slice.table.starts[piece], slice.table.starts[piece + 1]);
     }
     slice.decodedPieces.put(piece, records);
-    kept.noteDecoded(records.heapBytes());
+    decoded.accept(records.heapBytes());
     return records;
   }
 

@@ -32,7 +32,8 @@ final class CellWriter {
   private static final long NEEDS_FIRST_RECEIVE = 1L << 34;
   private static final long NEEDS_STEPS = 1L << 35;
   private static final long NEEDS_VALUES = 1L << 36;
-  private static final int RECEIVE_WORDS = 3;
+  private static final long NEEDS_OWN_STEP = 1L << 37;
+private static final int RECEIVE_WORDS = 3;
 
   private final long[][] cells = new long[Keys.PARTITIONS][256];
   private final int[] ends = new int[Keys.PARTITIONS];
@@ -85,7 +86,8 @@ final class CellWriter {
         | (slot.needsSenders ? NEEDS_SENDERS : 0)
         | (slot.needsFirstReceive ? NEEDS_FIRST_RECEIVE : 0)
         | (slot.steps != Clause.NONE ? NEEDS_STEPS : 0)
-        | (slot.needsValues ? NEEDS_VALUES : 0);
+        | (slot.part == Slot.Part.TRIGGER ? NEEDS_OWN_STEP : 0)
+| (slot.needsValues ? NEEDS_VALUES : 0);
   }
 
   void addIncarnationEdge(Records records, int position) {
@@ -124,7 +126,8 @@ final class CellWriter {
     out[cell + Cell.CLOCK] = records.clock(position);
     out[cell + Cell.ACTOR] = records.actor(position);
     for (int use = 0; use < useCount; use++) {
-      out[cell + Cell.USES + use] = uses[use];
+      boolean isTrigger = (needsOfSlots[Use.slot(uses[use])] & NEEDS_OWN_STEP) != 0;
+out[cell + Cell.USES + use] = Use.withStep(uses[use], isTrigger ? records.step(position) : 0);
     }
     Cell.pack(values.int64(0).bytes(), out, cell + Cell.USES + useCount, valueWords);
     firstReceives[position] = 0;

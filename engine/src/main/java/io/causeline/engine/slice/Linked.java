@@ -6,10 +6,12 @@ import io.causeline.engine.protocol.Outline;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What linking a slice gives.
  *
+ * @param archiveKeys null if no rule needs old slices
  * @param outline an {@link Outline} and its {@link Legend}, as {@link Messages.Part#CELLS} has them
  * @param cells by partition, as are {@code edges}
  * @param keysOfUnreceived by record, the key of each send whose first receive is yet to be found
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
 record Linked(
     Records records,
     RecordIndex index,
+    long @Nullable [] archiveKeys,
     byte[] outline,
     long[][] cells,
     long[][] edges,

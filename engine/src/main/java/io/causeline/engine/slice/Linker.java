@@ -1,5 +1,7 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.protocol.Cell;
+import io.causeline.wire.Slices;
 import io.causeline.engine.pieces.PieceSource;
 import io.causeline.engine.pieces.Sealed;
 import io.causeline.engine.plan.Plan;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads one sealed slice at a time. One thread uses it. */
 final class Linker {
   private final Decoder decoder;
+  private final long searchMicros;
   private final CellWriter cells = new CellWriter();
   private final Events events = new Events(cells);
   private final ByteReader in = new ByteReader(new byte[0]);
@@ -44,9 +47,13 @@ final class Linker {
 
   private Remarks remarks = new Remarks();
   private long messages;
+
+/** A send is sought only a few slices back, so this keeps to {@link Cell#FIRST_RECEIVE_WITHIN}. */
+private long latestWitness;
   private int planVersionNeeded;
 
-  Linker(RecordTypes types) {
+  Linker(RecordTypes types, long searchMicros) {
+    this.searchMicros = searchMicros;
     decoder = new Decoder(types);
   }
 
@@ -57,6 +64,7 @@ final class Linker {
   @Nullable Linked link(
       Sealed sealed, PieceTable table, Records records, Plan plan, PieceSource source) {
     begin(table, records, plan);
+latestWitness = Slices.lastMicro(sealed.extent().slice()) + Cell.FIRST_RECEIVE_WITHIN / 2;
     IntList lacking = new IntArrayList(sealed.extent().lacking());
     sealed.holes().forEach(remarks::add);
     sealed.pieces().forEach(piece -> remarks.addHeader(piece.header(), plan.edition().version()));
@@ -91,6 +99,10 @@ final class Linker {
     return new Linked(
         records,
         index,
+        // Half leaves room for a report to grow, and for a takeover.
+        plan.reachMicros() > Math.min(searchMicros, source.retentionMicros()) / 2
+            ? ArchivedSlice.keys(table, indexKeys)
+            : null,
         outline,
         cells.cells(),
         edges,
@@ -133,8 +145,7 @@ final class Linker {
       }
       if (Stamp.isRecord(cause)
           && records.causeIndex(position) == 0
-          && !records.onStrand(position)) {
-        cells.addReceive(records, position);
+          && !records.onStrand(position) && records.clock(position) <= latestWitness) { cells.addReceive(records, position);
       }
       if (handling.type.kind == RecordKind.STEP) {
         messages++;

@@ -58,6 +58,7 @@ public final class SliceOwner {
 
   private final EngineConfig config;
   private final PieceSource source;
+  private final OldSlices old;
   private final Post post;
   private final RecordTypes types = new RecordTypes();
   private final Sealer sealer;
@@ -76,13 +77,14 @@ public final class SliceOwner {
   private Runnable wake = () -> {};
   private final AtomicLong messages = new AtomicLong();
 
-  public SliceOwner(EngineConfig config, PieceSource source, Post post) {
+  public SliceOwner(EngineConfig config, PieceSource source, OldSlices old, Post post) {
+    this.old = old;
     this.config = config;
     this.source = source;
     this.post = post;
     sealer = new Sealer(source);
     kept = new KeptSlices(types, config);
-    answerer = new Answerer(types, kept);
+    answerer = new Answerer(types, kept::noteDecoded);
     witnesses = new WitnessExchange(kept, post, config);
   }
 
@@ -109,6 +111,7 @@ public final class SliceOwner {
       plan.install(situation.rules());
     }
     long now = situation.now();
+    old.advance(now, letters);
     for (Letter letter = inbox.poll(); letter != null; letter = inbox.poll()) {
       read(letter, situation);
     }
@@ -143,6 +146,7 @@ public final class SliceOwner {
           requests.headMap(in.varint()).values().forEach(askers -> askers.remove(asker));
         }
         case QUESTION -> questions.add(new Asked(letter.from, in.varint(), Question.read(in), now));
+        case QUESTION_OF_ARCHIVE -> old.ask(letter.from, in.varint(), Question.read(in), now);
         case WITNESSES_WANTED -> witnesses.asked(letter.from, in, now);
         case WITNESSES -> witnesses.answered(in, situation);
         default -> throw new WireException("a slice's owner was sent what is for a key's owner");
@@ -233,7 +237,7 @@ public final class SliceOwner {
     Reply reply = new Reply();
     reply.partial = left > 0;
     for (KeptSlice slice : slices) {
-      answerer.answer(asked.question, slice, reply);
+      answerer.answer(asked.question, slice, slice.index, reply);
       // One turn's questions can decode more than the heap holds.
       kept.tidy(situation.now());
     }
@@ -315,7 +319,8 @@ public final class SliceOwner {
     }
     slice.beingLinked = true;
     linking++;
-    Linker linker = idleLinkers.isEmpty() ? new Linker(types) : idleLinkers.pop();
+    Linker linker =
+        idleLinkers.isEmpty() ? new Linker(types, config.searchMicros) : idleLinkers.pop();
     Records records = slice.table.size() == 0 ? new Records(types) : kept.takeRecords();
     Plan rules = plan;
     Runnable task =
@@ -349,6 +354,11 @@ public final class SliceOwner {
         kept.remove(slice);
       }
       return;
+    }
+    long[] keys = done.linked.archiveKeys();
+    if (keys != null && slice.linkedAt == 0) {
+      old.store(
+          slice.sealed.extent(), done.linked.lacking(), slice.table, done.linked.index(), keys);
     }
     slice.take(done.linked, now);
     witnesses.begin(slice, done.linked, situation);

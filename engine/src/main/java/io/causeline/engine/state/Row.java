@@ -108,7 +108,6 @@ public final class Row {
         for (int at = cell + Cell.firstReceiveAt(head); at < cell + Cell.length(head); at++) {
           packed[end++] = words[at];
         }
-        notes.keepExcerptOf(words[cell + Cell.ID]);
       }
     }
     length = notes.write(packed, end);
@@ -204,6 +203,13 @@ public final class Row {
       values[at] = count == 0 ? Values.UNREADABLE : Values.read(in);
     }
     return values;
+  }
+
+  /** The same as batches have them, and then a few zeros. */
+  public byte[] encodedValues(int cell) {
+    byte[] bytes = new byte[Cell.valueWords(words[cell]) * Long.BYTES];
+    Cell.unpack(words, cell + Cell.valuesAt(words[cell]), Cell.valueWords(words[cell]), bytes);
+    return bytes;
   }
 
   /** Rewrites the numbers of types and slots in a row that another engine has written. */

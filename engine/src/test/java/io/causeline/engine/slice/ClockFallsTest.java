@@ -2,6 +2,7 @@ package io.causeline.engine.slice;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.archive.MemoryFiles;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Owners;
 import io.causeline.engine.host.Post;
@@ -54,7 +55,12 @@ class ClockFallsTest implements PieceSource, Post, Owners {
     config.threads = 2;
     config.recordsWorthAThread = 0;
     config.executor = linking::add;
-    owner = new SliceOwner(config, this, this);
+    owner =
+        new SliceOwner(
+            config,
+            this,
+            new OldSlices(config, MemoryFiles::new, this, () -> {}, problem -> {}),
+            this);
   }
 
   @Test

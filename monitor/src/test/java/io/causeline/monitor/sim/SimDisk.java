@@ -1,5 +1,6 @@
 package io.causeline.monitor.sim;
 
+import io.causeline.engine.archive.MemoryFiles;
 import io.causeline.monitor.checkpoint.ChainFiles;
 import io.causeline.monitor.store.SegmentFiles;
 import java.io.IOException;
@@ -15,6 +16,7 @@ public final class SimDisk implements SegmentFiles, ChainFiles {
   private final Map<Integer, byte[]> chains = new TreeMap<>();
   private final Map<Integer, Integer> syncedLengths = new TreeMap<>();
   private boolean full;
+  final MemoryFiles archive = new MemoryFiles();
 
   public void setFull(boolean isFull) {
     full = isFull;

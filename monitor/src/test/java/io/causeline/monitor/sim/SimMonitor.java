@@ -1,5 +1,6 @@
 package io.causeline.monitor.sim;
 
+import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.monitor.Exchange;
 import io.causeline.monitor.Machine;
@@ -168,6 +169,11 @@ final class SimMonitor {
     @Override
     public ChainFiles chainFiles() {
       return disk;
+    }
+
+    @Override
+    public ArchiveFiles archiveFiles(long cluster) {
+      return disk.archive;
     }
 
     @Override

@@ -1,0 +1,309 @@
+package io.causeline.engine.archive;
+
+import io.causeline.engine.host.ArchiveFiles;
+import io.causeline.engine.protocol.Holdings;
+import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * One monitor's old slices. One thread uses it. Nothing is synced: what a crash or the disk has
+ * spoilt is either not held or fails to be read, and neither passes for an answer.
+ */
+public final class Archive {
+  /** So many catalogs of one level are merged into one of the next. */
+  private static final int MERGED_AT_ONCE = 32;
+
+  /** A catalog of this level lists four and a half hours of one monitor in five. */
+  private static final int LEVEL_MAX = 3;
+
+  private static final long VOLUME_BYTES_MAX = 256 << 20;
+  private static final int VOLUME_SLICES_MAX = 1024;
+  private static final int VOLUMES_MIN = 16;
+
+  private final ArchiveFiles files;
+  private final Pages pages;
+  private final long bytesMax;
+
+  /** The last slice of each volume, by the serial of its first. */
+  private final NavigableMap<Long, Long> volumes = new TreeMap<>();
+
+  private final Map<String, Long> sizes = new HashMap<>();
+  private final List<Catalog> catalogs = new ArrayList<>();
+  private final List<Merge> merges = new ArrayList<>();
+  private long bytes;
+  private long nextSerial;
+
+  /** Where the next slice goes in the last volume. At 0 it begins a new one. */
+  private long address;
+
+  /** Takes up what an earlier run has left, as far as that is intact. */
+  public Archive(ArchiveFiles files, long bytesMax) throws IOException {
+    this.files = files;
+    this.bytesMax = bytesMax;
+    pages = new Pages(files);
+    Map<String, Long> found = files.list();
+    found.forEach(this::resize);
+    for (String name : found.keySet()) {
+      if (name.matches("\\d{1,18}\\" + Volumes.SUFFIX)) {
+        volumes.put(Long.parseLong(name.replace(Volumes.SUFFIX, "")), 0L);
+      } else if (name.endsWith(Catalog.SUFFIX)) {
+        loadCatalog(name, found.get(name));
+      }
+    }
+    dropMergedCatalogs();
+    for (long volume : volumes.keySet()) {
+      loadUncatalogued(volume);
+    }
+    catalogs.forEach(catalog -> catalog.slices.forEach(this::noteInVolume));
+    dropCatalogsOfLostVolumes();
+  }
+
+  private void loadCatalog(String name, long size) throws IOException {
+    try {
+      catalogs.add(Catalog.read(pages, name, size));
+    } catch (IOException unfinished) {
+      delete(name);
+    }
+  }
+
+  /** A run may have ended between a merge and the deletion of its inputs. */
+  private void dropMergedCatalogs() throws IOException {
+    catalogs.sort(
+        Comparator.<Catalog>comparingLong(catalog -> catalog.firstSerial)
+            .thenComparingInt(catalog -> -catalog.level));
+    for (Catalog catalog : List.copyOf(catalogs)) {
+      if (catalog.firstSerial < nextSerial) {
+        drop(catalog);
+      }
+      nextSerial = Math.max(nextSerial, catalog.nextSerial);
+    }
+  }
+
+  private void loadUncatalogued(long volume) {
+    Long next = volumes.higherKey(volume);
+    long end = Pages.endOf(sizes.getOrDefault(Volumes.name(volume), 0L));
+    long serial = volume;
+    try {
+      for (long at = 0; at < end && (next == null || next > nextSerial); serial++) {
+        Volumes.Placed placed = Volumes.read(pages, volume, at, serial);
+        at = placed.end();
+        if (serial >= nextSerial && at <= end) {
+          catalogs.add(placed.catalog());
+        }
+      }
+    } catch (IOException cutShort) {
+      // The rest of the volume is not held.
+    }
+    nextSerial = Math.max(nextSerial, Math.max(serial, volume + 1));
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  /** The slice that it has held for longest, or 0. */
+  public long firstSlice() {
+    return catalogs.isEmpty() ? 0 : catalogs.get(0).holdings.firstSlice();
+  }
+
+  /** Stores a slice, unless it is here with all its pieces. */
+  public void add(Stored.Head head, long[] keys, List<byte[]> content) throws IOException {
+    if (holdsWhole(head.slice(), head.lastSlice())) {
+      return;
+    }
+    long[] hashes = new long[keys.length];
+    Arrays.setAll(hashes, at -> Postings.of(keys[at]));
+    long[] postings = Postings.sorted(hashes, keys.length, 0, Long.MAX_VALUE);
+    if (address >= Math.min(VOLUME_BYTES_MAX, bytesMax / VOLUMES_MIN)
+        || volumes.isEmpty()
+        || nextSerial - volumes.lastKey() >= VOLUME_SLICES_MAX) {
+      address = 0;
+    }
+    if (address == 0) {
+      volumes.put(nextSerial, head.lastSlice());
+    }
+    long volume = volumes.lastKey();
+    long at = address;
+    // If the write fails, nothing more is added to this volume.
+    address = 0;
+    Volumes.Placed placed =
+        Volumes.append(pages, volume, at, nextSerial++, head, postings, content);
+    address = placed.end();
+    resize(Volumes.name(volume), Pages.fileBytes(address));
+    catalogs.add(placed.catalog());
+    noteInVolume(placed.catalog().slices.get(0));
+    while (bytes > bytesMax && !volumes.isEmpty()) {
+      dropOldest();
+    }
+    merge(2 * postings.length / Merge.POSTINGS_PER_STEP + 1);
+  }
+
+  private boolean holdsWhole(long first, long last) {
+    Holdings held = new Holdings();
+    addHoldings(first, last, held);
+    return held.cover(first, last, anyNode -> true);
+  }
+
+  private void noteInVolume(Stored stored) {
+    volumes.computeIfPresent(
+        stored.volume(), (unused, last) -> Math.max(last, stored.head().lastSlice()));
+  }
+
+  /** Each level goes on faster than slices come, so no merge is ever far behind. */
+  private void merge(int steps) throws IOException {
+    for (int first = 0, at = 0; at < catalogs.size(); at++) {
+      Catalog catalog = catalogs.get(at);
+      int level = catalog.level;
+      first = catalogs.get(first).level == level ? first : at;
+      if (at - first + 1 == MERGED_AT_ONCE
+          && level < LEVEL_MAX
+          && merges.stream().noneMatch(merge -> merge.inputs.get(0).level == level)) {
+        merges.add(new Merge(pages, List.copyOf(catalogs.subList(first, at + 1))));
+      }
+    }
+    for (Merge merge : List.copyOf(merges)) {
+      try {
+        for (int left = steps; left > 0 && merges.contains(merge); left--) {
+          if (merge.step()) {
+            finish(merge);
+          }
+        }
+      } catch (Pages.Damage damage) {
+        // A catalog that cannot be read would stop all merging at its level.
+        for (Catalog input : merge.inputs) {
+          if (input.postings.file().equals(damage.file)) {
+            drop(input);
+          }
+        }
+        throw damage;
+      } catch (IOException failure) {
+        cancel(merge);
+        throw failure;
+      }
+    }
+  }
+
+  private void finish(Merge merge) throws IOException {
+    Catalog merged = merge.result();
+    resize(merge.file, Pages.fileBytes(merged.finish(pages)));
+    merged.holdFrom(volumes.firstKey());
+    merges.remove(merge);
+    catalogs.add(catalogs.indexOf(merge.inputs.get(0)), merged);
+    for (Catalog input : merge.inputs) {
+      drop(input);
+    }
+  }
+
+  private void cancel(Merge merge) throws IOException {
+    merges.remove(merge);
+    delete(merge.file);
+  }
+
+  /** Drops the volumes whose slices are all before this one. */
+  public void dropBefore(long slice) throws IOException {
+    while (!volumes.isEmpty() && volumes.firstEntry().getValue() < slice) {
+      dropOldest();
+    }
+  }
+
+  /** Drops the oldest volume, if there is one. */
+  public void dropOldest() throws IOException {
+    if (!volumes.isEmpty()) {
+      long volume = volumes.pollFirstEntry().getKey();
+      dropCatalogsOfLostVolumes();
+      delete(Volumes.name(volume));
+    }
+  }
+
+  private void dropCatalogsOfLostVolumes() throws IOException {
+    long first = volumes.isEmpty() ? Long.MAX_VALUE : volumes.firstKey();
+    for (Catalog catalog : List.copyOf(catalogs)) {
+      if (catalog.slices.get(catalog.slices.size() - 1).volume() < first) {
+        drop(catalog);
+      } else if (catalog.slices.get(0).volume() < first) {
+        catalog.holdFrom(first);
+      }
+    }
+  }
+
+  private void drop(Catalog catalog) throws IOException {
+    catalogs.remove(catalog);
+    for (Merge merge : List.copyOf(merges)) {
+      if (merge.inputs.contains(catalog)) {
+        cancel(merge);
+      }
+    }
+    if (catalog.level > 0) {
+      delete(catalog.postings.file());
+    }
+  }
+
+  private void delete(String name) throws IOException {
+    files.delete(name);
+    bytes -= Objects.requireNonNullElse(sizes.remove(name), 0L);
+  }
+
+  private void resize(String name, long size) {
+    bytes += size - Objects.requireNonNullElse(sizes.put(name, size), 0L);
+  }
+
+  /** Adds the slices in {@code first..last} that may have a key. */
+  public void find(long key, long first, long last, Collection<Stored> into) throws IOException {
+    for (Catalog catalog : catalogs) {
+      if (catalog.firstSlice <= last && catalog.lastSlice >= first) {
+        IntSet numbers = new IntLinkedOpenHashSet(0);
+        catalog.postings.find(pages, key, numbers);
+        numbers
+            .intStream()
+            .mapToObj(catalog.slices::get)
+            .filter(stored -> stored.head().slice() >= first && stored.head().slice() <= last)
+            .filter(stored -> stored.volume() >= volumes.firstKey())
+            .forEach(into::add);
+      }
+    }
+  }
+
+  /** Adds at least those of {@code first..last} that are here. */
+  public void addHoldings(long first, long last, Holdings into) {
+    for (Catalog catalog : catalogs) {
+      if (catalog.firstSlice <= last && catalog.lastSlice >= first) {
+        into.addAll(catalog.holdings, first, last);
+      }
+    }
+  }
+
+  /** A slice before which no record has this clock or a later one, or 0 if none is known. */
+  public long firstReaching(long clock) {
+    long slice = Slices.of(clock);
+    long best = 0;
+    for (int at = catalogs.size() - 1; at >= 0; at--) {
+      Catalog catalog = catalogs.get(at);
+      if (catalog.firstSlice <= slice && catalog.lastSlice > best) {
+        for (Stored stored : catalog.slices) {
+          Stored.Head head = stored.head();
+          if (head.slice() <= slice && head.latestEarlier() < clock && head.lacking().isEmpty()) {
+            best = Math.max(best, Math.min(slice, head.lastSlice()));
+          }
+        }
+      }
+    }
+    return best;
+  }
+
+  /** Reads a part of a slice's content. */
+  public byte[] read(Stored slice, long offset, int length) throws IOException {
+    return pages.read(Volumes.name(slice.volume()), slice.address() + offset, length);
+  }
+}

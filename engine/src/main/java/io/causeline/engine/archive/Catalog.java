@@ -1,0 +1,82 @@
+package io.causeline.engine.archive;
+
+import io.causeline.engine.protocol.Holdings;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Slices that were stored one after the other, and the postings of all their keys. A catalog of
+ * level 0 has one slice, and lies beside it. Any other is a file: the postings, the slices, and a
+ * last page that says how long those are.
+ */
+final class Catalog {
+  static final String SUFFIX = ".keys";
+  private static final long FORMAT = 0x434c_4b45_5953_0001L;
+  private static final int TRAILER_WORDS = 6;
+
+  final int level;
+
+  /** Slices are counted as they are stored, and this is the count before the first one here. */
+  final long firstSerial;
+
+  final long nextSerial;
+
+  final List<Stored> slices;
+  final Postings postings;
+  final long firstSlice;
+  final long lastSlice;
+  Holdings holdings = new Holdings();
+
+  Catalog(int level, long firstSerial, long nextSerial, List<Stored> slices, Postings postings) {
+    this.level = level;
+    this.firstSerial = firstSerial;
+    this.nextSerial = nextSerial;
+    this.slices = slices;
+    this.postings = postings;
+    firstSlice = slices.stream().mapToLong(stored -> stored.head().slice()).min().orElseThrow();
+    lastSlice = slices.stream().mapToLong(stored -> stored.head().lastSlice()).max().orElseThrow();
+    holdFrom(0);
+  }
+
+  /** Takes the slices of earlier volumes out of its holdings. */
+  void holdFrom(long volume) {
+    holdings = new Holdings();
+    slices.stream()
+        .filter(stored -> stored.volume() >= volume)
+        .map(Stored::head)
+        .sorted(Comparator.comparingLong(Stored.Head::slice))
+        .forEach(head -> holdings.add(head.lacking(), head.slice(), head.lastSlice()));
+  }
+
+  /** Ends the file that has its postings, and returns the address after it. */
+  long finish(Pages pages) throws IOException {
+    ByteWriter list = new ByteWriter().varint(slices.size());
+    slices.forEach(stored -> stored.write(list));
+    long end = pages.append(postings.file(), listAddress(postings.count()), list.toArray());
+    long[] trailer = {FORMAT, level, firstSerial, postings.count(), list.size(), nextSerial};
+    return pages.append(postings.file(), end, Pages.bytesOf(trailer, TRAILER_WORDS));
+  }
+
+  /** It fails if the file was not finished. */
+  static Catalog read(Pages pages, String file, long fileBytes) throws IOException {
+    long lastPage = Math.max(0, Pages.endOf(fileBytes) - Pages.CONTENT_BYTES);
+    long[] trailer = pages.readWords(file, lastPage, TRAILER_WORDS);
+    if (trailer[0] != FORMAT) {
+      throw new IOException(file + " is unfinished, or of another format");
+    }
+    byte[] list = pages.read(file, listAddress(trailer[3]), (int) trailer[4]);
+    return new Catalog(
+        (int) trailer[1],
+        trailer[2],
+        trailer[5],
+        new ByteReader(list).list(Stored::read),
+        new Postings(file, 0, trailer[3]));
+  }
+
+  private static long listAddress(long postings) {
+    return Pages.roundUp(postings * Long.BYTES);
+  }
+}

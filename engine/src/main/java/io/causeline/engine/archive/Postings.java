@@ -1,0 +1,92 @@
+package io.causeline.engine.archive;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntCollection;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * A sorted list of postings in a file. A posting is one word: 39 bits of a key's hash, above the
+ * number of a slice in its {@link Catalog}. Hashes are evenly spread, so a posting's place can be
+ * guessed, and a list needs no index.
+ */
+record Postings(String file, long address, long count) {
+  static final int NUMBER_BITS = 24;
+  private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
+  private static final int READ_AT_ONCE = 4 * Pages.CONTENT_WORDS;
+
+  /** A list that is less even than expected is halved after so many guesses. */
+  private static final int GUESSES_MAX = 5;
+
+  /** The posting of a key for the slice with the number 0. */
+  static long of(long key) {
+    return HashCommon.murmurHash3(key) >>> 1 & ~NUMBER_MASK;
+  }
+
+  /** Sorts the first postings of an array, which are spread evenly over {@code low..high}. */
+  static long[] sorted(long[] postings, int count, long low, long high) {
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(high - low);
+    int shift = Math.max(0, bits - (Integer.SIZE - Integer.numberOfLeadingZeros(count)));
+    int[] starts = new int[(int) ((high - low) >>> shift) + 2];
+    for (int at = 0; at < count; at++) {
+      starts[(int) ((postings[at] - low) >>> shift) + 1]++;
+    }
+    for (int bucket = 1; bucket < starts.length; bucket++) {
+      starts[bucket] += starts[bucket - 1];
+    }
+    long[] sorted = new long[count];
+    for (int at = 0; at < count; at++) {
+      sorted[starts[(int) ((postings[at] - low) >>> shift)]++] = postings[at];
+    }
+    // Only the few postings within a bucket are still out of order.
+    for (int at = 1; at < count; at++) {
+      long posting = sorted[at];
+      int place = at;
+      for (; place > 0 && sorted[place - 1] > posting; place--) {
+        sorted[place] = sorted[place - 1];
+      }
+      sorted[place] = posting;
+    }
+    return sorted;
+  }
+
+  long[] read(Pages pages, long from, int most) throws IOException {
+    return pages.readWords(file, address + from * Long.BYTES, (int) Math.min(most, count - from));
+  }
+
+  /** Adds the numbers of the slices that may have a key. */
+  void find(Pages pages, long key, IntCollection numbers) throws IOException {
+    long wanted = of(key);
+    long low = 0;
+    long high = count;
+    long lowPosting = 0;
+    long highPosting = Long.MAX_VALUE;
+    long[] window = new long[0];
+    for (int guesses = 0; high - low > READ_AT_ONCE && window.length == 0; guesses++) {
+      double share =
+          guesses < GUESSES_MAX ? (double) (wanted - lowPosting) / (highPosting - lowPosting) : 0.5;
+      long guess = low + (long) (share * (high - low)) - READ_AT_ONCE / 2;
+      long from = Math.max(low, Math.min(guess, high - READ_AT_ONCE));
+      long[] read = read(pages, from, READ_AT_ONCE);
+      if (read[0] >= wanted) {
+        high = from;
+        highPosting = read[0];
+      } else if (read[read.length - 1] < wanted) {
+        low = from + read.length;
+        lowPosting = read[read.length - 1];
+      } else {
+        low = from;
+        window = read;
+      }
+    }
+    for (long at = low; at < count; at += window.length) {
+      window = at == low && window.length > 0 ? window : read(pages, at, READ_AT_ONCE);
+      Arrays.stream(window)
+          .filter(posting -> (posting & ~NUMBER_MASK) == wanted)
+          .forEach(posting -> numbers.add((int) (posting & NUMBER_MASK)));
+      if (window[window.length - 1] > (wanted | NUMBER_MASK)) {
+        return;
+      }
+    }
+  }
+}

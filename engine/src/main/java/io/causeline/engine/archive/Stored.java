@@ -1,0 +1,43 @@
+package io.causeline.engine.archive;
+
+import io.causeline.engine.protocol.Messages;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntList;
+
+/**
+ * One slice in the archive, or a run of slices that hold no record.
+ *
+ * @param volume names its file
+ * @param address where its content begins in that file
+ */
+public record Stored(Head head, long volume, long address) {
+
+  /**
+   * What is known of a slice without reading it.
+   *
+   * @param latestEarlier the latest clock of any record in an earlier slice
+   * @param lacking the nodes of which it lacks a piece
+   */
+  public record Head(long slice, long lastSlice, long latestEarlier, IntList lacking) {
+
+    void write(ByteWriter out) {
+      Messages.writeNodes(
+          out.varint(slice).varint(lastSlice - slice).varint(latestEarlier), lacking);
+    }
+
+    static Head read(ByteReader in) {
+      long slice = in.varint();
+      return new Head(slice, slice + in.varint(), in.varint(), Messages.nodes(in));
+    }
+  }
+
+  void write(ByteWriter out) {
+    head.write(out);
+    out.varint(volume).varint(address);
+  }
+
+  static Stored read(ByteReader in) {
+    return new Stored(Head.read(in), in.varint(), in.varint());
+  }
+}

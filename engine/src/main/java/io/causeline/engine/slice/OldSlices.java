@@ -1,0 +1,198 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.archive.Archive;
+import io.causeline.engine.archive.Stored;
+import io.causeline.engine.host.ArchiveFiles;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Post;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.protocol.Extent;
+import io.causeline.engine.protocol.Letters;
+import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Reply;
+import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the slices that a {@link SliceOwner} has linked, and answers the questions about old time.
+ * It takes turns on a thread of its own, so a slow disk delays no recent slice. What it has no time
+ * for, it does not store or does not answer, and askers take either for a loss.
+ */
+public final class OldSlices {
+  /** The asker waits a little longer than this. */
+  private static final long REFUSED_AFTER = Timing.ARCHIVE_AWAITED - Timing.RETRY;
+
+  /** When the disk is full, so many volumes may make room for one slice. */
+  private static final int DROPS_FOR_ROOM = 2;
+
+  private record Unstored(Stored.Head head, PieceTable table, RecordIndex index, long[] keys) {
+    long heapBytes() {
+      return index.heapBytes() + (long) Long.BYTES * keys.length;
+    }
+  }
+
+  private record Ticket(String by, long number) {}
+
+  private record Asked(Question question, long at) {}
+
+  private record Opened(Archive archive, ArchiveAnswerer answerer) {}
+
+  private final EngineConfig config;
+  private final Supplier<ArchiveFiles> files;
+  private final Post post;
+  private final Runnable wake;
+  private final Consumer<String> warn;
+  private final Deque<Unstored> unstored = new ArrayDeque<>();
+  private final Map<Ticket, Asked> questions = new LinkedHashMap<>();
+  private long unstoredBytes;
+  private @Nullable Opened opened;
+  private volatile long now;
+  private volatile long bytes;
+  private volatile long firstSlice;
+
+  /**
+   * @param files is asked once the slices' owner has taken a turn
+   * @param wake is run, on any thread, when a turn is due
+   * @param warn is told what went wrong with the disk
+   */
+  public OldSlices(
+      EngineConfig config,
+      Supplier<ArchiveFiles> files,
+      Post post,
+      Runnable wake,
+      Consumer<String> warn) {
+    this.config = config;
+    this.files = files;
+    this.post = post;
+    this.wake = wake;
+    this.warn = warn;
+  }
+
+  /** What it takes on disk. Any thread may ask. */
+  public long bytes() {
+    return bytes;
+  }
+
+  /** How far back its slices go. Any thread may ask. */
+  public long reachMicros() {
+    return firstSlice == 0 ? 0 : Math.max(0, now - Slices.firstMicro(firstSlice));
+  }
+
+  /** A question that comes after this finds the slice, if it is stored at all. */
+  synchronized void store(
+      Extent extent, IntList lacking, PieceTable table, RecordIndex index, long[] keys) {
+    var head = new Stored.Head(extent.slice(), extent.lastSlice(), extent.latestEarlier(), lacking);
+    var slice = new Unstored(head, table, index, keys);
+    if (unstored.isEmpty() || unstoredBytes + slice.heapBytes() <= config.sliceBytes / 8) {
+      unstored.add(slice);
+      unstoredBytes += slice.heapBytes();
+    }
+    wake.run();
+  }
+
+  synchronized void ask(String by, long ticket, Question question, long at) {
+    questions.putIfAbsent(new Ticket(by, ticket), new Asked(question, at));
+    wake.run();
+  }
+
+  /** Notes the time, and refuses the questions that have waited too long. */
+  synchronized void advance(long time, Letters letters) {
+    now = time;
+    for (var all = questions.entrySet().iterator(); all.hasNext(); ) {
+      var oldest = all.next();
+      if (time - oldest.getValue().at < REFUSED_AFTER) {
+        return;
+      }
+      letters.reply(oldest.getKey().by, oldest.getKey().number, new Reply());
+      all.remove();
+    }
+  }
+
+  /** Takes one turn, and returns whether another is due at once. One thread calls it. */
+  public boolean tick() {
+    if (now == 0) {
+      return false;
+    }
+    Map.Entry<Ticket, Asked> question;
+    int slices;
+    synchronized (this) {
+      question = questions.entrySet().stream().findFirst().orElse(null);
+      question = question == null ? null : Map.entry(question.getKey(), question.getValue());
+      slices = unstored.size();
+    }
+    Opened open = opened;
+    // If this turn fails with a bug, the next begins from what is on the disk.
+    opened = null;
+    try {
+      open = open != null ? open : open();
+      for (; slices > 0; slices--) {
+        store(open.archive, nextUnstored());
+      }
+      open.archive.dropBefore(Slices.of(now - config.archiveMicros));
+      bytes = open.archive.bytes();
+      firstSlice = open.archive.firstSlice();
+    } catch (IOException failure) {
+      warn.accept("cannot keep old slices on disk: " + failure);
+    }
+    if (question != null) {
+      answer(open, question.getKey(), question.getValue().question);
+    }
+    opened = open;
+    return question != null;
+  }
+
+  private Opened open() throws IOException {
+    Archive archive = new Archive(files.get(), config.archiveBytes);
+    return new Opened(archive, new ArchiveAnswerer(archive, config.sliceBytes / 16));
+  }
+
+  private synchronized Unstored nextUnstored() {
+    Unstored slice = unstored.remove();
+    unstoredBytes -= slice.heapBytes();
+    return slice;
+  }
+
+  private static void store(Archive archive, Unstored slice) throws IOException {
+    List<byte[]> content = ArchivedSlice.content(slice.table, slice.index);
+    if (content == null) { return; }
+for (int drops = 0; ; drops++) {
+      try {
+        archive.add(slice.head, slice.keys, content);
+        return;
+      } catch (ArchiveFiles.NoRoom full) {
+        if (drops == DROPS_FOR_ROOM) {
+          throw full;
+        }
+        archive.dropOldest();
+      }
+    }
+  }
+
+  private void answer(@Nullable Opened open, Ticket ticket, Question question) {
+    Reply reply = new Reply();
+    try {
+      if (open != null) {
+        open.answerer.answer(question, reply);
+      }
+    } catch (IOException failure) {
+      reply.partial = true;
+      warn.accept("cannot read old slices: " + failure);
+    } finally {
+      synchronized (this) {
+        questions.remove(ticket);
+      }
+    }
+    Letters letters = new Letters();
+    letters.reply(ticket.by, ticket.number, reply);
+    letters.send(post::toKeyOwner);
+  }
+}

@@ -1,0 +1,9 @@
+package io.causeline.engine.slice;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/** A {@link RecordIndex}, in memory or on disk. */
+interface RecordFinder {
+  /** Adds the positions that have a key, and now and then one that has not. */
+  void find(long key, IntArrayList positions);
+}

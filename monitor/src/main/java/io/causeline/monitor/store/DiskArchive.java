@@ -1,0 +1,120 @@
+package io.causeline.monitor.store;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import io.causeline.engine.host.ArchiveFiles;
+import io.causeline.ledger.DiskRoom;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * A folder of old slices. Each file's name begins with the cluster's id, since node ids are only
+ * the cluster's own.
+ */
+public final class DiskArchive implements ArchiveFiles, AutoCloseable {
+  /** Each question reads every catalog. */
+  private static final int KEPT_OPEN = 160;
+
+  private final Path folder;
+  private final String prefix;
+  private final Map<String, FileChannel> open = new LinkedHashMap<>(16, 0.75f, true);
+
+  public DiskArchive(Path folder, long cluster) {
+    this.folder = folder;
+    prefix = Long.toHexString(cluster) + "-";
+  }
+
+  /** It deletes the files of any other cluster. */
+  @Override
+  public Map<String, Long> list() throws IOException {
+    List<Path> files;
+    try (Stream<Path> all = Files.list(Files.createDirectories(folder))) {
+      files = all.filter(Files::isRegularFile).toList();
+    }
+    Map<String, Long> sizes = new TreeMap<>();
+    for (Path file : files) {
+      String name = file.getFileName().toString();
+      if (name.startsWith(prefix)) {
+        sizes.put(name.substring(prefix.length()), Files.size(file));
+      } else if (name.matches("\\p{XDigit}+-[\\d-]+\\.(slices|keys)")) {
+        Files.delete(file);
+      }
+    }
+    return sizes;
+  }
+
+  @Override
+  public void append(String name, byte[] bytes, int length) throws IOException {
+    // Recent batches and checkpoints stop at the reserve itself, so old slices make way for them.
+    if (folder.toFile().getUsableSpace() < 2 * DiskRoom.bytesToLeave(folder)) {
+      throw new NoRoom("the rest of the disk is kept for reports and recent batches");
+    }
+    try (FileChannel file = FileChannel.open(path(name), CREATE, APPEND)) {
+      for (ByteBuffer left = ByteBuffer.wrap(bytes, 0, length); left.hasRemaining(); ) {
+        file.write(left);
+      }
+    }
+  }
+
+  @Override
+  public synchronized void read(String name, long offset, byte[] into, int length)
+      throws IOException {
+    FileChannel file = reader(name);
+    for (ByteBuffer left = ByteBuffer.wrap(into, 0, length); left.hasRemaining(); ) {
+      if (file.read(left, offset + left.position()) < 0) {
+        throw new EOFException(name + " ends too early");
+      }
+    }
+  }
+
+  private FileChannel reader(String name) throws IOException {
+    FileChannel file = open.get(name);
+    if (file == null) {
+      if (open.size() == KEPT_OPEN) {
+        closeReader(open.keySet().iterator().next());
+      }
+      try {
+        file = FileChannel.open(path(name));
+      } catch (NoSuchFileException gone) {
+        throw new EOFException(name + " is gone");
+      }
+      open.put(name, file);
+    }
+    return file;
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    closeReader(name);
+    Files.deleteIfExists(path(name));
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    for (String name : List.copyOf(open.keySet())) {
+      closeReader(name);
+    }
+  }
+
+  private synchronized void closeReader(String name) throws IOException {
+    FileChannel file = open.remove(name);
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  private Path path(String name) {
+    return folder.resolve(prefix + name);
+  }
+}
