@@ -240,11 +240,13 @@ class OldAckTest {
   void anArchiveThatIsLostLeavesTheTriggerUnchecked() throws RuleException {
     pay(PAID);
     // Whichever monitor has lost its archive, neither side of the search can be seen whole.
-for (int slice = 0; slice < 4; slice++) {
-scene.pass(ofMillis(100));
-shipment.wakes();
-}
-scene.pass(ofMinutes(10)); scene.checkpoint(true); scene.engine.loseArchive(1);
+    for (int slice = 0; slice < 4; slice++) {
+      scene.pass(ofMillis(100));
+      shipment.wakes();
+    }
+    scene.pass(ofMinutes(10));
+    scene.checkpoint(true);
+    scene.engine.loseArchive(1);
     scene.restartMonitors();
     scene.pass(ofMinutes(10));
     release();

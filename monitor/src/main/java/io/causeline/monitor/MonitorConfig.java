@@ -40,7 +40,7 @@ public record MonitorConfig(
   public static final long DEFAULT_LOG_BYTES = 8L << 30;
   public static final Duration DEFAULT_LOG_AGE = Duration.ofMinutes(10);
   public static final long DEFAULT_ARCHIVE_BYTES = 8L << 30;
-  public static final Duration DEFAULT_ARCHIVE_AGE = Duration.ofHours(48);
+  public static final Duration DEFAULT_ARCHIVE_AGE = Duration.ofDays(2);
   public static final long DEFAULT_STATE_BYTES = 16L << 30;
 
   private static final long DISK_BYTES_MIN = 16 << 20;

@@ -1,8 +1,8 @@
 package io.causeline.engine.order;
 
-import io.causeline.wire.EventKind;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -16,8 +16,6 @@ import java.util.function.Predicate;
 public final class Effects {
   /** A loop of timers goes through a slice a round, and need not end. */
   private static final int ROUNDS_MAX = 150;
-
-  
 
   private static final int RECIPIENTS_MAX = 4;
 
@@ -42,11 +40,9 @@ public final class Effects {
 
   private Effects() {}
 
-  
-
   /** The first receives of a send that lie in its own slice or the next. */
   public static List<Vertex> promptReceives(Graph graph, Vertex send) {
-    if (send.type.event() != EventKind.SEND ) {
+    if (send.type.event() != EventKind.SEND) {
       return List.of();
     }
     Cone cone =

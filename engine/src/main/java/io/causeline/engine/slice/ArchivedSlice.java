@@ -71,7 +71,7 @@ final class ArchivedSlice implements RecordFinder {
     this.stored = stored;
     int tableBytes = (int) new ByteReader(read(0, Long.BYTES)).int64();
     ByteReader in = new ByteReader(read(Long.BYTES, tableBytes));
-    indexAt = Long.BYTES + tableBytes;
+    indexAt = (long) Long.BYTES + tableBytes;
     indexEntries = in.count();
     List<Piece> pieces = new ArrayList<>();
     for (long offset = indexAt + (long) Integer.BYTES * indexEntries; in.remaining() > 0; ) {

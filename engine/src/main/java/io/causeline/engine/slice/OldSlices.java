@@ -163,8 +163,10 @@ public final class OldSlices {
 
   private static void store(Archive archive, Unstored slice) throws IOException {
     List<byte[]> content = ArchivedSlice.content(slice.table, slice.index);
-    if (content == null) { return; }
-for (int drops = 0; ; drops++) {
+    if (content == null) {
+      return;
+    }
+    for (int drops = 0; ; drops++) {
       try {
         archive.add(slice.head, slice.keys, content);
         return;
