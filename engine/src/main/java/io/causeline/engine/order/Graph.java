@@ -30,6 +30,9 @@ public final class Graph {
 
   private static final int FETCHED_WITH_ONE = 48;
 
+  /** A key that waits holds back its partition, so its searches ask the archives no more often. */
+  private static final int ARCHIVE_ROUNDS_MAX = 80;
+
   /** Only the archives know in which slice an old time begins. */
   static final long ANY_OLD_SLICE = 0;
 
@@ -59,6 +62,7 @@ public final class Graph {
   private final Map<Object, Object> underWay = new HashMap<>();
   private final List<Lookup> open = new ArrayList<>();
   private int rounds;
+  private int archiveRounds;
   private boolean unanswered;
   private boolean directoryLacksSlices;
 
@@ -82,6 +86,7 @@ public final class Graph {
   public void answered(boolean all) {
     unanswered |= !all;
     rounds++;
+    archiveRounds += open.stream().anyMatch(lookup -> lookup.ofArchives) ? 1 : 0;
     for (Lookup lookup : open) {
       lookup.done = true;
       lookup.reply.partial |= !all || lacksWhatCounts(lookup);
@@ -207,12 +212,17 @@ public final class Graph {
         return cover.whole() ? Place.EARLIER : Place.LOST;
       }
     }
+
     return unanswered || lost.contains(id) ? Place.LOST : Place.ELSEWHERE;
   }
 
   /** Whether the slices of a time are sought in the archives. */
   public boolean isOld(long clock) {
     return clock <= moment.horizon();
+  }
+
+  boolean hasAskedArchivesEnough() {
+    return archiveRounds >= ARCHIVE_ROUNDS_MAX;
   }
 
   /** Whether a record that is {@link Place#ELSEWHERE} is in no recent slice. */

@@ -42,6 +42,9 @@ public final class Search {
   /** What follows an old event is mostly so little that the other side need not be asked. */
   private static final int OLD_RECORDS_FIRST = 96;
 
+  /** After so many rounds with one side, both together end a search sooner. */
+  private static final int OLD_ROUNDS_FIRST = 8;
+
   private static final int FIRST_LIMIT = 32;
   private static final int LIMIT_MAX = 4096;
   private static final int ROUNDS_MAX = 400;
@@ -278,7 +281,8 @@ public final class Search {
     long work = forward.work + forward.reached.size() + backward.size();
     if (work > Math.max(graph.budget / share, Math.min(graph.budget, 1000))
         || rounds > ROUNDS_MAX
-        || oldRecordsAsked > OLD_RECORDS_MAX) {
+        || oldRecordsAsked > OLD_RECORDS_MAX
+        || (old && graph.hasAskedArchivesEnough())) {
       return Order.unknown(nothingLost ? Doubt.SEARCH : missing);
     }
     return exhausted || (crossed && !pastIsWhole) ? Order.unknown(missing) : null;
@@ -319,7 +323,9 @@ public final class Search {
     int ahead = forward.reached.size();
     int behind = backward.size();
     boolean mayGoForward = forward.front() - fall <= backwardFront();
-    if (old && askWithoutOldPast(mayGoForward, ahead <= OLD_RECORDS_FIRST + behind / 16)) {
+    if (old
+        && rounds <= OLD_ROUNDS_FIRST
+        && askWithoutOldPast(mayGoForward, ahead <= OLD_RECORDS_FIRST + behind / 16)) {
       return;
     }
     oldRecordsAsked += old ? edges.size() + Math.min(limit, elsewhere.size()) : 0;

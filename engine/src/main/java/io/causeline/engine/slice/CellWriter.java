@@ -33,7 +33,7 @@ final class CellWriter {
   private static final long NEEDS_STEPS = 1L << 35;
   private static final long NEEDS_VALUES = 1L << 36;
   private static final long NEEDS_OWN_STEP = 1L << 37;
-private static final int RECEIVE_WORDS = 3;
+  private static final int RECEIVE_WORDS = 3;
 
   private final long[][] cells = new long[Keys.PARTITIONS][256];
   private final int[] ends = new int[Keys.PARTITIONS];
@@ -87,7 +87,7 @@ private static final int RECEIVE_WORDS = 3;
         | (slot.needsFirstReceive ? NEEDS_FIRST_RECEIVE : 0)
         | (slot.steps != Clause.NONE ? NEEDS_STEPS : 0)
         | (slot.part == Slot.Part.TRIGGER ? NEEDS_OWN_STEP : 0)
-| (slot.needsValues ? NEEDS_VALUES : 0);
+        | (slot.needsValues ? NEEDS_VALUES : 0);
   }
 
   void addIncarnationEdge(Records records, int position) {
@@ -127,7 +127,7 @@ private static final int RECEIVE_WORDS = 3;
     out[cell + Cell.ACTOR] = records.actor(position);
     for (int use = 0; use < useCount; use++) {
       boolean isTrigger = (needsOfSlots[Use.slot(uses[use])] & NEEDS_OWN_STEP) != 0;
-out[cell + Cell.USES + use] = Use.withStep(uses[use], isTrigger ? records.step(position) : 0);
+      out[cell + Cell.USES + use] = Use.withStep(uses[use], isTrigger ? records.step(position) : 0);
     }
     Cell.pack(values.int64(0).bytes(), out, cell + Cell.USES + useCount, valueWords);
     firstReceives[position] = 0;

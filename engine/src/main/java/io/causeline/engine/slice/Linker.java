@@ -1,12 +1,11 @@
 package io.causeline.engine.slice;
 
-import io.causeline.engine.protocol.Cell;
-import io.causeline.wire.Slices;
 import io.causeline.engine.pieces.PieceSource;
 import io.causeline.engine.pieces.Sealed;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.Outline;
@@ -16,6 +15,7 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
+import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -48,8 +48,11 @@ final class Linker {
   private Remarks remarks = new Remarks();
   private long messages;
 
-/** A send is sought only a few slices back, so this keeps to {@link Cell#FIRST_RECEIVE_WITHIN}. */
-private long latestWitness;
+  /**
+   * A send is sought only a few slices back, so this keeps to {@link Cell#FIRST_RECEIVE_WITHIN}.
+   */
+  private long latestWitness;
+
   private int planVersionNeeded;
 
   Linker(RecordTypes types, long searchMicros) {
@@ -64,7 +67,7 @@ private long latestWitness;
   @Nullable Linked link(
       Sealed sealed, PieceTable table, Records records, Plan plan, PieceSource source) {
     begin(table, records, plan);
-latestWitness = Slices.lastMicro(sealed.extent().slice()) + Cell.FIRST_RECEIVE_WITHIN / 2;
+    latestWitness = Slices.lastMicro(sealed.extent().slice()) + Cell.FIRST_RECEIVE_WITHIN / 2;
     IntList lacking = new IntArrayList(sealed.extent().lacking());
     sealed.holes().forEach(remarks::add);
     sealed.pieces().forEach(piece -> remarks.addHeader(piece.header(), plan.edition().version()));
@@ -145,7 +148,9 @@ latestWitness = Slices.lastMicro(sealed.extent().slice()) + Cell.FIRST_RECEIVE_W
       }
       if (Stamp.isRecord(cause)
           && records.causeIndex(position) == 0
-          && !records.onStrand(position) && records.clock(position) <= latestWitness) { cells.addReceive(records, position);
+          && !records.onStrand(position)
+          && records.clock(position) <= latestWitness) {
+        cells.addReceive(records, position);
       }
       if (handling.type.kind == RecordKind.STEP) {
         messages++;
