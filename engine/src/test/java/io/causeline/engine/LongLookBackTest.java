@@ -57,6 +57,24 @@ class LongLookBackTest {
     assertThat(scene.gaps()).isEmpty();
   }
 
+  @ParameterizedTest(name = "the request is under way all that time: {0}")
+  @ValueSource(booleans = {false, true})
+  void anAckThatWasReceivedInALaterSliceCountsWithNoOldSlice(boolean underWay)
+      throws RuleException {
+    Scene scene = withoutArchive(PAID);
+    Entity dock = scene.east.start("Dock", 1);
+    Sent ack = scene.east.start("Payment", 7).wakes().sends(new Ack(7));
+    scene.pass(ofSeconds(1));
+    Entity shipment = scene.west.start("Shipment", 7).receives(ack);
+    Sent early = shipment.sends("go");
+    scene.pass(ofDays(1));
+    dock.receives(underWay ? early : shipment.wakes().sends("go")).sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.counts("paid").held()).isEqualTo(1);
+  }
+
   @Test
   void aSequenceIsStillATriggerAtADeadlineAnHourLater() throws RuleException {
     Scene scene =

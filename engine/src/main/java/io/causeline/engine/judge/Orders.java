@@ -120,18 +120,22 @@ final class Orders {
 
   /** The usual reason for a question is that the later event's causes leave its slice. */
   private boolean causesReach(int a, int b) {
-    boolean received =
+    long receive =
         row.is(a, Cell.HAS_FIRST_RECEIVE)
-            && row.words[a + Cell.firstReceiveAt(row.words[a])] != Stamp.NONE;
+            ? row.words[a + Cell.firstReceiveAt(row.words[a])]
+            : Stamp.NONE;
+    boolean received = Stamp.isRecord(receive);
     if (!received && row.clock(b) - row.clock(a) > Timing.RETRY) {
       return false;
     }
     long id = row.id(b);
     for (int left = CAUSES_TRIED; left > 0 && Stamp.isRecord(id); left--) {
-      Vertex record = key.graph().find(id, Walk.CAUSES, row.clock(a));
+      Vertex record =
+          key.graph().find(id, Walk.CAUSES, Math.max(row.clock(a), key.moment.horizon() + 1));
       if (record == null || record.clock < row.clock(a)) {
         return false;
       } else if (record.cause == row.id(a)
+          || (received && record.cause == receive)
           || witnesses.follows(a, record.onStrand ? 0 : id, record.actor)) {
         return true;
       }

@@ -91,7 +91,11 @@ public final class Visit {
       }
     }
     if (!waits) {
-      tidy();
+      try {
+        tidy();
+      } catch (NotYet asked) {
+        waits = true;
+      }
     }
     row.compact();
     return waits ? key.graph() : null;
@@ -240,6 +244,7 @@ public final class Visit {
     Moment moment = key.moment;
     long skew = key.skewSince(0);
     long tidyAt = Rows.NEVER;
+    NotYet asked = null;
 
     for (int use = 0; use < row.useCount; use++) {
       Slot slot = row.slot(use) == 0 ? null : key.slot(use);
@@ -252,6 +257,16 @@ public final class Visit {
         }
         tidyAt = Math.min(tidyAt, unneededAt);
       }
+      if (slot != null && slot.needsFirstReceive) {
+        try {
+          tidyAt = Math.min(tidyAt, FirstReceives.complete(key, cell));
+        } catch (NotYet question) {
+          asked = question;
+        }
+      }
+    }
+    if (asked != null) {
+      throw asked;
     }
     for (int number = 0; number < row.cellCount; number++) {
       int cell = row.cellAt(number);

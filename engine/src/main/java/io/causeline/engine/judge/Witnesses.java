@@ -104,7 +104,7 @@ final class Witnesses {
   }
 
   private static boolean isAtOrAfter(long record, long other) {
-    return record >= other && Stamp.node(record) == Stamp.node(other);
+    return record >= other && other > 0 && Stamp.node(record) == Stamp.node(other);
   }
 
   /** Whether a path may pass all the actors between a cell and its parent. */

@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.EventKind;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Follows what a record set off: its receives, what their steps sent, and so on. */
 public final class Effects {
@@ -53,12 +56,24 @@ public final class Effects {
             send.clock + Slices.MICROS,
             2,
             grown -> grown.reached.size() > 1);
+    return receives(cone, send).limit(RECIPIENTS_MAX).toList();
+  }
+
+  /** A receive of a send in an actor's own order, if there is one soon enough for a witness. */
+  public static @Nullable Vertex firstReceive(Graph graph, Vertex send) {
+    long until = send.clock + Cell.FIRST_RECEIVE_WITHIN;
+    // All that follows the send itself is in the first answer.
+    Cone cone =
+        grow(graph, send, Walk.CAUSES, until, Integer.MAX_VALUE, grown -> grown.reached.size() > 1);
+    return receives(cone, send).filter(receive -> !receive.onStrand).findFirst().orElse(null);
+  }
+
+  private static Stream<Vertex> receives(Cone cone, Vertex send) {
     return cone.reached.inOrder.stream()
         .map(visit -> visit.record)
         .filter(
-            record -> record.cause == send.id && record.receivesMessage() && record.causeIndex == 0)
-        .limit(RECIPIENTS_MAX)
-        .toList();
+            record ->
+                record.cause == send.id && record.receivesMessage() && record.causeIndex == 0);
   }
 
   /** The path to the nearest effect that is a goal, among the first few. */

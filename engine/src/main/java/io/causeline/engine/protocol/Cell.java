@@ -14,7 +14,7 @@ import java.nio.ByteOrder;
  * 1  record      2  clock      3  actor
  * 4  parent: the nearest of its causes that is an event of the same key, or 0
  *    one word for each {@link Use}
- *    [first receive: record, actor]   Both are 0 until it is found.
+ *    [first receive: record, actor]   Both are 0 until it is found. The record is -1 if none is.
  *    [senders, nearest first: record, actor]   A continuation's record is negated.
  *    [values: the actor's id and the fields, as batches have them]
  * </pre>
