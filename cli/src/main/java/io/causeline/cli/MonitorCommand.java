@@ -4,6 +4,7 @@ import io.causeline.api.Refusal;
 import io.causeline.monitor.Monitor;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.monitor.MonitorConfig;
+import io.causeline.monitor.peer.Standing;
 import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -85,6 +86,12 @@ final class MonitorCommand implements Callable<Integer> {
   int archiveHours = (int) MonitorConfig.DEFAULT_ARCHIVE_AGE.toHours();
 
   @Option(
+      names = "--archive-copies",
+      paramLabel = "N",
+      description = "How many monitors keep each of them, from 1 to 3. Default: 3.")
+  int archiveCopies = Standing.COPIES;
+
+  @Option(
       names = "--state-size",
       paramLabel = "SIZE",
       converter = Size.class,
@@ -148,6 +155,7 @@ final class MonitorCommand implements Callable<Integer> {
             Duration.ofMinutes(logMinutes),
             archiveBytes,
             Duration.ofHours(archiveHours),
+            archiveCopies,
             stateBytes,
             threads);
     if (credentials != null) {

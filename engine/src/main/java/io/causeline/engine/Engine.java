@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +101,7 @@ public final class Engine {
     }
 
     void start() {
-      old = new OldSlices(config, () -> files, this, () -> {}, problem -> {});
+      old = new OldSlices(config, pieces, () -> files, this, () -> {}, problem -> {});
       slices = new SliceOwner(config, this, old, this);
       keys = new KeyOwner(config, this);
     }
@@ -154,6 +155,13 @@ public final class Engine {
         @Override
         public boolean isLive(String monitor) {
           return true;
+        }
+
+        @Override
+        public List<String> backups(long slice) {
+          return IntStream.range(1, Math.min(3, monitors.size()))
+              .mapToObj(later -> ofSlice(slice + later))
+              .toList();
         }
 
         @Override

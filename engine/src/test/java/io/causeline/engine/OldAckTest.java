@@ -236,9 +236,13 @@ class OldAckTest {
     assertThat(scene.gaps()).allMatch(gap -> gap.reason().contains("is older than what is kept"));
   }
 
-  @Test
-  void anArchiveThatIsLostLeavesTheTriggerUnchecked() throws RuleException {
-    pay(PAID);
+  @ParameterizedTest(name = "with {0} copies")
+  @ValueSource(ints = {1, 2})
+  void anArchiveThatIsLostLeavesTheTriggerUncheckedUnlessItHasACopy(int copies)
+      throws RuleException {
+    EngineConfig config = new EngineConfig(256 << 20);
+    config.archiveCopies = copies;
+    pay(new Scene(config, PAID));
     // Whichever monitor has lost its archive, neither side of the search can be seen whole.
     for (int slice = 0; slice < 4; slice++) {
       scene.pass(ofMillis(100));
@@ -251,6 +255,10 @@ class OldAckTest {
     scene.pass(ofMinutes(10));
     release();
 
-    assertUnchecked();
+    if (copies == 1) {
+      assertUnchecked();
+    } else {
+      assertReported();
+    }
   }
 }

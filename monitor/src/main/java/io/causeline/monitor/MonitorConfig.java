@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.monitor.peer.Standing;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param logAge how long they are kept within that size
  * @param archiveBytes the most disk that old slices may take
  * @param archiveAge how long they are kept within that size
+ * @param archiveCopies how many monitors keep each of the slices that this one links
  * @param stateBytes the most disk that open matches and look-back events may take
  * @param threads how many threads may check at once
  */
@@ -34,6 +36,7 @@ public record MonitorConfig(
     Duration logAge,
     long archiveBytes,
     Duration archiveAge,
+    int archiveCopies,
     long stateBytes,
     int threads) {
 
@@ -46,8 +49,8 @@ public record MonitorConfig(
   private static final long DISK_BYTES_MIN = 16 << 20;
   private static final int DEFAULT_THREADS_MAX = 8;
 
-  /** A day of its slices takes about 12 MB of the heap. */
-  private static final int ARCHIVE_DAYS_MAX = 31;
+  /** A day of its slices takes about 50 MB of the heap. */
+  private static final int ARCHIVE_DAYS_MAX = 14;
 
   public MonitorConfig {
     members = List.copyOf(members);
@@ -71,6 +74,10 @@ public record MonitorConfig(
       throw new IllegalArgumentException(
           "the archive's age must be between 1 hour and " + ARCHIVE_DAYS_MAX + " days");
     }
+    if (archiveCopies < 1 || archiveCopies > Standing.COPIES) {
+      throw new IllegalArgumentException(
+          "the archive can have 1 to " + Standing.COPIES + " copies");
+    }
     if (threads < 1) {
       throw new IllegalArgumentException("a monitor needs at least one thread for checking");
     }
@@ -90,6 +97,7 @@ public record MonitorConfig(
         DEFAULT_LOG_AGE,
         DEFAULT_ARCHIVE_BYTES,
         DEFAULT_ARCHIVE_AGE,
+        Standing.COPIES,
         DEFAULT_STATE_BYTES,
         defaultThreads());
   }

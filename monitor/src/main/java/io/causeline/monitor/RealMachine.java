@@ -114,6 +114,7 @@ final class RealMachine implements Machine, AutoCloseable {
     var settings = new EngineConfig(memory.sliceBytes());
     settings.skipsWhenLate = true;
     settings.slicesMove = true;
+    settings.archiveCopies = config.archiveCopies();
     settings.archiveBytes = config.archiveBytes();
     settings.archiveMicros = config.archiveAge().toMillis() * 1_000;
     settings.threads = config.threads();

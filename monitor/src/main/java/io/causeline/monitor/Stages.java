@@ -103,6 +103,7 @@ public final class Stages {
     old =
         new OldSlices(
             machine.engineConfig(false),
+            store.index(),
             () -> machine.archiveFiles(around.ledger().view().clusterId()),
             post,
             archiveLoop::wake,
@@ -267,6 +268,11 @@ public final class Stages {
   }
 
   private final class EnginePost implements Post {
+    @Override
+    public boolean isBackedUp(String monitor) {
+      return around.links().isBackedUp(monitor);
+    }
+
     @Override
     public void toSliceOwner(String monitor, byte[] message) {
       around.links().send(monitor, Topic.FOR_SLICE_OWNER, message);

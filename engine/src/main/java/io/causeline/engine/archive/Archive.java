@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,7 +24,7 @@ public final class Archive {
   /** So many catalogs of one level are merged into one of the next. */
   private static final int MERGED_AT_ONCE = 32;
 
-  /** A catalog of this level lists four and a half hours of one monitor in five. */
+  /** With three copies on five monitors, a catalog of this level lists an hour and a half. */
   private static final int LEVEL_MAX = 3;
 
   private static final long VOLUME_BYTES_MAX = 256 << 20;
@@ -118,14 +117,19 @@ public final class Archive {
     return catalogs.isEmpty() ? 0 : catalogs.get(0).holdings.firstSlice();
   }
 
+  /** A slice's keys as {@link #add} takes them. It overwrites the array. Any thread may call it. */
+  public static byte[] postingsOf(long[] keys, int count) {
+    for (int at = 0; at < count; at++) {
+      keys[at] = Postings.of(keys[at]);
+    }
+    return Pages.bytesOf(Postings.sorted(keys, count, 0, Long.MAX_VALUE), count);
+  }
+
   /** Stores a slice, unless it is here with all its pieces. */
-  public void add(Stored.Head head, long[] keys, List<byte[]> content) throws IOException {
+  public void add(Stored.Head head, byte[] postings, List<byte[]> content) throws IOException {
     if (holdsWhole(head.slice(), head.lastSlice())) {
       return;
     }
-    long[] hashes = new long[keys.length];
-    Arrays.setAll(hashes, at -> Postings.of(keys[at]));
-    long[] postings = Postings.sorted(hashes, keys.length, 0, Long.MAX_VALUE);
     if (address >= Math.min(VOLUME_BYTES_MAX, bytesMax / VOLUMES_MIN)
         || volumes.isEmpty()
         || nextSerial - volumes.lastKey() >= VOLUME_SLICES_MAX) {
@@ -147,7 +151,7 @@ public final class Archive {
     while (bytes > bytesMax && !volumes.isEmpty()) {
       dropOldest();
     }
-    merge(2 * postings.length / Merge.POSTINGS_PER_STEP + 1);
+    merge(2 * (postings.length / Long.BYTES) / Merge.POSTINGS_PER_STEP + 1);
   }
 
   private boolean holdsWhole(long first, long last) {

@@ -21,12 +21,12 @@ public record Stored(Head head, long volume, long address) {
    */
   public record Head(long slice, long lastSlice, long latestEarlier, IntList lacking) {
 
-    void write(ByteWriter out) {
+    public void write(ByteWriter out) {
       Messages.writeNodes(
           out.varint(slice).varint(lastSlice - slice).varint(latestEarlier), lacking);
     }
 
-    static Head read(ByteReader in) {
+    public static Head read(ByteReader in) {
       long slice = in.varint();
       return new Head(slice, slice + in.varint(), in.varint(), Messages.nodes(in));
     }

@@ -35,18 +35,21 @@ final class Volumes {
       long address,
       long serial,
       Stored.Head head,
-      long[] postings,
+      byte[] postings,
       List<byte[]> content)
       throws IOException {
     ByteWriter written = new ByteWriter();
     head.write(written);
     long[] prefix = {
-      FORMAT, written.size(), postings.length, content.stream().mapToLong(part -> part.length).sum()
+      FORMAT,
+      written.size(),
+      postings.length / Long.BYTES,
+      content.stream().mapToLong(part -> part.length).sum()
     };
     List<byte[]> parts = new ArrayList<>();
     parts.add(Pages.bytesOf(prefix, PREFIX_WORDS));
     parts.add(written.toArray());
-    parts.add(Pages.bytesOf(postings, postings.length));
+    parts.add(postings);
     parts.addAll(content);
     pages.append(name(volume), address, parts.toArray(byte[][]::new));
     return place(volume, address, serial, head, prefix);

@@ -17,6 +17,9 @@ public final class EngineConfig {
   /** The most that one monitor's archive may take. */
   public long archiveBytes;
 
+  /** How many of a slice's holders archive it. */
+  public int archiveCopies = 3;
+
   /** The most records that one search may visit. */
   public int searchBudget = 400_000;
 

@@ -17,4 +17,7 @@ public interface Owners {
 
   /** The monitors whose archives can be asked. */
   List<String> live();
+
+  /** The monitors that hold a slice's pieces beside its owner. */
+  List<String> backups(long slice);
 }

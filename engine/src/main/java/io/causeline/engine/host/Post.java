@@ -8,4 +8,9 @@ public interface Post {
   void toSliceOwner(String monitor, byte[] message);
 
   void toKeyOwner(String monitor, byte[] message);
+
+  /** Whether messages to a monitor are piling up, so that one which can be spared should be. */
+  default boolean isBackedUp(String monitor) {
+    return false;
+  }
 }

@@ -2,105 +2,136 @@ package io.causeline.engine.protocol;
 
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 
 /**
- * Which slices some archives hold. Slices go to the monitors in turn, so a day of one monitor's is
- * a few series with a fixed stride.
+ * Which slices some archives hold, as a bit for each. Slices go to the monitors in turn, so the
+ * bits repeat, and a day of them is sent in about a kilobyte.
  */
 public final class Holdings {
-  /** A series is its first slice, its last and its stride. */
-  private static final int SERIES_WORDS = 3;
+  /** No stretch of bits is longer. It is over a year. */
+  private static final int SLICES_MAX = 1 << 29;
 
   /** By the nodes of which the slices lack a piece. */
-  private final Map<IntList, LongArrayList> series = new LinkedHashMap<>(0);
+  private final Map<IntList, Bits> held = new LinkedHashMap<>(0);
 
-  /** Adds the slices {@code first..last}. Those that come in order take the least room. */
-  public void add(IntList lacking, long first, long last) {
-    LongArrayList own = of(lacking);
-    int at = own.size() - SERIES_WORDS;
-    long stride = at < 0 ? 0 : first - own.getLong(at + 1);
-    if (stride > 0
-        && (first == last || stride == 1)
-        && (own.getLong(at) == own.getLong(at + 1) || own.getLong(at + 2) == stride)) {
-      own.set(at + 1, last);
-      own.set(at + 2, stride);
-    } else {
-      own.addElements(own.size(), new long[] {first, last, 1});
+  /** Bit 0 is the slice {@link #first}, which is a multiple of 64. */
+  private static final class Bits {
+    long first;
+    BitSet bits = new BitSet(0);
+
+    void add(long from, BitSet more) {
+      if (more.isEmpty()) {
+        return;
+      }
+      long start = bits.isEmpty() ? from : Math.min(first, from);
+      bits = start == first || bits.isEmpty() ? bits : shifted(bits, first - start);
+      first = start;
+      bits.or(shifted(more, from - start));
+    }
+
+    /** What is moved past the longest stretch counts as not held. */
+    private static BitSet shifted(BitSet bits, long by) {
+      if (by == 0 || by > SLICES_MAX) {
+        return by == 0 ? bits : new BitSet(0);
+      }
+      long[] words = bits.toLongArray();
+      long[] moved = new long[words.length + (int) by / Long.SIZE];
+      System.arraycopy(words, 0, moved, moved.length - words.length, words.length);
+      return BitSet.valueOf(moved);
+    }
+
+    void addAll(Bits other, long from, long to) {
+      long start = Math.max(other.first, from & -Long.SIZE);
+      long end = Math.min(other.first + other.bits.length() - 1, to) + 1;
+      if (start < end) {
+        add(start, other.bits.get((int) (start - other.first), (int) (end - other.first)));
+      }
     }
   }
 
-  /** Adds the series that reach into {@code first..last}. */
-  public void addAll(Holdings other, long first, long last) {
-    other.series.forEach(
-        (lacking, theirs) -> {
-          for (int at = 0; at < theirs.size(); at += SERIES_WORDS) {
-            if (theirs.getLong(at) <= last && theirs.getLong(at + 1) >= first) {
-              LongArrayList own = of(lacking);
-              own.addElements(own.size(), theirs.elements(), at, SERIES_WORDS);
-            }
-          }
-        });
+  private Bits of(IntList lacking) {
+    return held.computeIfAbsent(lacking, unused -> new Bits());
   }
 
-  private LongArrayList of(IntList lacking) {
-    return series.computeIfAbsent(lacking, unused -> new LongArrayList(SERIES_WORDS));
+  /** Adds the slices {@code first..last}. It is quickest if none is earlier than those before. */
+  public void add(IntList lacking, long first, long last) {
+    Bits own = of(lacking);
+    if (own.bits.isEmpty() || first < own.first) {
+      BitSet one = new BitSet();
+      one.set((int) (first % Long.SIZE));
+      own.add(first & -Long.SIZE, one);
+    }
+    if (first - own.first < SLICES_MAX) {
+      own.bits.set((int) (first - own.first), (int) Math.min(SLICES_MAX, last - own.first + 1));
+    }
+  }
+
+  /** Adds at least those of another's slices that are in {@code first..last}. */
+  public void addAll(Holdings other, long first, long last) {
+    other.held.forEach((lacking, bits) -> of(lacking).addAll(bits, first, last));
   }
 
   /** It is 0 if there is none. */
   public long firstSlice() {
-    return series.values().stream().mapToLong(own -> own.getLong(0)).min().orElse(0);
+    return held.values().stream()
+        .filter(own -> !own.bits.isEmpty())
+        .mapToLong(own -> own.first + own.bits.nextSetBit(0))
+        .min()
+        .orElse(0);
   }
 
   /** Whether each of {@code first..last} is held, with the pieces of all the nodes that count. */
   public boolean cover(long first, long last, IntPredicate counts) {
-    if (first > last || last - first >= Integer.MAX_VALUE) {
-      return first > last;
-    }
-    BitSet held = new BitSet();
-    series.forEach(
-        (lacking, own) -> {
+    Bits all = new Bits();
+    held.forEach(
+        (lacking, bits) -> {
           if (lacking.intStream().noneMatch(counts)) {
-            mark(own, first, last, held);
+            all.addAll(bits, first, last);
           }
         });
-    return held.nextClearBit(0) > last - first;
-  }
-
-  private static void mark(LongArrayList series, long first, long last, BitSet held) {
-    for (int at = 0; at < series.size(); at += SERIES_WORDS) {
-      long start = series.getLong(at);
-      long stride = series.getLong(at + 2);
-      long from = start >= first ? start : first + Math.floorMod(start - first, stride);
-      long to = Math.min(last, series.getLong(at + 1));
-      if (stride == 1 && from <= to) {
-        held.set((int) (from - first), (int) (to - first) + 1);
-      }
-      for (long slice = from; stride > 1 && slice <= to; slice += stride) {
-        held.set((int) (slice - first));
-      }
-    }
+    long from = first - all.first;
+    return first > last
+        || (from >= 0
+            && from < all.bits.length()
+            && all.first + all.bits.nextClearBit((int) from) > last);
   }
 
   void write(ByteWriter out) {
-    out.varint(series.size());
-    series.forEach(
+    out.varint(held.size());
+    held.forEach(
         (lacking, own) -> {
-          Messages.writeNodes(out, lacking);
-          out.varint(own.size());
-          own.forEach((long word) -> out.varint(word));
+          Messages.writeNodes(out.varint(own.first), lacking);
+          try (InputStream packed =
+              new DeflaterInputStream(new ByteArrayInputStream(own.bits.toByteArray()))) {
+            out.blob(packed.readAllBytes());
+          } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+          }
         });
   }
 
   /** Adds what another's {@link #write} wrote. */
   void read(ByteReader in) {
     for (int left = in.count(); left > 0; left--) {
-      of(Messages.nodes(in)).addAll(in.list(ByteReader::varint));
+      long first = in.varint();
+      Bits own = of(Messages.nodes(in));
+      try (InputStream bits = new InflaterInputStream(new ByteArrayInputStream(in.blob()))) {
+        own.add(first, BitSet.valueOf(bits.readNBytes(SLICES_MAX / Byte.SIZE)));
+      } catch (IOException damaged) {
+        throw new WireException("an archive's holdings cannot be read");
+      }
     }
   }
 }

@@ -86,11 +86,10 @@ final class ArchivedSlice implements RecordFinder {
   }
 
   /** Null if the monitor no longer has all the pieces. */
-  static @Nullable List<byte[]> content(PieceTable table, RecordIndex index) {
-    int[] entries = index.entries();
-    ByteWriter list = new ByteWriter().varint(entries.length);
+  static @Nullable List<byte[]> content(List<Piece> pieces, byte[] index) {
+    ByteWriter list = new ByteWriter().varint(index.length / Integer.BYTES);
     List<byte[]> content = new ArrayList<>();
-    for (Piece piece : table.pieces) {
+    for (Piece piece : pieces) {
       byte[] batch = piece.bytes();
       if (batch == null) {
         return null;
@@ -100,18 +99,31 @@ final class ArchivedSlice implements RecordFinder {
       list.varint(batch.length);
       content.add(batch);
     }
-    byte[] indexBytes = new byte[Integer.BYTES * entries.length];
-    ints(indexBytes).put(entries);
-    content.add(0, indexBytes);
+    content.add(0, index);
     content.add(0, new ByteWriter().int64(list.size()).raw(list).toArray());
     return content;
+  }
+
+  /** What the archives need of a slice that has been linked. */
+  static Unstored describe(
+      Extent extent,
+      IntList lacking,
+      PieceTable table,
+      RecordIndex index,
+      LongArrayList indexKeys) {
+    var head = new Stored.Head(extent.slice(), extent.lastSlice(), extent.latestEarlier(), lacking);
+    byte[] entries = new byte[Integer.BYTES * index.entries().length];
+    ints(entries).put(index.entries());
+    LongArrayList keys = keys(table, indexKeys);
+    return new Unstored(
+        head, extent.runs(), entries, Archive.postingsOf(keys.elements(), keys.size()));
   }
 
   /**
    * What the archive must find a slice by: its own records, and those keys of its index that are
    * none of them. Those are the records of other slices that it follows, and its actors.
    */
-  static long[] keys(PieceTable table, LongArrayList indexKeys) {
+  private static LongArrayList keys(PieceTable table, LongArrayList indexKeys) {
     LongArrayList keys = new LongArrayList(indexKeys.size() / 2);
     for (int at = 0; at < indexKeys.size(); at++) {
       if (table.position(indexKeys.getLong(at)) == PieceTable.ELSEWHERE) {
@@ -126,7 +138,7 @@ final class ArchivedSlice implements RecordFinder {
         keys.add(keyOfHolder(id));
       }
     }
-    return keys.toLongArray();
+    return keys;
   }
 
   /** A key of the slice that holds a record. A record's id is positive, so it is no such key. */

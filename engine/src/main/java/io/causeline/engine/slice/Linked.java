@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What linking a slice gives.
  *
- * @param archiveKeys null if no rule needs old slices
+ * @param forArchives null if no rule needs old slices
  * @param outline an {@link Outline} and its {@link Legend}, as {@link Messages.Part#CELLS} has them
  * @param cells by partition, as are {@code edges}
  * @param keysOfUnreceived by record, the key of each send whose first receive is yet to be found
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 record Linked(
     Records records,
     RecordIndex index,
-    long @Nullable [] archiveKeys,
+    @Nullable Unstored forArchives,
     byte[] outline,
     long[][] cells,
     long[][] edges,

@@ -104,7 +104,7 @@ final class Linker {
         index,
         // Half leaves room for a report to grow, and for a takeover.
         plan.reachMicros() > Math.min(searchMicros, source.retentionMicros()) / 2
-            ? ArchivedSlice.keys(table, indexKeys)
+            ? ArchivedSlice.describe(sealed.extent(), lacking, table, index, indexKeys)
             : null,
         outline,
         cells.cells(),

@@ -1,17 +1,16 @@
 package io.causeline.engine.slice;
 
 import io.causeline.engine.archive.Archive;
-import io.causeline.engine.archive.Stored;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.protocol.Extent;
+import io.causeline.engine.pieces.Piece;
+import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
 import io.causeline.wire.Slices;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -34,11 +33,8 @@ public final class OldSlices {
   /** When the disk is full, so many volumes may make room for one slice. */
   private static final int DROPS_FOR_ROOM = 2;
 
-  private record Unstored(Stored.Head head, PieceTable table, RecordIndex index, long[] keys) {
-    long heapBytes() {
-      return index.heapBytes() + (long) Long.BYTES * keys.length;
-    }
-  }
+  /** A slice, the monitors that are to store it too, and when it came. */
+  private record Queued(Unstored slice, List<String> backups, long at) {}
 
   private record Ticket(String by, long number) {}
 
@@ -51,7 +47,8 @@ public final class OldSlices {
   private final Post post;
   private final Runnable wake;
   private final Consumer<String> warn;
-  private final Deque<Unstored> unstored = new ArrayDeque<>();
+  private final PieceIndex pieces;
+  private final Deque<Queued> unstored = new ArrayDeque<>();
   private final Map<Ticket, Asked> questions = new LinkedHashMap<>();
   private long unstoredBytes;
   private @Nullable Opened opened;
@@ -66,11 +63,13 @@ public final class OldSlices {
    */
   public OldSlices(
       EngineConfig config,
+      PieceIndex pieces,
       Supplier<ArchiveFiles> files,
       Post post,
       Runnable wake,
       Consumer<String> warn) {
     this.config = config;
+    this.pieces = pieces;
     this.files = files;
     this.post = post;
     this.wake = wake;
@@ -88,15 +87,16 @@ public final class OldSlices {
   }
 
   /** A question that comes after this finds the slice, if it is stored at all. */
-  synchronized void store(
-      Extent extent, IntList lacking, PieceTable table, RecordIndex index, long[] keys) {
-    var head = new Stored.Head(extent.slice(), extent.lastSlice(), extent.latestEarlier(), lacking);
-    var slice = new Unstored(head, table, index, keys);
-    if (unstored.isEmpty() || unstoredBytes + slice.heapBytes() <= config.sliceBytes / 8) {
-      unstored.add(slice);
-      unstoredBytes += slice.heapBytes();
-    }
+  void store(Unstored slice, List<String> backups) {
+    queue(new Queued(slice, backups, now));
     wake.run();
+  }
+
+  private synchronized void queue(Queued next) {
+    if (unstored.isEmpty() || unstoredBytes + next.slice.heapBytes() <= config.sliceBytes / 8) {
+      unstored.add(next);
+      unstoredBytes += next.slice.heapBytes();
+    }
   }
 
   synchronized void ask(String by, long ticket, Question question, long at) {
@@ -155,20 +155,32 @@ public final class OldSlices {
     return new Opened(archive, new ArchiveAnswerer(archive, config.sliceBytes / 16));
   }
 
-  private synchronized Unstored nextUnstored() {
-    Unstored slice = unstored.remove();
-    unstoredBytes -= slice.heapBytes();
-    return slice;
+  private synchronized Queued nextUnstored() {
+    Queued next = unstored.remove();
+    unstoredBytes -= next.slice.heapBytes();
+    return next;
   }
 
-  private static void store(Archive archive, Unstored slice) throws IOException {
-    List<byte[]> content = ArchivedSlice.content(slice.table, slice.index);
+  private void store(Archive archive, Queued next) throws IOException {
+    Unstored slice = next.slice;
+    if (!next.backups.isEmpty()) {
+      byte[] copy = slice.message();
+      next.backups.stream()
+          .filter(backup -> !post.isBackedUp(backup))
+          .forEach(backup -> post.toSliceOwner(backup, copy));
+    }
+    List<Piece> held = slice.piecesIn(pieces);
+    if (held == null && now - next.at < Timing.NODE_SILENT) {
+      // A backup can hear of a slice before it has all the pieces.
+      queue(new Queued(slice, List.of(), next.at));
+    }
+    List<byte[]> content = held == null ? null : ArchivedSlice.content(held, slice.index());
     if (content == null) {
       return;
     }
     for (int drops = 0; ; drops++) {
       try {
-        archive.add(slice.head, slice.keys, content);
+        archive.add(slice.head(), slice.postings(), content);
         return;
       } catch (ArchiveFiles.NoRoom full) {
         if (drops == DROPS_FOR_ROOM) {

@@ -147,6 +147,7 @@ public final class SliceOwner {
         }
         case QUESTION -> questions.add(new Asked(letter.from, in.varint(), Question.read(in), now));
         case QUESTION_OF_ARCHIVE -> old.ask(letter.from, in.varint(), Question.read(in), now);
+        case FOR_ARCHIVE -> old.store(Unstored.read(in), List.of());
         case WITNESSES_WANTED -> witnesses.asked(letter.from, in, now);
         case WITNESSES -> witnesses.answered(in, situation);
         default -> throw new WireException("a slice's owner was sent what is for a key's owner");
@@ -355,10 +356,13 @@ public final class SliceOwner {
       }
       return;
     }
-    long[] keys = done.linked.archiveKeys();
-    if (keys != null && slice.linkedAt == 0) {
+    Unstored forArchives = done.linked.forArchives();
+    if (forArchives != null && slice.linkedAt == 0) {
       old.store(
-          slice.sealed.extent(), done.linked.lacking(), slice.table, done.linked.index(), keys);
+          forArchives,
+          situation.owners().backups(slice.number()).stream()
+              .limit(config.archiveCopies - 1L)
+              .toList());
     }
     slice.take(done.linked, now);
     witnesses.begin(slice, done.linked, situation);

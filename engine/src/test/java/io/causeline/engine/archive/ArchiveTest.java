@@ -27,7 +27,10 @@ class ArchiveTest {
       long[] keys = LongStream.range(slice * KEYS_EACH, (slice + 1) * KEYS_EACH).toArray();
       keys[0] = IN_EVERY_SLICE;
       var head = new Stored.Head(slice, slice, Slices.firstMicro(slice) - 1, lacking);
-      archive.add(head, keys, List.of(new byte[600], "%6d".formatted(slice).getBytes(UTF_8)));
+      archive.add(
+          head,
+          Archive.postingsOf(keys, keys.length),
+          List.of(new byte[600], "%6d".formatted(slice).getBytes(UTF_8)));
     }
   }
 

@@ -74,6 +74,11 @@ class SealerTest implements PieceSource {
     Owners nobody =
         new Owners() {
           @Override
+          public List<String> backups(long slice) {
+            return List.of();
+          }
+
+          @Override
           public List<String> live() {
             return List.of();
           }

@@ -59,7 +59,7 @@ class ClockFallsTest implements PieceSource, Post, Owners {
         new SliceOwner(
             config,
             this,
-            new OldSlices(config, MemoryFiles::new, this, () -> {}, problem -> {}),
+            new OldSlices(config, index(), MemoryFiles::new, this, () -> {}, problem -> {}),
             this);
   }
 
@@ -188,6 +188,11 @@ class ClockFallsTest implements PieceSource, Post, Owners {
   @Override
   public String ofPartition(int partition) {
     return "";
+  }
+
+  @Override
+  public List<String> backups(long slice) {
+    return List.of();
   }
 
   @Override

@@ -94,6 +94,14 @@ public final class Assignment implements Owners {
     return storing.stream().sorted().toList();
   }
 
+  @Override
+  public List<String> backups(long slice) {
+    return holders(slice).stream()
+        .limit(Standing.COPIES)
+        .filter(holder -> !holder.equals(self))
+        .toList();
+  }
+
   /** The live monitors that take pieces, in the order in which they should hold a slice's. */
   public List<String> holders(long slice) {
     List<String> holders = SliceOrder.of(slice, partitions.members());
