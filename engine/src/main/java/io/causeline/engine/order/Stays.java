@@ -6,6 +6,7 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Finds out whether an entity lived on a sound node all through other nodes' losses. */
 public final class Stays {
@@ -25,9 +26,8 @@ public final class Stays {
     long from = first - graph.skewSince(first);
     // What an earlier incarnation set up on a lost node may have sent in the entity's name.
     return hasStayed(graph, actor, losses, from, until)
-        && (from <= graph.moment.horizon()
-            || graph.handOffs.of(actor, from - LINGER, from).stream()
-                .noneMatch(edge -> losses.stream().anyMatch(loss -> loss.node() == edge.node())));
+        && recentEdges(graph, actor, from - LINGER, from)
+            .noneMatch(edge -> losses.stream().anyMatch(loss -> loss.node() == edge.node()));
   }
 
   /** The same for the entity's shard, and one loss. */
@@ -43,8 +43,15 @@ public final class Stays {
   public static boolean livedOn(Graph graph, Vertex record, List<Loss> losses, long until) {
     long from = record.clock + Question.STAY_GRAIN;
     return hasStayed(graph, record.actor, losses, from, until)
-        && graph.handOffs.of(record.actor, record.clock, from).stream()
+        && recentEdges(graph, record.actor, record.clock, from)
             .allMatch(edge -> edge.node() == record.node() && edge.id <= record.id);
+  }
+
+  /** After a loss this is asked for very many keys, which the archives would have no time for. */
+  private static Stream<Vertex> recentEdges(Graph graph, long actor, long from, long to) {
+    return graph.isOld(to)
+        ? Stream.of()
+        : graph.handOffs.of(actor, Math.max(from, graph.moment.horizon() + 1), to).stream();
   }
 
   private static boolean hasStayed(
