@@ -249,10 +249,13 @@ class OldAckTest {
       shipment.wakes();
     }
     scene.pass(ofMinutes(10));
-    scene.checkpoint(true);
-    scene.engine.loseArchive(1);
-    scene.restartMonitors();
-    scene.pass(ofMinutes(10));
+    // The first monitor's archive is restored before the second's is lost.
+    for (int monitor = 0; monitor < 2; monitor++) {
+      scene.checkpoint(true);
+      scene.engine.loseArchive(monitor);
+      scene.restartMonitors();
+      scene.pass(ofMinutes(10));
+    }
     release();
 
     if (copies == 1) {

@@ -126,7 +126,7 @@ public final class Stages {
     keyLoop.start(keys::tick);
     keeperLoop.start(keeper::tick);
     storeLoop.start(this::keepStore);
-    archiveLoop.start(() -> old.tick() ? 0 : Timing.RETRY);
+    archiveLoop.start(() -> old.tick() ? 0 : Timing.QUICK_RETRY);
     machine.loop("pulse").start(new Pulse(around)::tick);
   }
 

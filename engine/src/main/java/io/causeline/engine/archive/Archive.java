@@ -112,9 +112,9 @@ public final class Archive {
     return bytes;
   }
 
-  /** The slice that it has held for longest, or 0. */
+  /** The earliest slice that it holds, or 0. */
   public long firstSlice() {
-    return catalogs.isEmpty() ? 0 : catalogs.get(0).holdings.firstSlice();
+    return catalogs.stream().mapToLong(catalog -> catalog.firstHeld).min().orElse(0);
   }
 
   /** A slice's keys as {@link #add} takes them. It overwrites the array. Any thread may call it. */
@@ -309,5 +309,27 @@ public final class Archive {
   /** Reads a part of a slice's content. */
   public byte[] read(Stored slice, long offset, int length) throws IOException {
     return pages.read(Volumes.name(slice.volume()), slice.address() + offset, length);
+  }
+
+  /** A slice as {@link #add} took it. */
+  public List<byte[]> postingsAndContent(Stored slice) throws IOException {
+    return Volumes.postingsAndContent(pages, slice);
+  }
+
+  /** The last that were stored of the wanted slices. */
+  public List<Stored> newestOf(Holdings wanted, int most) {
+    List<Stored> found = new ArrayList<>();
+    for (int at = catalogs.size() - 1; at >= 0 && found.size() < most; at--) {
+      Catalog catalog = catalogs.get(at);
+      int count = wanted.hasAny(catalog.firstSlice, catalog.lastSlice) ? catalog.slices.size() : 0;
+      while (--count >= 0 && found.size() < most) {
+        Stored stored = catalog.slices.get(count);
+        if (stored.volume() >= volumes.firstKey()
+            && wanted.hasAny(stored.head().slice(), stored.head().lastSlice())) {
+          found.add(stored);
+        }
+      }
+    }
+    return found;
   }
 }

@@ -29,6 +29,7 @@ final class Catalog {
   final long firstSlice;
   final long lastSlice;
   Holdings holdings = new Holdings();
+  long firstHeld;
 
   Catalog(int level, long firstSerial, long nextSerial, List<Stored> slices, Postings postings) {
     this.level = level;
@@ -49,6 +50,7 @@ final class Catalog {
         .map(Stored::head)
         .sorted(Comparator.comparingLong(Stored.Head::slice))
         .forEach(head -> holdings.add(head.lacking(), head.slice(), head.lastSlice()));
+    firstHeld = holdings.firstSlice();
   }
 
   /** Ends the file that has its postings, and returns the address after it. */

@@ -9,9 +9,10 @@ import it.unimi.dsi.fastutil.ints.IntList;
  * One slice in the archive, or a run of slices that hold no record.
  *
  * @param volume names its file
- * @param address where its content begins in that file
+ * @param start where it begins in that file
+ * @param address where its content does
  */
-public record Stored(Head head, long volume, long address) {
+public record Stored(Head head, long volume, long start, long address) {
 
   /**
    * What is known of a slice without reading it.
@@ -34,10 +35,10 @@ public record Stored(Head head, long volume, long address) {
 
   void write(ByteWriter out) {
     head.write(out);
-    out.varint(volume).varint(address);
+    out.varint(volume).varint(start).varint(address);
   }
 
   static Stored read(ByteReader in) {
-    return new Stored(Head.read(in), in.varint(), in.varint());
+    return new Stored(Head.read(in), in.varint(), in.varint(), in.varint());
   }
 }

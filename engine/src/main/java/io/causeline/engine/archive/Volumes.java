@@ -64,6 +64,15 @@ final class Volumes {
     return place(volume, address, serial, Stored.Head.read(new ByteReader(head)), prefix);
   }
 
+  static List<byte[]> postingsAndContent(Pages pages, Stored slice) throws IOException {
+    String file = name(slice.volume());
+    long[] prefix = pages.readWords(file, slice.start(), PREFIX_WORDS);
+    int postingBytes = Math.toIntExact(prefix[2] * Long.BYTES);
+    return List.of(
+        pages.read(file, slice.address() - postingBytes, postingBytes),
+        pages.read(file, slice.address(), Math.toIntExact(prefix[3])));
+  }
+
   private static Placed place(
       long volume, long address, long serial, Stored.Head head, long[] prefix) {
     long postingsAt = address + PREFIX_WORDS * Long.BYTES + prefix[1];
@@ -73,7 +82,7 @@ final class Volumes {
             0,
             serial,
             serial + 1,
-            List.of(new Stored(head, volume, contentAt)),
+            List.of(new Stored(head, volume, address, contentAt)),
             new Postings(name(volume), postingsAt, prefix[2])),
         Pages.roundUp(contentAt + prefix[3]));
   }

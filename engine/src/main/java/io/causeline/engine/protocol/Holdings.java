@@ -9,7 +9,9 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.zip.DeflaterInputStream;
@@ -94,13 +96,7 @@ public final class Holdings {
 
   /** Whether each of {@code first..last} is held, with the pieces of all the nodes that count. */
   public boolean cover(long first, long last, IntPredicate counts) {
-    Bits all = new Bits();
-    held.forEach(
-        (lacking, bits) -> {
-          if (lacking.intStream().noneMatch(counts)) {
-            all.addAll(bits, first, last);
-          }
-        });
+    Bits all = merged(first, last, counts);
     long from = first - all.first;
     return first > last
         || (from >= 0
@@ -108,7 +104,55 @@ public final class Holdings {
             && all.first + all.bits.nextClearBit((int) from) > last);
   }
 
-  void write(ByteWriter out) {
+  private Bits merged(long first, long last, IntPredicate counts) {
+    Bits all = new Bits();
+    held.forEach(
+        (lacking, bits) -> {
+          if (lacking.intStream().noneMatch(counts)) {
+            all.addAll(bits, first, last);
+          }
+        });
+    return all;
+  }
+
+  /** Whether any of {@code first..last} is held, with whatever pieces. */
+  public boolean hasAny(long first, long last) {
+    for (Bits own : held.values()) {
+      int next = own.bits.nextSetBit((int) Math.max(0, Math.min(SLICES_MAX, first - own.first)));
+      if (next >= 0 && own.first + next <= last) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The slices that some of these hold, but fewer than so many. */
+  public static Holdings inFewerThan(int copies, Collection<Holdings> archives) {
+    // Entry n has the slices that more than n hold.
+    Holdings[] more = new Holdings[copies];
+    Arrays.setAll(more, unused -> new Holdings());
+    for (Holdings archive : archives) {
+      for (int count = copies - 1; count >= 0; count--) {
+        Holdings next = count == 0 ? archive : archive.without(archive.without(more[count - 1]));
+        more[count].addAll(next, 0, Long.MAX_VALUE);
+      }
+    }
+    return more[0].without(more[copies - 1]);
+  }
+
+  /** The slices that the other does not hold, with no word of what they lack. */
+  public Holdings without(Holdings other) {
+    Bits left = merged(0, Long.MAX_VALUE, node -> false);
+    Bits theirs = other.merged(left.first, Long.MAX_VALUE, node -> false);
+    if (!theirs.bits.isEmpty()) {
+      left.bits.andNot(Bits.shifted(theirs.bits, theirs.first - left.first));
+    }
+    Holdings result = new Holdings();
+    result.held.put(IntList.of(), left);
+    return result;
+  }
+
+  public void write(ByteWriter out) {
     out.varint(held.size());
     held.forEach(
         (lacking, own) -> {
@@ -123,7 +167,7 @@ public final class Holdings {
   }
 
   /** Adds what another's {@link #write} wrote. */
-  void read(ByteReader in) {
+  public void read(ByteReader in) {
     for (int left = in.count(); left > 0; left--) {
       long first = in.varint();
       Bits own = of(Messages.nodes(in));

@@ -21,6 +21,8 @@ public final class Messages {
     QUESTION_OF_ARCHIVE,
     /** From a slice's owner to its other holders: what they need to archive it too. */
     FOR_ARCHIVE,
+    /** From one archive to another, alone in its message. */
+    ARCHIVE_REPAIR,
     /** From one slice's owner to another, alone: a slice, and the witnesses that may lie in it. */
     WITNESSES_WANTED,
     /** The reply to that, alone. One with nothing but the request's code asks for more time. */

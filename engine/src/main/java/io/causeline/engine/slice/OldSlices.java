@@ -3,13 +3,16 @@ package io.causeline.engine.slice;
 import io.causeline.engine.archive.Archive;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Owners;
 import io.causeline.engine.host.Post;
+import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
+import io.causeline.wire.ByteReader;
 import io.causeline.wire.Slices;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -17,6 +20,8 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +38,8 @@ public final class OldSlices {
   /** When the disk is full, so many volumes may make room for one slice. */
   private static final int DROPS_FOR_ROOM = 2;
 
+  private static final int REPAIRS_QUEUED_MAX = 128;
+
   /** A slice, the monitors that are to store it too, and when it came. */
   private record Queued(Unstored slice, List<String> backups, long at) {}
 
@@ -40,7 +47,7 @@ public final class OldSlices {
 
   private record Asked(Question question, long at) {}
 
-  private record Opened(Archive archive, ArchiveAnswerer answerer) {}
+  private record Opened(Archive archive, ArchiveAnswerer answerer, ArchiveRepair repair) {}
 
   private final EngineConfig config;
   private final Supplier<ArchiveFiles> files;
@@ -50,7 +57,13 @@ public final class OldSlices {
   private final PieceIndex pieces;
   private final Deque<Queued> unstored = new ArrayDeque<>();
   private final Map<Ticket, Asked> questions = new LinkedHashMap<>();
+
+  /** A message that finds no room here is asked for again. */
+  private final Queue<Map.Entry<String, ByteReader>> repairs =
+      new ArrayBlockingQueue<>(REPAIRS_QUEUED_MAX);
+
   private long unstoredBytes;
+  private volatile @Nullable Owners owners;
   private @Nullable Opened opened;
   private volatile long now;
   private volatile long bytes;
@@ -104,9 +117,20 @@ public final class OldSlices {
     wake.run();
   }
 
+  /** It takes the rest of the message. */
+  void repair(String from, ByteReader in) {
+    if (repairs.offer(
+        Map.entry(from, new ByteReader(in.bytes()).reset(in.bytes(), in.position())))) {
+      wake.run();
+    }
+    in.skip(in.remaining());
+  }
+
   /** Notes the time, and refuses the questions that have waited too long. */
-  synchronized void advance(long time, Letters letters) {
+  synchronized void advance(Situation situation, Letters letters) {
+    long time = situation.now();
     now = time;
+    owners = situation.owners();
     for (var all = questions.entrySet().iterator(); all.hasNext(); ) {
       var oldest = all.next();
       if (time - oldest.getValue().at < REFUSED_AFTER) {
@@ -119,7 +143,8 @@ public final class OldSlices {
 
   /** Takes one turn, and returns whether another is due at once. One thread calls it. */
   public boolean tick() {
-    if (now == 0) {
+    Owners known = owners;
+    if (known == null) {
       return false;
     }
     Map.Entry<Ticket, Asked> question;
@@ -137,6 +162,10 @@ public final class OldSlices {
       for (; slices > 0; slices--) {
         store(open.archive, nextUnstored());
       }
+      for (var message = repairs.poll(); message != null; message = repairs.poll()) {
+        open.repair.take(message.getKey(), message.getValue());
+      }
+      open.repair.tick(now, known.live());
       open.archive.dropBefore(Slices.of(now - config.archiveMicros));
       bytes = open.archive.bytes();
       firstSlice = open.archive.firstSlice();
@@ -152,7 +181,10 @@ public final class OldSlices {
 
   private Opened open() throws IOException {
     Archive archive = new Archive(files.get(), config.archiveBytes);
-    return new Opened(archive, new ArchiveAnswerer(archive, config.sliceBytes / 16));
+    return new Opened(
+        archive,
+        new ArchiveAnswerer(archive, config.sliceBytes / 16),
+        new ArchiveRepair(archive, config, post));
   }
 
   private synchronized Queued nextUnstored() {
@@ -163,7 +195,7 @@ public final class OldSlices {
 
   private void store(Archive archive, Queued next) throws IOException {
     Unstored slice = next.slice;
-    if (!next.backups.isEmpty()) {
+    if (!next.backups.isEmpty() && slice.heapBytes() <= Unstored.SENT_BYTES_MAX) {
       byte[] copy = slice.message();
       next.backups.stream()
           .filter(backup -> !post.isBackedUp(backup))

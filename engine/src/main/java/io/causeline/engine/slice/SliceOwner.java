@@ -111,7 +111,7 @@ public final class SliceOwner {
       plan.install(situation.rules());
     }
     long now = situation.now();
-    old.advance(now, letters);
+    old.advance(situation, letters);
     for (Letter letter = inbox.poll(); letter != null; letter = inbox.poll()) {
       read(letter, situation);
     }
@@ -148,6 +148,7 @@ public final class SliceOwner {
         case QUESTION -> questions.add(new Asked(letter.from, in.varint(), Question.read(in), now));
         case QUESTION_OF_ARCHIVE -> old.ask(letter.from, in.varint(), Question.read(in), now);
         case FOR_ARCHIVE -> old.store(Unstored.read(in), List.of());
+        case ARCHIVE_REPAIR -> old.repair(letter.from, in);
         case WITNESSES_WANTED -> witnesses.asked(letter.from, in, now);
         case WITNESSES -> witnesses.answered(in, situation);
         default -> throw new WireException("a slice's owner was sent what is for a key's owner");

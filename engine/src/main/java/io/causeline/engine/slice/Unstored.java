@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Unstored(Stored.Head head, long[] runs, byte[] index, byte[] postings) {
 
+  /** No more of one slice is sent to another monitor, since a message has a limit. */
+  static final long SENT_BYTES_MAX = 54 << 20;
+
   long heapBytes() {
     return (long) Long.BYTES * runs.length + index.length + postings.length;
   }

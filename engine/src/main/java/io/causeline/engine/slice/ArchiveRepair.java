@@ -1,0 +1,163 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.archive.Archive;
+import io.causeline.engine.archive.Stored;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Post;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.protocol.Holdings;
+import io.causeline.engine.protocol.Messages;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Slices;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Gives a monitor that has started the old slices of which the others have too few copies, newest
+ * first. Without it, replacing the disks one after the other would lose all old time. It asks one
+ * monitor at a time and at a set pace, so checking hardly notices. One thread uses it.
+ */
+final class ArchiveRepair {
+  private static final long BATCH_BYTES = 8 << 20;
+  private static final int BATCH_SLICES = 1_024;
+  private static final long BATCH_EVERY = 2 * Slices.MICROS;
+
+  /** The parts of its talk, each alone in a {@link Messages.Part#ARCHIVE_REPAIR}. */
+  private enum Part {
+    HOLDINGS_WANTED,
+    HOLDINGS,
+    SLICES_WANTED,
+    SLICES
+  }
+
+  private final Archive archive;
+  private final EngineConfig config;
+  private final Post post;
+  private final Map<String, Holdings> theirs = new HashMap<>();
+
+  /** The monitors that may still have something, in the order in which they will be asked. */
+  private final Set<String> sources = new LinkedHashSet<>();
+
+  private Holdings scarce = new Holdings();
+  private boolean counted;
+  private long askedAt;
+  private long nextAt;
+
+  ArchiveRepair(Archive archive, EngineConfig config, Post post) {
+    this.archive = archive;
+    this.config = config;
+    this.post = post;
+  }
+
+  /** {@code live} may include this monitor. */
+  void tick(long now, List<String> live) {
+    if (now < nextAt || live.size() < 2) {
+      return;
+    }
+    if (!counted) {
+      count(now, live);
+    }
+    sources.retainAll(live);
+    if (archive.bytes() > config.archiveBytes / 10 * 9) {
+      sources.clear();
+    }
+    if (!sources.isEmpty()) {
+      String source = sources.iterator().next();
+      sources.remove(source);
+      sources.add(source);
+      ByteWriter out = begin(Part.SLICES_WANTED);
+      scarce.without(own()).write(out);
+      post.toSliceOwner(source, out.toArray());
+      askedAt = now;
+      nextAt = now + Timing.ARCHIVE_AWAITED;
+    }
+  }
+
+  /** Asks until all the live monitors have said what they hold. */
+  private void count(long now, List<String> live) {
+    counted = theirs.keySet().containsAll(live);
+    if (counted) {
+      scarce = Holdings.inFewerThan(config.archiveCopies, theirs.values());
+      sources.addAll(live);
+      theirs.clear();
+    } else {
+      live.forEach(monitor -> post.toSliceOwner(monitor, begin(Part.HOLDINGS_WANTED).toArray()));
+      nextAt = now + Timing.RETRY / 2;
+    }
+  }
+
+  void take(String from, ByteReader in) throws IOException {
+    switch (in.oneOf(Part.values())) {
+      case HOLDINGS_WANTED -> {
+        ByteWriter out = begin(Part.HOLDINGS);
+        own().write(out);
+        post.toSliceOwner(from, out.toArray());
+      }
+      case HOLDINGS -> {
+        if (!counted) {
+          theirs.put(from, read(in));
+        }
+      }
+      case SLICES_WANTED -> send(from, read(in));
+      case SLICES -> receive(from, in);
+    }
+  }
+
+  private void send(String to, Holdings wanted) {
+    if (post.isBackedUp(to)) {
+      return;
+    }
+    ByteWriter out = begin(Part.SLICES);
+    for (Stored slice : archive.newestOf(wanted, BATCH_SLICES)) {
+      try {
+        List<byte[]> parts = archive.postingsAndContent(slice);
+        if (parts.stream().mapToLong(part -> part.length).sum() <= Unstored.SENT_BYTES_MAX) {
+          slice.head().write(out);
+          parts.forEach(out::blob);
+        }
+      } catch (IOException unreadable) {
+        // Another monitor may have it whole.
+      }
+      if (out.size() >= BATCH_BYTES) {
+        break;
+      }
+    }
+    post.toSliceOwner(to, out.toArray());
+  }
+
+  private void receive(String from, ByteReader in) throws IOException {
+    nextAt = askedAt + BATCH_EVERY;
+    if (in.remaining() == 0) {
+      sources.remove(from);
+    }
+    try {
+      while (in.remaining() > 0) {
+        archive.add(Stored.Head.read(in), in.blob(), List.of(in.blob()));
+      }
+    } catch (IOException failure) {
+      sources.clear();
+      throw failure;
+    }
+  }
+
+  private Holdings own() {
+    Holdings own = new Holdings();
+    archive.addHoldings(0, Long.MAX_VALUE, own);
+    return own;
+  }
+
+  private static Holdings read(ByteReader in) {
+    Holdings holdings = new Holdings();
+    holdings.read(in);
+    return holdings;
+  }
+
+  private static ByteWriter begin(Part part) {
+    return Messages.begin(new ByteWriter(), Messages.Part.ARCHIVE_REPAIR).int8(part.ordinal());
+  }
+}
