@@ -1,4 +1,6 @@
 const TIMEOUT_MS = 15_000;
+const STATUS_TIMEOUT_MS = 3_000;
+const PROBE_TIMEOUT_MS = 2_000;
 const TOKEN = "causeline-token";
 
 /** Keeps the token that `causeline web` put in the address, and takes it out of sight. */
@@ -13,9 +15,11 @@ export function logIn() {
 /** @param {string} path @param {Record<string, string>} query @returns {Promise<string>} */
 export async function getText(path, query = {}) {
   const token = localStorage.getItem(TOKEN);
+  // The gateway needs the time to find a live monitor itself.
+  const patience = path === "status" ? STATUS_TIMEOUT_MS * (token ? 2 : 1) : TIMEOUT_MS;
   const response = await fetch(`api/v1/${path}?${new URLSearchParams(query)}`, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(TIMEOUT_MS),
+    signal: AbortSignal.timeout(patience),
   }).catch(() => {
     throw new Error("This monitor does not answer, so what you see may be out of date.");
   });
@@ -31,6 +35,37 @@ export async function getText(path, query = {}) {
  */
 export async function get(path, query = {}) {
   return JSON.parse(await getText(path, query), keepDigits);
+}
+
+/** An image on each of the other monitors, which loads only while that one is current. @type {string[]} */
+let probes = [];
+let probesFor = "";
+
+/** Learns where else this page is served. The gateway moves on by itself. @param {Status} status */
+export async function learnMonitors(status) {
+  const names = status.monitors.map((monitor) => monitor.name).join();
+  if (names !== probesFor && !status.problem && !localStorage.getItem(TOKEN)) {
+    /** @type {string[]} */
+    const all = await get("pages");
+    probes = all.filter((probe) => new URL(probe).origin !== location.origin);
+    probesFor = names;
+  }
+}
+
+/** Opens the same screen on another monitor, if any is current. */
+export async function moveOn() {
+  const attempts = probes.map(async (probe) => {
+    const image = new Image();
+    image.src = `${probe}&at=${Date.now()}`;
+    await image.decode();
+    return new URL(probe).origin;
+  });
+  /** @type {Promise<undefined>} */
+  const timeUp = new Promise((resolve) => setTimeout(resolve, PROBE_TIMEOUT_MS));
+  const origin = await Promise.race([Promise.any(attempts).catch(() => undefined), timeUp]);
+  if (origin) {
+    location.replace(`${origin}/${location.hash}`);
+  }
 }
 
 /** A number that JavaScript would round, such as a 64-bit id, kept as it was written. */

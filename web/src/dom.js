@@ -46,7 +46,13 @@ export function table(headings, rows) {
   const align = (column) => ({ class: headings[column]?.startsWith("#") ? "number" : undefined });
   const head = headings.map((heading, at) => html("th", align(at), heading.replace(/^#/, "")));
   const body = rows.map((row) =>
-    html("tr", {}, ...row.map((cell, at) => html("td", align(at), cell))),
+    html(
+      "tr",
+      {},
+      ...row.map((cell, at) =>
+        html("td", { ...align(at), "data-heading": headings[at]?.replace(/^#/, "") }, cell),
+      ),
+    ),
   );
   return html("table", {}, html("thead", {}, html("tr", {}, ...head)), html("tbody", {}, ...body));
 }
@@ -77,7 +83,58 @@ export function note(...children) {
 }
 
 /**
- * A part of a view that is drawn again only when its data changes, so that a selection lasts.
+ * Changes an element's content in place, so that focus, selection and scrolling last. A node that
+ * stays keeps its old listeners.
+ * @param {Element} element @param {Child[]} children
+ */
+export function patch(element, children) {
+  patchChildren(element, html("div", {}, ...children));
+}
+
+/** Links, and the rows that hold them, are told apart by address. @param {Node} node */
+function identity(node) {
+  const link = node instanceof HTMLTableRowElement ? node.querySelector("a") : node;
+  return `${node.nodeName} ${link instanceof Element ? link.getAttribute("href") : ""}`;
+}
+
+/** @param {Element} element @param {Element} model */
+function patchChildren(element, model) {
+  const old = [...element.childNodes].map((node) => ({ node, id: identity(node) }));
+  for (const wanted of [...model.childNodes]) {
+    const id = identity(wanted);
+    const passed = old.splice(0, old.findIndex((it) => it.id === id) + 1);
+    const kept = passed.pop()?.node;
+    for (const { node } of passed) {
+      node.remove();
+    }
+    if (!kept) {
+      element.insertBefore(wanted, old[0]?.node ?? null);
+    } else if (kept instanceof Element && wanted instanceof Element) {
+      patchAttributes(kept, wanted);
+      patchChildren(kept, wanted);
+    } else if (kept.nodeValue !== wanted.nodeValue) {
+      kept.nodeValue = wanted.nodeValue;
+    }
+  }
+  for (const { node } of old) {
+    node.remove();
+  }
+}
+
+/** @param {Element} element @param {Element} model */
+function patchAttributes(element, model) {
+  for (const name of new Set([...element.getAttributeNames(), ...model.getAttributeNames()])) {
+    const value = model.getAttribute(name);
+    if (value === null) {
+      element.removeAttribute(name);
+    } else if (value !== element.getAttribute(name)) {
+      element.setAttribute(name, value);
+    }
+  }
+}
+
+/**
+ * A part of a view that is drawn again only when its data changes.
  * @template T
  * @param {(data: T) => Child[]} draw
  */
@@ -89,8 +146,35 @@ export function part(draw) {
     const latest = JSON.stringify(data);
     if (latest !== drawn) {
       drawn = latest;
-      show(element, draw(data));
+      patch(element, draw(data));
     }
   };
   return { element, update };
+}
+
+/**
+ * Holds back news while the reader points at a row, or has focused or selected something in it.
+ * @param {HTMLElement} element whose rows would move
+ */
+export function holder(element) {
+  let release = () => {};
+  const button = html("button", { class: "news", hidden: "", click: () => release() });
+  /** @param {string} news is empty if they may be shown at once @param {() => void} apply */
+  function offer(news, apply) {
+    release = () => {
+      button.hidden = true;
+      apply();
+    };
+    const selection = getSelection();
+    const inUse =
+      element.querySelector("tbody:hover, tbody:focus-within") ||
+      (selection?.type === "Range" && element.contains(selection.anchorNode));
+    if (news && inUse) {
+      button.textContent = `Show ${news}`;
+      button.hidden = false;
+    } else {
+      release();
+    }
+  }
+  return { button, offer };
 }

@@ -59,8 +59,16 @@ export function who(event) {
 
 /** Such as "sends DockRelease". @param {ChainEvent} event */
 export function what(event) {
-  const verb = event.kind === "dead-letter" ? "dead letter" : `${event.kind}s`;
+  /** @type {Record<string, string>} */
+  const verbs = { "dead-letter": "dead letter", unhandled: "leaves unhandled" };
+  const failure = event.kind === "fail" && event.message ? " with" : "";
+  const verb = (verbs[event.kind] ?? `${event.kind}s`) + failure;
   return `${verb} ${event.message ?? ""}`.trim();
+}
+
+/** The event's line of code, or those from which it has come at other times. @param {ChainEvent} event */
+export function lines(event) {
+  return event.source ?? (event.usualSources && `usually ${event.usualSources.join(" or ")}`);
 }
 
 /** The address of a search. @param {Record<string, string>} search */

@@ -1,6 +1,7 @@
-import { get, logIn } from "./api.js";
-import { badge, show } from "./dom.js";
+import { get, learnMonitors, logIn, moveOn } from "./api.js";
+import { badge, patch, show } from "./dom.js";
 import { duration, millis, plural } from "./format.js";
+import { catalogView } from "./views/catalog.js";
 import { clusterView } from "./views/cluster.js";
 import { coverageView } from "./views/coverage.js";
 import { gapView } from "./views/gap.js";
@@ -21,29 +22,36 @@ function find(selector) {
 function route() {
   const address = new URL(location.hash.slice(1), location.origin);
   const [, screen, id, suspect] = address.pathname.split("/");
+  const query = Object.fromEntries(address.searchParams);
   if (screen === "reports" && id) {
     return ["reports", reportView(id)];
   }
   if (screen === "gaps" && id) {
-    return ["coverage", suspect ? suspectView(id, suspect) : gapView(id)];
+    return ["coverage", suspect ? suspectView(`gaps/${id}`, suspect) : gapView(id)];
+  }
+  if (screen === "suspects" && id) {
+    return ["coverage", suspectView(`suspects/${id}`, id)];
+  }
+  if (screen === "catalog") {
+    return [screen, catalogView()];
   }
   if (screen === "coverage") {
-    return [screen, coverageView()];
+    return [screen, coverageView(query.span)];
   }
-  return screen === "cluster"
-    ? [screen, clusterView()]
-    : ["reports", reportsView(Object.fromEntries(address.searchParams))];
+  return screen === "cluster" ? [screen, clusterView()] : ["reports", reportsView(query)];
 }
 
 /** @param {Status} status */
 function showHealth(status) {
   const lag = status.checkedThrough && millis(status.now) - millis(status.checkedThrough);
   const late = typeof lag !== "number" || lag > HEALTHY_LAG_MS || status.problem;
-  show(find("#health"), [
+  const down = status.monitors.filter((monitor) => !monitor.up).length;
+  patch(find("#health"), [
+    down > 0 && badge(`${plural(down, "monitor")} down`, "doubt"),
     status.openGaps > 0 && badge(plural(status.openGaps, "open gap"), "doubt"),
     badge(
       typeof lag === "number" ? `Checked up to ${duration(lag)} ago` : "Nothing checked yet",
-      late ? "bad" : "good",
+      late ? "bad" : down > 0 ? "doubt" : "good",
     ),
   ]);
 }
@@ -51,24 +59,33 @@ function showHealth(status) {
 /** @type {View | undefined} */
 let current;
 
-/** @param {View} view */
-async function refresh(view) {
+/** @param {View} view @param {number} [place] how far to scroll once it has its content */
+async function refresh(view, place) {
   let trouble = "";
+  let isCurrent = false;
   try {
     /** @type {Status} */
     const status = await get("status").catch((failure) => {
       show(find("#health"), [badge("No contact", "bad")]);
       throw failure;
     });
+    isCurrent = !status.problem;
     showHealth(status);
     trouble = status.problem ? `Nothing is being acknowledged: ${status.problem}` : "";
-    await view.refresh(status);
+    await Promise.all([view.refresh(status), learnMonitors(status)]);
   } catch (failure) {
     trouble ||= /** @type {Error} */ (failure).message;
   }
   if (view === current) {
     find("#alert").textContent = trouble;
     document.title = `${view.title} · Causeline`;
+    find("main").classList.toggle("stale", !isCurrent);
+    if (place) {
+      scrollTo(0, place);
+    }
+    if (!isCurrent) {
+      await moveOn();
+    }
     setTimeout(() => view === current && refresh(view), REFRESH_MS);
   }
 }
@@ -81,9 +98,13 @@ function open() {
     link.setAttribute("aria-current", String(link.getAttribute("href") === `#/${tab}`));
   }
   show(find("main"), [view.element]);
+  const place = history.state?.place;
   scrollTo(0, 0);
-  refresh(view);
+  refresh(view, place);
 }
 
+// A screen's content comes later than the browser would restore its place.
+history.scrollRestoration = "manual";
+addEventListener("click", () => history.replaceState({ place: scrollY }, ""), true);
 addEventListener("hashchange", open);
 open();

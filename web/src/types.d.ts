@@ -5,7 +5,7 @@ type Values = Record<string, unknown>;
 interface ChainEvent {
   causesCutShort?: boolean;
   id: string;
-  kind: "send" | "receive" | "start" | "stop" | "fail" | "dead-letter";
+  kind: "send" | "receive" | "start" | "stop" | "fail" | "dead-letter" | "persist" | "unhandled";
   node: string;
   actor: string | null;
   actorClass?: string;
@@ -15,6 +15,21 @@ interface ChainEvent {
   message?: string;
   fields: Values;
   time: string;
+  to?: string[];
+  source?: string;
+  usualSources?: string[];
+  standing?: {
+    order: "before" | "after" | "concurrent" | "earlier" | "later";
+    fork?: string;
+    text: string;
+  };
+}
+
+interface Sighting {
+  kind: string;
+  event: "SEND" | "RECEIVE" | "START" | "DEAD_LETTER" | "PERSIST" | "UNHANDLED";
+  type: string;
+  fields: { path: string; type: string }[];
 }
 
 interface Link {
@@ -53,6 +68,7 @@ interface Group {
   rule: string;
   clause: number;
   shape: string[];
+  matches: string[];
   count: number;
   first: string;
   last: string;
@@ -69,6 +85,7 @@ interface Gap {
   keys?: Values[];
   keyRanges?: number[];
   suspects?: Violation[];
+  incident?: string;
 }
 
 interface GapPage {
@@ -107,6 +124,8 @@ interface Status {
   gaps: number;
   openGaps: number;
   rulesVersion: number;
+  neverRules: string[];
+  deletedThrough?: string;
   rules: RuleStatus[];
   monitors: { name: string; up: boolean; leader: boolean; voter: boolean; state: string }[];
   nodes: NodeStatus[];

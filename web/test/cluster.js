@@ -1,5 +1,6 @@
+import assert from "node:assert/strict";
 import { execFile, execFileSync, spawn } from "node:child_process";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -8,6 +9,8 @@ import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 
 const COMMAND = process.env.CAUSELINE ?? fileURLToPath(new URL("../../causeline", import.meta.url));
+
+const PORT = process.env.FIRST_PORT ? ["--port", process.env.FIRST_PORT] : [];
 
 // The monitors' optimising compilers would take most of a small machine.
 process.env.JDK_JAVA_OPTIONS = "-XX:TieredStopAtLevel=1";
@@ -27,7 +30,7 @@ export class Cluster {
 
   async open() {
     this.undo.push(() => this.run("down"));
-    await this.run("up", "--monitors=3", "--memory=384m", "--tls");
+    await this.run("up", "--monitors=3", "--memory=384m", "--tls", ...PORT);
     const gateway = spawn(COMMAND, ["web", "--port=0", "--dir", this.dir], {
       stdio: ["ignore", "pipe", "inherit"],
     });
@@ -38,9 +41,29 @@ export class Cluster {
         process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
     });
     this.undo.push(() => browser.close());
+    this.browser = browser;
     const page = await browser.newPage({ viewport: { width: 1500, height: 900 } });
     await page.goto(line.value.replace("Open ", ""));
     return page;
+  }
+
+  /** A page that each monitor will serve itself, as to a browser that holds a certificate. @param {string[]} origins */
+  async openDirectly(origins) {
+    const folder = join(this.dir, "credentials", "reader");
+    const paths = { certPath: join(folder, "cert.pem"), keyPath: join(folder, "key.pem") };
+    assert.ok(this.browser);
+    return this.browser.newPage({
+      ignoreHTTPSErrors: true,
+      clientCertificates: origins.map((origin) => ({ origin, ...paths })),
+    });
+  }
+
+  /** @param {number} monitor @param {NodeJS.Signals} signal */
+  signal(monitor, signal) {
+    process.kill(
+      Number.parseInt(readFileSync(join(this.dir, `monitor-${monitor}`, "pid"), "utf8"), 10),
+      signal,
+    );
   }
 
   async close() {

@@ -2,7 +2,9 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
+import { fileURLToPath } from "node:url";
 import { Cluster } from "./cluster.js";
+import { liveTests } from "./live.js";
 
 const cluster = new Cluster();
 /** @type {import("playwright-core").Page} */
@@ -25,9 +27,9 @@ afterEach(() => assert.deepEqual(faults, []));
 after(() => cluster.close());
 
 /** With SCREENSHOTS set to a folder, keeps a picture there. @param {string} name */
-async function picture(name) {
+async function picture(name, of = page) {
   if (process.env.SCREENSHOTS) {
-    await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+    await of.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
   }
 }
 
@@ -78,7 +80,91 @@ test("a search by key leads to a chain with a permanent link", async () => {
 
   const download = page.waitForEvent("download");
   await page.getByRole("button", { name: "Mermaid" }).click();
-  assert.match(await readFile(await (await download).path(), "utf8"), /^sequenceDiagram/);
+  const drawn = await mermaid(await readFile(await (await download).path(), "utf8"));
+  assert.ok(drawn.includes(`BROKEN paid-release - ${report.clauseText}`));
+  assert.ok(
+    report.events.every(
+      (event) => !event.actor || drawn.includes(`${event.actor} on ${event.node}`),
+    ),
+  );
+});
+
+/** The text of what Mermaid itself draws from this source. @param {string} source */
+async function mermaid(source) {
+  assert.ok(cluster.browser);
+  const blank = await cluster.browser.newPage();
+  await blank.addScriptTag({
+    path: fileURLToPath(new URL("../node_modules/mermaid/dist/mermaid.min.js", import.meta.url)),
+  });
+  await blank.evaluate(
+    `mermaid.render("drawn", ${JSON.stringify(source)}).then(({ svg }) => { document.body.innerHTML = svg; })`,
+  );
+  assert.equal(await blank.locator("img, b, a").count(), 0);
+  const text = (await blank.locator("text").allTextContents()).join("\n");
+  await blank.close();
+  return text;
+}
+
+test("Mermaid draws hostile names as they are written", async () => {
+  const sample = new URL("../../api/src/test/resources/hostile.mmd", import.meta.url);
+  assert.match(await mermaid(await readFile(sample, "utf8")), /%%\{init\}%%;<b>#1/);
+});
+
+test("a race marks its fork, and each report says how its match stands", async () => {
+  /** @type {Violation[]} */
+  const all = (await cluster.run("reports", "--json", "--rule=paid-release"))
+    .trim()
+    .split("\n")
+    .map((line) => JSON.parse(line));
+  await page.setViewportSize({ width: 1280, height: 800 });
+  for (const [order, remark] of /** @type {const} */ ([
+    ["after", "after the trigger"],
+    ["concurrent", "the chains fork here"],
+  ])) {
+    const report = all.find((it) => it.events.some((event) => event.standing?.order === order));
+    await page.goto(`${origin}/#/reports/${report?.id}`);
+    await page.locator(".remark", { hasText: remark }).waitFor();
+    await page.locator(".finding", { hasText: order }).waitFor();
+  }
+  await picture("race");
+  assert.ok(await page.locator(".diagram").evaluate((it) => it.scrollLeft > 0));
+  const [times, frame] = await Promise.all(
+    [".times svg", ".diagram"].map((it) => page.locator(it).boundingBox()),
+  );
+  assert.equal(times?.x, frame?.x);
+  await page.setViewportSize({ width: 1500, height: 900 });
+});
+
+test("a search has its own groups and total, includes To, and names its mistakes", async () => {
+  const report = await latestReport();
+  const second = report.settledAt.slice(0, 19).replace(/:00$/, "");
+  await tab("Reports");
+  await page.getByLabel("Key").fill(String(report.bindings.s));
+  await page.getByLabel("Rule").fill(report.rule);
+  await page.getByLabel("From").fill(second);
+  await page.getByLabel("To (UTC)").fill(second);
+  await page.getByRole("button", { name: "Search" }).click();
+  await page.getByRole("heading", { name: "1 report in 1 group" }).waitFor();
+  await page.keyboard.press("Tab");
+  assert.equal(await page.locator(":focus").innerText(), report.summary);
+
+  await page.goto(`${origin}/#/reports?rule=payd`);
+  await page.getByText('No rule is named "payd"').waitFor();
+  await page.goto(`${origin}/#/reports?from=2027-01-02T00:00:00Z&to=2027-01-01T00:00:00Z`);
+  await page.getByText("From is later than To").waitFor();
+});
+
+test("Back returns to the same place in the list", async () => {
+  await tab("Reports");
+  const link = page.locator("tbody").last().getByRole("link").last();
+  await page.getByRole("heading", { name: "Latest reports" }).waitFor();
+  await link.scrollIntoViewIfNeeded();
+  const place = await page.evaluate(() => scrollY);
+  assert.ok(place > 0);
+  await link.click();
+  await page.locator("circle.trigger").waitFor();
+  await page.goBack();
+  await page.waitForFunction((wanted) => scrollY === wanted, place);
 });
 
 test("the timeline leads to a gap", async () => {
@@ -94,11 +180,32 @@ test("the timeline leads to a gap", async () => {
   await picture("gap");
 });
 
+test("a rule that was off and is on again keeps its past", async () => {
+  await cluster.run("on", "rule", "paid-release");
+  await tab("Coverage");
+  await page.getByText("open gap").waitFor({ state: "detached" });
+  await page.getByRole("link", { name: "the operator switched the rule off" }).last().waitFor();
+  const bars = [".timeline rect.checked", ".timeline a[href*=rule-off] rect"];
+  const [checked, gap] = await Promise.all(
+    bars.map((it) => page.locator(it).first().boundingBox()),
+  );
+  assert.ok(checked && gap && checked.x + 100 < gap.x);
+  await picture("coverage-again");
+  await tab("Cluster");
+  const cells = page
+    .getByRole("row")
+    .filter({ has: page.getByText("paid-release", { exact: true }) })
+    .getByRole("cell");
+  assert.notEqual(await cells.nth(1).innerText(), "0");
+  assert.doesNotMatch(await cells.last().innerText(), /never matched/);
+  await cluster.run("off", "rule", "paid-release");
+});
+
 test("the cluster view lists rules, monitors and nodes", async () => {
   await tab("Cluster");
   await page.getByRole("heading", { name: "3 monitors" }).waitFor();
   await page.getByRole("heading", { name: "4 application nodes" }).waitFor();
-  assert.equal(await page.getByText("switched off").count(), 1);
+  await page.getByText("switched off").waitFor();
   await picture("cluster");
 });
 
@@ -156,6 +263,28 @@ test("a report shows what it assumes, and its rule as it was", async () => {
 
   assert.match(await page.locator("aside").innerText(), /as it was.*history.*no outside order/s);
   await page.getByText("No event has ever matched").waitFor();
+});
+
+liveTests(() => ({ page, origin, picture }));
+
+test("a page that a monitor serves moves on when that monitor freezes", async () => {
+  /** @type {Status} */
+  const status = JSON.parse(await cluster.run("status", "--json"));
+  const origins = status.monitors.map(
+    ({ name }) => `https://${name.replace(/\d+$/, (port) => String(Number(port) + 3))}`,
+  );
+  const direct = await cluster.openDirectly(origins);
+  const learnt = direct.waitForResponse(/api\/v1\/pages/);
+  await direct.goto(`${origins[0]}/#/cluster`);
+  await (await learnt).finished();
+
+  cluster.signal(0, "SIGSTOP");
+  try {
+    await direct.waitForURL((url) => url.origin !== origins[0] && url.hash === "#/cluster");
+    await direct.getByText("1 monitor down").waitFor();
+  } finally {
+    cluster.signal(0, "SIGKILL");
+  }
 });
 
 test("a cluster that is down does not look healthy", async () => {

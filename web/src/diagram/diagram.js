@@ -1,5 +1,5 @@
 import { html, show, svg } from "../dom.js";
-import { clipped, duration, millis, plural, values, what, who } from "../format.js";
+import { clipped, duration, lines, millis, plural, values, what, who } from "../format.js";
 import { Layout, laneOf } from "./layout.js";
 
 /** @typedef {import("./layout.js").Row} Row */
@@ -12,47 +12,80 @@ const LANE_LEAST = 104;
 const LANE_MOST = 240;
 const CHAR_WIDTH = 7.2;
 const UNFOLD_STEP = 25;
+const ORDERS = {
+  before: "before the trigger",
+  after: "after the trigger",
+  concurrent: "concurrent with the trigger",
+  earlier: "earlier, but not linked",
+  later: "later than the trigger",
+};
 
 /**
- * A chain as a sequence diagram, with a lane for each actor.
- * @param {Violation} report @param {(events: ChainEvent[]) => void} onSelect
+ * A chain as a sequence diagram, with a lane for each actor. When the report grows, what is
+ * selected, unfolded and in view stays so.
+ * @param {(events: ChainEvent[]) => void} onSelect
  */
-export function diagram(report, onSelect) {
-  const layout = new Layout(report);
+export function diagram(onSelect) {
   const scroller = html("div", { class: "diagram" });
-  let selected = layout.rows.find((row) => row.events.some((it) => it.id === report.trigger));
+  const key = html("div");
+  /** The ids of the events that the reader has unfolded. @type {Set<string>} */
+  const unfolded = new Set();
+  /** @type {Layout | undefined} */
+  let layout;
+  let selectedId = "";
+  let drawnWidth = 0;
 
-  function redraw() {
-    const drawing = new Drawing(layout, scroller.clientWidth, selected, act);
-    show(scroller, [drawing.header(), drawing.body()]);
+  /** @param {Layout} current */
+  function redraw(current) {
+    const focused = scroller.querySelector(":focus")?.getAttribute("data-event");
+    const selected = current.rows.find((row) => row.events.some(({ id }) => id === selectedId));
+    const drawing = new Drawing(current, scroller.clientWidth, selected, (line) =>
+      act(current, line),
+    );
+    show(scroller, [drawing.header(), drawing.times(), drawing.body()]);
+    onSelect(selected?.events ?? []);
+    if (focused) {
+      /** @type {SVGElement | null} */ (
+        scroller.querySelector(`[data-event="${CSS.escape(focused)}"]`) ??
+          scroller.querySelector(".selected")
+      )?.focus({ preventScroll: true });
+    }
   }
 
-  /** @param {Line} line */
-  function act(line) {
+  /** @param {Layout} current @param {Line} line */
+  function act(current, line) {
     if ("folded" in line) {
       for (const row of line.folded.slice(-UNFOLD_STEP)) {
         row.hidden = false;
+        unfolded.add(row.events[0].id);
       }
     } else if ("row" in line) {
-      selected = line.row;
-      onSelect(selected.events);
+      selectedId = line.row.events[0].id;
     }
-    redraw();
-    /** @type {SVGElement | null} */ (scroller.querySelector(".selected"))?.focus({
-      preventScroll: true,
-    });
+    redraw(current);
   }
 
-  let drawnWidth = 0;
+  /** @param {Violation} report */
+  function update(report) {
+    if (
+      layout?.report.events.length !== report.events.length ||
+      layout.report.matches.length !== report.matches.length
+    ) {
+      selectedId ||= report.trigger;
+      layout = new Layout(report, new Set([...unfolded, selectedId]));
+      show(key, [legend(layout)]);
+      redraw(layout);
+    }
+  }
+
   new ResizeObserver(() => {
-    if (scroller.offsetWidth !== drawnWidth) {
+    if (layout && scroller.offsetWidth !== drawnWidth) {
       drawnWidth = scroller.offsetWidth;
-      redraw();
-      showTrigger(scroller, report);
+      redraw(layout);
+      showTrigger(scroller, layout.report);
     }
   }).observe(scroller);
-  onSelect(selected?.events ?? []);
-  return html("section", { class: "chain" }, scroller, legend(layout));
+  return { element: html("section", { class: "chain" }, scroller, key), update };
 }
 
 /** Scrolls to the trigger, with room for what it awaited. @param {HTMLElement} scroller @param {Violation} report */
@@ -66,7 +99,7 @@ function showTrigger(scroller, report) {
 }
 
 /** @param {Layout} layout */
-function legend({ report, triggerPast }) {
+function legend({ report, triggerPast, forks }) {
   /** @param {string} tone @param {string} text */
   const key = (tone, text) => html("span", { class: tone }, text);
   return html(
@@ -75,6 +108,7 @@ function legend({ report, triggerPast }) {
     key("trigger", "Trigger"),
     key("past", "Led to the trigger"),
     report.matches.length > 0 && key("match", "Matches the clause"),
+    forks.size > 0 && key("fork", "Fork"),
     triggerPast.size < report.events.length && key("other", "Other events"),
     html("i", {}, "Only lines are evidence of order. Click a row for details."),
   );
@@ -91,6 +125,7 @@ class Drawing {
     this.selected = selected;
     this.act = act;
     this.lines = linesOf(layout);
+    this.height = this.lines.length * LINE_HEIGHT + 16;
     /** The value last written for each field. @type {Map<string, string>} */
     this.written = new Map();
     const shown = layout.rows.filter((row) => !row.hidden).flatMap((row) => row.events);
@@ -151,8 +186,29 @@ class Drawing {
     return header;
   }
 
+  /** The column of times, which stays in view when the diagram is scrolled sideways. */
+  times() {
+    const trigger = this.point(this.layout.report.trigger).event;
+    const labels = this.lines.map((line, at) => {
+      if (!("row" in line)) {
+        return undefined;
+      }
+      const { events } = line.row;
+      const offset = events.includes(trigger) ? 0 : millis(events[0].time) - millis(trigger.time);
+      const time = offset === 0 ? "0" : `${offset < 0 ? "−" : "+"}${duration(offset)}`;
+      return svg("text", { class: "time", x: GUTTER - 8, y: lineY(at) + 4 }, time);
+    });
+    const column = html(
+      "div",
+      { class: "times" },
+      svg("svg", { width: GUTTER, height: this.height }, ...labels),
+    );
+    column.style.width = `${this.width}px`;
+    return column;
+  }
+
   body() {
-    const height = this.lines.length * LINE_HEIGHT + 16;
+    const { height } = this;
     const lifelines = [...this.laneX.values()].map((x) =>
       svg("line", { class: "lifeline", x1: x, x2: x, y2: height }),
     );
@@ -203,7 +259,13 @@ class Drawing {
         tabindex: 0,
         role: "button",
         click: () => this.act(line),
-        keydown: (event) => /** @type {KeyboardEvent} */ (event).key === "Enter" && this.act(line),
+        "data-event": (folded ? line.folded[0] : line.row)?.events[0].id,
+        keydown: (event) => {
+          if (["Enter", " "].includes(/** @type {KeyboardEvent} */ (event).key)) {
+            event.preventDefault();
+            this.act(line);
+          }
+        },
       },
       svg("rect", { y: y - 26, width: this.width, height: LINE_HEIGHT }),
       ...(folded ? this.fold(line.folded, y) : this.row(line.row, y)),
@@ -224,12 +286,10 @@ class Drawing {
   /** @param {Row} row @param {number} y */
   row({ events }, y) {
     const [first, receive] = events;
-    const trigger = this.point(this.layout.report.trigger).event;
-    const offset = events.includes(trigger) ? 0 : millis(first.time) - millis(trigger.time);
-    const time = offset === 0 ? "0" : `${offset < 0 ? "−" : "+"}${duration(offset)}`;
     const { x } = this.point(first.id);
     const step = first.kind === "receive" && first.step ? `step ${first.step}: ` : "";
-    const name = receive ? (first.message ?? "") : step + what(first);
+    const to = first.to && !this.layout.received.has(first.id) ? ` to ${first.to.join(", ")}` : "";
+    const name = receive ? (first.message ?? "") : step + what(first) + to;
     const fields = values(this.news(events));
     const other = receive ? this.point(receive.id).x : x;
     const room = Math.max(Math.abs(other - x), this.laneWidth * 2) / CHAR_WIDTH;
@@ -238,7 +298,6 @@ class Drawing {
     const tone = events.map((event) => this.layout.part(event)).find(Boolean) ?? this.tone(first);
     return [
       svg("title", {}, `${who(first)} ${what(first)} ${fields}`),
-      svg("text", { class: "time", x: GUTTER - 8, y: y + 4 }, time),
       svg(
         "text",
         { class: `label ${tone}`, x: this.centre((x + other) / 2, name + detail), y: y - 10 },
@@ -276,13 +335,14 @@ class Drawing {
 
   /** @param {ChainEvent} event */
   remark(event) {
-    if (this.layout.unlinked.includes(event.id)) {
-      return "not linked to the trigger";
-    }
-    if (this.layout.report.missing && this.layout.part(event) === "match") {
-      return "fits, but fails the clause";
-    }
-    return this.layout.part(event) ?? (event.id === this.layout.fork && "the chains fork here");
+    const part = this.layout.part(event);
+    const role =
+      part === "match"
+        ? ORDERS[this.layout.order(event)]
+        : part === "fork"
+          ? "the chains fork here"
+          : part;
+    return [role, lines(event)].filter(Boolean).join(" · ");
   }
 
   /** @param {string} pattern @param {number} y */

@@ -1,4 +1,4 @@
-import { millis, who } from "../format.js";
+import { millis, what, who } from "../format.js";
 
 const ROWS_UNFOLDED = 30;
 const CONTEXT_ROWS = 3;
@@ -16,8 +16,8 @@ export function laneOf(event) {
 
 /** What a chain's links say, and the order in which to draw its events. */
 export class Layout {
-  /** @param {Violation} report */
-  constructor(report) {
+  /** @param {Violation} report @param {Set<string>} unfolded events that must not be folded */
+  constructor(report, unfolded) {
     this.report = report;
     /** @type {Map<string, Link[]>} */
     this.into = new Map(report.events.map((event) => [event.id, []]));
@@ -25,13 +25,15 @@ export class Layout {
       this.into.get(link.to)?.push(link);
     }
     this.triggerPast = this.pastOf(report.trigger);
+    /** The sends whose receive is in the chain. */
+    this.received = new Set(report.links.flatMap((it) => (it.kind === "message" ? it.from : [])));
+    this.forks = new Set(report.events.flatMap((event) => event.standing?.fork ?? []));
     this.rows = this.arrange();
-    /** Matches with no path to or from the trigger in this chain, which may omit some order. */
-    this.unlinked = report.matches.filter(
-      (id) => !this.triggerPast.has(id) && !this.pastOf(id).has(report.trigger),
-    );
-    this.fork = this.findFork();
-    this.fold();
+    this.foldLoops();
+    this.foldStretches();
+    for (const row of this.rows) {
+      row.hidden &&= !row.events.some(({ id }) => unfolded.has(id));
+    }
   }
 
   /** The event and all that is linked before it. @param {string} id */
@@ -85,49 +87,68 @@ export class Layout {
     return rows;
   }
 
-  /** @param {ChainEvent} event @returns {"trigger" | "match" | undefined} */
+  /** @param {ChainEvent} event @returns {"trigger" | "match" | "fork" | undefined} */
   part(event) {
     if (event.id === this.report.trigger) {
       return "trigger";
     }
-    return this.report.matches.includes(event.id) ? "match" : undefined;
+    if (this.report.matches.includes(event.id)) {
+      return "match";
+    }
+    return this.forks.has(event.id) ? "fork" : undefined;
   }
 
-  /** The last event that the trigger and an unlinked match both come from. */
-  findFork() {
-    const otherPast = this.pastOf(this.unlinked[0] ?? "");
-    const events = this.rows.flatMap((row) => row.events);
-    // A match that comes by way of the trigger's own actor, later on, follows it and is no fork.
-    const [trigger, ...later] = events.slice(
-      events.findIndex((it) => it.id === this.report.trigger),
-    );
-    if (later.some((event) => otherPast.has(event.id) && event.actor === trigger?.actor)) {
-      return undefined;
+  /** A report of release 0.1.0 does not say, so its links and clocks do. @param {ChainEvent} match */
+  order(match) {
+    if (match.standing) {
+      return match.standing.order;
     }
-    return events.findLast((event) => this.triggerPast.has(event.id) && otherPast.has(event.id))
-      ?.id;
+    if (this.triggerPast.has(match.id)) {
+      return "before";
+    }
+    if (this.pastOf(match.id).has(this.report.trigger)) {
+      return "after";
+    }
+    const trigger = this.report.events.find(({ id }) => id === this.report.trigger) ?? match;
+    return millis(match.time) > millis(trigger.time) ? "later" : "earlier";
+  }
+
+  /** Hides the middle of each loop: rows whose like is both earlier and later in the chain. */
+  foldLoops() {
+    /** @param {Row} row */
+    const deed = (row) => row.events.map((event) => `${laneOf(event)} ${what(event)}`).join();
+    const deeds = this.rows.map(deed);
+    const last = new Map(deeds.map((it, at) => [it, at]));
+    const first = new Map([...deeds.entries()].reverse().map(([at, it]) => [it, at]));
+    let start = 0;
+    this.rows.forEach((row, at) => {
+      const ends = [first, last].some((places) => places.get(deeds[at] ?? "") === at);
+      if (ends || row.events.some((event) => this.part(event))) {
+        hide(this.rows.slice(start, at));
+        start = at + 1;
+      }
+    });
   }
 
   /** In a long chain, hides the stretches that are far from its ends and from its verdict. */
-  fold() {
-    if (this.rows.length <= ROWS_UNFOLDED) {
+  foldStretches() {
+    if (this.rows.filter((row) => !row.hidden).length <= ROWS_UNFOLDED) {
       return;
     }
     const landmarks = this.rows.flatMap((row, at) =>
-      at === 0 || row.events.some((event) => this.part(event) || event.id === this.fork)
-        ? [at]
-        : [],
+      at === 0 || row.events.some((event) => this.part(event)) ? [at] : [],
     );
     landmarks.push(this.rows.length - 1);
     landmarks.reduce((previous, landmark) => {
-      const stretch = this.rows.slice(
-        previous + CONTEXT_ROWS,
-        Math.max(0, landmark - CONTEXT_ROWS),
-      );
-      for (const row of stretch) {
-        row.hidden = stretch.length >= FOLD_LEAST;
-      }
+      hide(this.rows.slice(previous + CONTEXT_ROWS, Math.max(0, landmark - CONTEXT_ROWS)));
       return landmark;
     });
+  }
+}
+
+/** @param {Row[]} stretch */
+function hide(stretch) {
+  for (const row of stretch) {
+    row.hidden ||= stretch.length >= FOLD_LEAST;
   }
 }

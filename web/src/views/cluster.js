@@ -30,7 +30,7 @@ export function clusterView() {
     ),
     async refresh(status) {
       const { monitor, warning, off } = status;
-      rules.update({ rules: status.rules, off });
+      rules.update({ rules: status.rules, off, neverRules: status.neverRules });
       monitors.update({ monitors: status.monitors, monitor, warning });
       nodes.update({ nodes: status.nodes, off });
       if (fileVersion !== status.rulesVersion) {
@@ -47,8 +47,8 @@ function offBadge(off, scope, name) {
   return isOff && badge("switched off", "doubt");
 }
 
-/** @param {Pick<Status, "rules" | "off">} status */
-function drawRules({ rules, off }) {
+/** @param {Pick<Status, "rules" | "off" | "neverRules">} status */
+function drawRules({ rules, off, neverRules }) {
   const rows = rules.map(({ name, counts, neverMatched }) => [
     html("a", { href: reportsAddress({ rule: name }), class: "nowrap" }, name),
     ...[counts.triggers, counts.held, counts.violated, counts.unchecked].map(count),
@@ -57,7 +57,7 @@ function drawRules({ rules, off }) {
       {},
       offBadge(off, "rule", name),
       ...counts.errors.map((error) => html("div", {}, badge("error", "bad"), error)),
-      ...neverMatched.map((it) =>
+      ...(neverRules.includes(name) ? [] : neverMatched).map((it) =>
         html("div", {}, badge("never matched", "plain"), html("code", {}, it)),
       ),
     ),

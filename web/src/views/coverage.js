@@ -1,31 +1,39 @@
-import { get } from "../api.js";
-import { badge, html, note, part, section, show, svg, table } from "../dom.js";
+import { badge, holder, html, note, part, patch, section, show, svg, table } from "../dom.js";
 import { clipped, count, duration, millis, plural, utc } from "../format.js";
+import { feed, incidents } from "../gaps.js";
 
-const SPANS = { "5 min": 300_000, "1 h": 3_600_000, "24 h": 86_400_000, "30 days": 2_592_000_000 };
+const SPANS = {
+  "5 min": 300_000,
+  "10 min": 600_000,
+  "1 h": 3_600_000,
+  "24 h": 86_400_000,
+  "30 days": 2_592_000_000,
+};
 const GAPS_LISTED = 200;
-const NAME_WIDTH = 190;
+const NAME_WIDTH_MOST = 190;
+const TICK_WIDTH = 130;
 const ROW_HEIGHT = 24;
-const TICKS = 5;
+const TICKS_MOST = 5;
 
-/** What has been checked over time, for each rule, and the gaps in it. @returns {View} */
-export function coverageView() {
-  /** @type {Map<string, Gap>} */
-  const gaps = new Map();
-  let position = 0;
-  let span = SPANS["5 min"];
-  let drawChart = () => {};
+/** What has been checked over time, for each rule, and the gaps in it.
+ * @param {string} [label] a key of SPANS @returns {View} */
+export function coverageView(label = "10 min") {
+  const span = Object.entries(SPANS).find(([name]) => name === label)?.[1] ?? SPANS["10 min"];
+  /** @type {string | undefined} */
+  let listed;
   const chart = html("div", { class: "timeline" });
   const list = part(drawGaps);
+  const held = holder(list.element);
   const choice = html(
     "select",
     { "aria-label": "Time shown", change: choose },
-    ...Object.entries(SPANS).map(([label, value]) => html("option", { value }, `Last ${label}`)),
+    ...Object.entries(SPANS).map(([value, length]) =>
+      html("option", { value, selected: length === span ? "" : undefined }, `Last ${value}`),
+    ),
   );
 
   function choose() {
-    span = Number(choice.value);
-    drawChart();
+    location.hash = `#/coverage?${new URLSearchParams({ span: choice.value })}`;
   }
 
   return {
@@ -34,37 +42,34 @@ export function coverageView() {
       "div",
       {},
       section("What has been checked", choice, chart, legend()),
+      held.button,
       list.element,
     ),
     async refresh(status) {
       try {
-        for (let more = true; more; ) {
-          /** @type {GapPage} */
-          const page = await get("gaps", {
-            after: String(position),
-            limit: "500",
-            chains: "false",
-            keys: "false",
-          });
-          for (const { gap } of page.changes) {
-            gaps.set(gap.id, gap);
-          }
-          ({ next: position, more } = page);
-        }
+        await feed.catchUp();
       } catch (failure) {
         // Without the gaps, the chart would show as checked what may not be.
         show(chart, []);
         throw failure;
       }
-      const sorted = [...gaps.values()].sort(
-        (a, b) => Number(!b.to) - Number(!a.to) || millis(b.from) - millis(a.from),
-      );
-      drawChart = () =>
-        show(chart, [
-          timeline(status, sorted, Math.min(span, age(status, sorted)), chart.clientWidth),
-        ]);
-      drawChart();
-      list.update(sorted);
+      const sorted = feed
+        .all()
+        .sort((a, b) => Number(!b.to) - Number(!a.to) || millis(b.from) - millis(a.from));
+      const start = millis(status.now) - span;
+      const inSpan = sorted.filter((gap) => !gap.to || millis(gap.to) > start);
+      patch(chart, [
+        timeline(status, inSpan, Math.min(span, age(status, sorted)), chart.clientWidth),
+        status.deletedThrough &&
+          note(`Reports or gaps up to ${utc(status.deletedThrough)} UTC have been deleted.`),
+      ]);
+      const shown = incidents(inSpan);
+      const rows = { shown, earlier: incidents(sorted).length - shown.length };
+      const latest = JSON.stringify(rows);
+      held.offer(listed && listed !== latest ? "what has changed" : "", () => {
+        list.update(rows);
+        listed = latest;
+      });
     },
   };
 }
@@ -80,7 +85,7 @@ function legend() {
     checked: "Checked",
     gap: "Gap: some triggers unchecked",
     suspected: "Gap with suspects",
-    pending: "Not checked yet",
+    pending: "Not checked yet, or deleted",
   };
   return html(
     "div",
@@ -96,9 +101,10 @@ function timeline(status, gaps, span, width) {
   }
   const now = millis(status.now);
   const right = width - 8;
+  const left = Math.min(NAME_WIDTH_MOST, width * 0.35);
   /** @param {number} time */
   const x = (time) =>
-    Math.max(NAME_WIDTH, Math.min(right, right - ((now - time) / span) * (right - NAME_WIDTH)));
+    Math.max(left, Math.min(right, right - ((now - time) / span) * (right - left)));
   /** @param {string} tone @param {number} from @param {number} to @param {number} y */
   const bar = (tone, from, to, y) =>
     svg("rect", {
@@ -109,14 +115,14 @@ function timeline(status, gaps, span, width) {
       height: ROW_HEIGHT - 6,
     });
   const through = status.checkedThrough ? millis(status.checkedThrough) : 0;
-  const inView = gaps.filter((gap) => !gap.to || millis(gap.to) > now - span);
+  const deleted = status.deletedThrough ? millis(status.deletedThrough) : 0;
 
   const rows = status.rules.flatMap(({ name, since }, at) => {
     const y = (at + 1) * ROW_HEIGHT;
     const start = millis(since);
     /** Thousands of gaps fall on the same pixels. @type {Map<string, Gap>} */
     const distinct = new Map();
-    for (const gap of inView.filter((it) => it.rules.includes(name))) {
+    for (const gap of gaps.filter((it) => it.rules.includes(name))) {
       distinct.set(
         `${Math.round(x(millis(gap.from)))} ${Math.round(x(gap.to ? millis(gap.to) : now))} ${!gap.suspects}`,
         gap,
@@ -130,13 +136,19 @@ function timeline(status, gaps, span, width) {
         bar(gap.suspects ? "suspected" : "gap", millis(gap.from), gap.to ? millis(gap.to) : now, y),
       ),
     );
-    const label = svg("text", { y: y + 13 }, clipped(name, 26));
-    return [label, bar("pending", start, now, y), bar("checked", start, through, y), ...gapBars];
+    const label = svg("text", { y: y + 13 }, clipped(name, Math.floor(left / 7.2)));
+    return [
+      label,
+      bar("pending", start, now, y),
+      bar("checked", Math.max(start, deleted), through, y),
+      ...gapBars,
+    ];
   });
 
   const bottom = (status.rules.length + 1) * ROW_HEIGHT;
-  const ticks = Array.from({ length: TICKS + 1 }, (_, at) => {
-    const time = now - (span * at) / TICKS;
+  const steps = Math.max(1, Math.min(TICKS_MOST, Math.floor((right - left) / TICK_WIDTH)));
+  const ticks = Array.from({ length: steps + 1 }, (_, at) => {
+    const time = now - (span * at) / steps;
     const text = utc(new Date(time).toISOString()).slice(span < SPANS["24 h"] ? 11 : 5);
     return svg(
       "text",
@@ -155,10 +167,17 @@ function timeline(status, gaps, span, width) {
   return svg("svg", { width, height: bottom + 20 }, ...rows, ...ticks, ...(marker || []));
 }
 
-/** @param {Gap[]} gaps */
-function drawGaps(gaps) {
+/** @param {{shown: Gap[], earlier: number}} list */
+function drawGaps({ shown: gaps, earlier }) {
+  const others = earlier > 0 && note(`${plural(earlier, "gap")} ended before this time.`);
   if (gaps.length === 0) {
-    return [section("No gaps", note("Nothing up to the line above was left unchecked."))];
+    return [
+      section(
+        "No gaps",
+        note("Nothing in this time, up to the line above, was left unchecked."),
+        others,
+      ),
+    ];
   }
   const rows = gaps
     .slice(0, GAPS_LISTED)
@@ -175,6 +194,7 @@ function drawGaps(gaps) {
       table(["From (UTC)", "Length", "Why", "Rules", "#Suspects"], rows),
       gaps.length > rows.length &&
         note(`The latest ${rows.length} are shown; "causeline gaps" lists all.`),
+      others,
     ),
   ];
 }

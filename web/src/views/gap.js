@@ -1,9 +1,11 @@
 import { get } from "../api.js";
-import { badge, facts, html, note, part, section } from "../dom.js";
-import { count, plural, values } from "../format.js";
+import { badge, facts, html, note, part, section, table } from "../dom.js";
+import { count, plural, utc, values } from "../format.js";
+import { feed } from "../gaps.js";
 import { reportTable } from "./reports.js";
 
 const KEYS_LISTED = 100;
+const PARTS_LISTED = 200;
 
 /** @param {string} id @returns {View} */
 export function gapView(id) {
@@ -12,7 +14,13 @@ export function gapView(id) {
     title: "Gap",
     element: page.element,
     async refresh() {
-      page.update(await get(`gaps/${id}`, { chains: "false" }));
+      /** @type {[Gap, unknown]} */
+      const [gap, _] = await Promise.all([get(`gaps/${id}`, { chains: "false" }), feed.catchUp()]);
+      const incident = gap.incident ?? gap.id;
+      const others = feed
+        .all()
+        .filter((it) => (it.incident ?? it.id) === incident && it.id !== gap.id);
+      page.update({ gap, others });
     },
   };
 }
@@ -24,9 +32,24 @@ function listed(keys) {
   return `${shown.join(", ")}${rest > 0 ? ` and ${count(rest)} more, which "causeline gaps ID --json" lists` : ""}`;
 }
 
-/** @param {Gap} gap */
-function draw(gap) {
-  const suspects = gap.suspects ?? [];
+/** @param {Gap[]} others */
+function drawOthers(others) {
+  const rows = others
+    .slice(0, PARTS_LISTED)
+    .map((gap) => [
+      html("time", {}, utc(gap.from)),
+      gap.rules.join(", "),
+      html("a", { href: `#/gaps/${gap.id}` }, gap.reason),
+    ]);
+  return section(
+    `${plural(others.length, "more part")} of the same incident`,
+    table(["From (UTC)", "Rules", "Why"], rows),
+  );
+}
+
+/** @param {{gap: Gap, others: Gap[]}} incident */
+function draw({ gap, others }) {
+  const suspects = [gap, ...others].flatMap((it) => it.suspects ?? []);
   return [
     html("h1", {}, badge(gap.to ? "Gap" : "Open gap", "doubt"), gap.reason),
     section(
@@ -46,7 +69,8 @@ function draw(gap) {
       note(
         "A suspect looks like a violation, but what was lost could clear it. A gap may also hide violations that leave no suspect.",
       ),
-      suspects.length > 0 && reportTable(suspects, (suspect) => `#/gaps/${gap.id}/${suspect.id}`),
+      suspects.length > 0 && reportTable(suspects, (suspect) => `#/suspects/${suspect.id}`),
     ),
+    others.length > 0 && drawOthers(others),
   ];
 }

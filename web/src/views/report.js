@@ -1,7 +1,9 @@
 import { get, getText } from "../api.js";
 import { diagram } from "../diagram/diagram.js";
-import { badge, facts, html, note, part, section, show } from "../dom.js";
-import { duration, millis, reportsAddress, utc, value, what, who } from "../format.js";
+import { badge, facts, html, note, part, section } from "../dom.js";
+import { duration, lines, millis, reportsAddress, utc, value, what, who } from "../format.js";
+
+const FINDINGS_SHOWN = 8;
 
 /** @type {Record<string, string>} */
 const ASSUMPTIONS = {
@@ -13,39 +15,51 @@ const ASSUMPTIONS = {
 
 /** @param {string} id @returns {View} */
 export function reportView(id) {
-  return chainView(() => get(`reports/${id}`));
+  return chainView(async () => ({ report: await get(`reports/${id}`) }));
 }
 
-/** @param {string} gapId @param {string} id @returns {View} */
-export function suspectView(gapId, id) {
+/** @param {string} gapPath where the API has the suspect's gap @param {string} id @returns {View} */
+export function suspectView(gapPath, id) {
   return chainView(async () => {
     /** @type {Gap} */
-    const gap = await get(`gaps/${gapId}`);
-    const suspect = gap.suspects?.find((candidate) => candidate.id === id);
-    if (!suspect) {
+    const gap = await get(gapPath);
+    const report = gap.suspects?.find((candidate) => candidate.id === id);
+    if (!report) {
       throw new Error("This is no longer a suspect: it was cleared, or it became a report.");
     }
-    return suspect;
-  }, gapId);
+    return { report, gapId: gap.id };
+  });
 }
 
-/** @param {() => Promise<Violation>} load @param {string} [gapId] for a suspect */
-function chainView(load, gapId) {
-  let ruleText = "";
+/** @typedef {{report: Violation, gapId?: string}} Shown a suspect has a gap */
+
+/** @param {() => Promise<Shown>} load */
+function chainView(load) {
   let settled = false;
-  const page = part((/** @type {Violation} */ report) => draw(report, ruleText, gapId));
+  const heading = part(drawHeading);
+  const rule = part((/** @type {Violation} */ report) => [drawRule(report)]);
+  const details = part((/** @type {ChainEvent[]} */ events) => events.map(drawEvent));
+  const chain = diagram(details.update);
+  const body = html(
+    "div",
+    { class: "report", hidden: "" },
+    chain.element,
+    html("aside", {}, rule.element, details.element),
+  );
   /** @type {View} */
   const view = {
     title: "Report",
-    element: page.element,
+    element: html("div", {}, heading.element, body),
     async refresh(status) {
       if (settled) {
         return;
       }
-      ruleText ||= /** @type {RuleFile} */ (await get("rules")).text;
-      const report = await load();
+      const { report, gapId } = await load();
       view.title = report.summary;
-      page.update(report);
+      body.hidden = false;
+      heading.update({ report, gapId });
+      rule.update(report);
+      chain.update(report);
       // A report may still grow for a short while.
       settled = !gapId && millis(status.now) - millis(report.settledAt) > 60_000;
     },
@@ -53,18 +67,16 @@ function chainView(load, gapId) {
   return view;
 }
 
-/** @param {Violation} report @param {string} ruleText @param {string} [gapId] */
-function draw(report, ruleText, gapId) {
-  const details = html("div", { class: "details" });
-  const chain = diagram(report, (events) => show(details, events.map(drawEvent)));
-  const heading = html(
-    "div",
-    { class: "heading" },
-    html("h1", {}, gapId ? badge("Suspect", "doubt") : badge("Violation", "bad"), report.summary),
-    !gapId && html("div", { class: "actions" }, ...exportButtons(report.id)),
-  );
+/** @param {Shown} shown */
+function drawHeading({ report, gapId }) {
   return [
-    heading,
+    html(
+      "div",
+      { class: "heading" },
+      html("h1", {}, gapId ? badge("Suspect", "doubt") : badge("Violation", "bad"), report.summary),
+      !gapId && html("div", { class: "actions" }, ...exportButtons(report.id)),
+    ),
+    ...findings(report).map((text) => html("p", { class: "finding" }, text)),
     gapId &&
       note(
         "Not a report: what was lost in ",
@@ -74,12 +86,18 @@ function draw(report, ruleText, gapId) {
     !report.complete && note("The chain is incomplete: its earliest causes are not known."),
     report.neverMatched === true &&
       note("No event has ever matched ", html("code", {}, report.missing), ". Is it misspelt?"),
-    html("div", { class: "report" }, chain, html("aside", {}, drawRule(report, ruleText), details)),
   ];
 }
 
-/** @param {Violation} report @param {string} ruleText */
-function drawRule(report, ruleText) {
+/** Whether the match was missing, concurrent or later. @param {Violation} report */
+function findings({ missing, matches, events }) {
+  return missing && matches.length === 0
+    ? ["No event that fits the clause was seen."]
+    : events.flatMap((event) => event.standing?.text ?? []).slice(0, FINDINGS_SHOWN);
+}
+
+/** @param {Violation} report */
+function drawRule(report) {
   const delay = report.acknowledgedAt && millis(report.acknowledgedAt) - millis(report.settledAt);
   const variables = Object.entries(report.bindings).map(([name, bound]) =>
     html(
@@ -90,7 +108,7 @@ function drawRule(report, ruleText) {
   );
   return section(
     `Clause ${report.clause} of ${report.rule}`,
-    html("pre", {}, ...ruleAround(report, report.ruleText ?? ruleText)),
+    html("pre", {}, ...ruleAround(report)),
     facts({
       Variables: variables.length > 0 && html("code", { class: "list" }, ...variables),
       Settled: `${utc(report.settledAt)} UTC`,
@@ -102,24 +120,20 @@ function drawRule(report, ruleText) {
 }
 
 /**
- * The rule with the broken clause marked, or the clause alone if the text does not have it.
- * @param {Violation} report @param {string} ruleText
+ * The rule as it was, with the broken clause marked. A report of release 0.1.0 has only its clause.
+ * @param {Violation} report
  */
-function ruleAround(report, ruleText) {
-  /** @param {string} text */
-  const pattern = (text) =>
-    text
-      .trim()
-      .replace(/[^\w\s]/g, "\\$&")
-      .replace(/\s+/g, "\\s+");
-  const block = new RegExp(`^[ \\t]*rule\\s+${pattern(report.rule)}\\s*\\{[^]*?\\}[ \\t]*$`, "m");
-  const rule = ruleText.match(block)?.[0] ?? "";
-  const clause = new RegExp(`${pattern(report.clauseText)}(?=\\s*(must|#|\\}))`).exec(rule);
+function ruleAround({ ruleText = "", clauseText }) {
+  const pattern = clauseText
+    .trim()
+    .replace(/[^\w\s]/g, "\\$&")
+    .replace(/\s+/g, "(?:\\s|#.*)+");
+  const clause = new RegExp(`${pattern}(?=\\s*(must|#|\\}))`).exec(ruleText);
   if (!clause) {
-    return [html("mark", {}, report.clauseText)];
+    return [ruleText || html("mark", {}, clauseText)];
   }
   const end = clause.index + clause[0].length;
-  return [rule.slice(0, clause.index), html("mark", {}, clause[0]), rule.slice(end)];
+  return [ruleText.slice(0, clause.index), html("mark", {}, clause[0]), ruleText.slice(end)];
 }
 
 /** @param {ChainEvent} event */
@@ -131,6 +145,8 @@ function drawEvent(event) {
     `${who(event)} ${what(event)}`,
     facts({
       Fields: fields.length > 0 && html("code", { class: "list" }, ...fields),
+      To: event.to?.join(", "),
+      Line: lines(event) && html("code", {}, lines(event)),
       Causes: event.causesCutShort === true && "The earlier ones are not shown",
       Class: event.actorClass && html("code", {}, event.actorClass),
       Step:

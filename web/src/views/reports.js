@@ -1,35 +1,96 @@
 import { get } from "../api.js";
-import { html, note, part, section, table } from "../dom.js";
+import { holder, html, note, part, section, table } from "../dom.js";
 import { count, plural, reportsAddress, utc, values } from "../format.js";
 
 const PAGE_SIZE = "25";
 const GROUPS_SHOWN = 100;
 
+/** For this long after it is stored, a report may grow and move to another group. */
+const GROWS_MS = 15_000;
+
+/** The most reports that a monitor counts for a search by key, actor or time. */
+const COUNTED_MOST = 5000;
+
+/** @typedef {{groups: Group[], page: ReportPage, suspects: Violation[], mistake: string}} Results */
+
 /**
- * The reports that fit a search. With no search, their groups too.
+ * The reports that fit a search, their groups, and the suspects that fit it.
  * @param {Record<string, string>} search the query of GET /reports
  * @returns {View}
  */
 export function reportsView(search) {
   const searching = Object.keys(search).length > 0;
   const form = searchForm(search);
-  const groups = part((/** @type {Group[]} */ all) => drawGroups(all, search.group));
-  const list = part((/** @type {ReportPage} */ page) => [drawList(page, search, searching)]);
-  let loadedAt = -1;
+  const results = part((/** @type {Results} */ found) => [
+    html("div", {}, drawGroups(found.groups, search)),
+    drawList(found, search),
+    found.suspects.length > 0 && drawSuspects(found.suspects),
+  ]);
+  const held = holder(results.element);
+  /** @type {Status | undefined} */
+  let shownAt;
+  let shown = "";
+  let storedBefore = "";
+  let changedAt = 0;
   return {
     title: "Reports",
-    element: html("div", {}, form.element, groups.element, list.element),
+    element: html("div", {}, form.element, held.button, results.element),
     async refresh(status) {
       form.offerRules(status.rules.map((rule) => rule.name));
-      if (status.reports !== loadedAt) {
-        if (!searching || search.group) {
-          groups.update(await get("groups"));
-        }
-        list.update(await get("reports", { ...search, limit: PAGE_SIZE, chains: "false" }));
-        loadedAt = status.reports;
+      const stored = `${status.reports} ${status.gaps} ${status.openGaps && status.now}`;
+      if (stored !== storedBefore) {
+        [storedBefore, changedAt] = [stored, performance.now()];
+      } else if (shownAt && performance.now() - changedAt > GROWS_MS) {
+        return;
       }
+      const found = await load(search, status);
+      const latest = JSON.stringify(found);
+      const added = status.reports - (shownAt?.reports ?? 0);
+      const news = added > 0 && !searching ? plural(added, "new report") : "what has changed";
+      held.offer(shownAt && latest !== shown ? news : "", () => {
+        results.update(found);
+        if (!shownAt && searching) {
+          focusList(results.element);
+        }
+        [shownAt, shown] = [status, latest];
+      });
     },
   };
+}
+
+/** @param {Record<string, string>} search @param {Status} status @returns {Promise<Results>} */
+async function load(search, status) {
+  const query = { ...search, limit: PAGE_SIZE, chains: "false" };
+  const wantsSuspects = status.gaps > 0 && (search.key || search.actor) && !search.page;
+  /** @type {[Group[], ReportPage, ReportPage]} */
+  const [groups, page, suspects] = await Promise.all([
+    get("groups", search),
+    get("reports", query),
+    wantsSuspects ? get("suspects", query) : { reports: [] },
+  ]);
+  const mistake = page.reports.length === 0 ? await mistakeIn(search, status) : "";
+  return { groups, page, suspects: suspects.reports, mistake };
+}
+
+/** Why a search can find nothing, if that is so. @param {Record<string, string>} search @param {Status} status */
+async function mistakeIn({ rule, from, to, actor }, status) {
+  if (from && to && Date.parse(from) > Date.parse(to)) {
+    return "From is later than To.";
+  }
+  if (actor && !actor.includes("/")) {
+    return "An actor is a kind and an id, such as Dock/D-12.";
+  }
+  const installed = !rule || status.rules.some(({ name }) => name === rule);
+  return installed || /** @type {Group[]} */ (await get("groups", { rule })).length > 0
+    ? ""
+    : `No rule is named "${rule}".`;
+}
+
+/** Puts the first result one Tab away. @param {HTMLElement} results */
+function focusList(results) {
+  /** @type {HTMLElement | null} */ (results.querySelector("h2[tabindex]"))?.focus({
+    preventScroll: true,
+  });
 }
 
 /** @param {Record<string, string>} search */
@@ -43,7 +104,7 @@ function searchForm(search) {
       label,
       html("input", {
         name,
-        value: search[name]?.replace(/^(\d{4}-.*T.*)Z$/, attributes.step ? "$1" : "$&"),
+        value: search[name]?.replace(/^(\d{4}-.*T[\d:]*)(\.\d+)?Z$/, attributes.step ? "$1" : "$&"),
         ...attributes,
       }),
     );
@@ -69,7 +130,11 @@ function searchForm(search) {
     for (const input of element.querySelectorAll("input")) {
       if (input.value.trim()) {
         const isTime = input.type === time.type;
-        next[input.name] = isTime ? new Date(`${input.value}Z`).toISOString() : input.value.trim();
+        // To includes the whole of its own second.
+        const fraction = input.name === "to" ? ".999999Z" : "Z";
+        next[input.name] = isTime
+          ? new Date(`${input.value}Z`).toISOString().slice(0, 19) + fraction
+          : input.value.trim();
       }
     }
     location.hash = reportsAddress(next);
@@ -84,31 +149,38 @@ function searchForm(search) {
   return { element, offerRules };
 }
 
-/** @param {Group[]} all @param {string | undefined} only */
-function drawGroups(all, only) {
-  const groups = all.filter((group) => !only || group.id === only);
+/** @param {Group[]} groups @param {Record<string, string>} search */
+function drawGroups(groups, { page: _, ...search }) {
   const total = groups.reduce((sum, group) => sum + group.count, 0);
-  const rows = groups
-    .slice(0, GROUPS_SHOWN)
-    .map((group) => [
-      html(
-        "a",
-        { href: reportsAddress({ group: group.id }), class: "total", title: "List them" },
-        count(group.count),
-      ),
-      html("span", { class: "nowrap" }, html("b", {}, group.rule), ` clause ${group.clause}`),
+  const cut = total === COUNTED_MOST && (search.key || search.actor || search.from || search.to);
+  const rows = groups.slice(0, GROUPS_SHOWN).map((group) => [
+    html(
+      "a",
+      {
+        href: reportsAddress({ ...search, group: group.id }),
+        class: "total",
+        title: "List them",
+      },
+      count(group.count),
+    ),
+    html("span", { class: "nowrap" }, html("b", {}, group.rule), ` clause ${group.clause}`),
+    html(
+      "div",
+      {},
       html("span", { class: "shape" }, ...hops(group).map((hop) => html("span", {}, hop))),
-      html("time", { title: `First seen ${utc(group.first)}` }, utc(group.last)),
-      html("a", { href: `#/reports/${group.example}`, class: "nowrap" }, "Latest chain"),
-    ]);
-  return [
+      ...group.matches.map((match) => html("div", { class: "matches" }, match)),
+    ),
+    html("time", { title: `First seen ${utc(group.first)}` }, utc(group.last)),
+    html("a", { href: `#/reports/${group.example}`, class: "nowrap" }, "Latest chain"),
+  ]);
+  return (
     groups.length > 0 &&
-      section(
-        `${plural(total, "report")} in ${plural(groups.length, "group")}`,
-        table(["#Reports", "Rule", "How the chain ends", "Last seen (UTC)", ""], rows),
-        groups.length > rows.length && note(`The ${rows.length} largest groups are shown.`),
-      ),
-  ];
+    section(
+      `${cut ? "The latest " : ""}${plural(total, "report")} in ${plural(groups.length, "group")}`,
+      table(["#Reports", "Rule", "How the chain ends", "Last seen (UTC)", ""], rows),
+      groups.length > rows.length && note(`The ${rows.length} largest groups are shown.`),
+    )
+  );
 }
 
 /** A receive only repeats the send before it, unless it is the trigger. @param {Group} group */
@@ -116,24 +188,39 @@ function hops({ shape }) {
   return shape.filter((hop, at) => at === shape.length - 1 || !hop.includes(" receives "));
 }
 
-/** @param {ReportPage} page @param {Record<string, string>} search @param {boolean} searching */
-function drawList(page, search, searching) {
+/** @param {Results} found @param {Record<string, string>} search */
+function drawList({ page, mistake }, search) {
+  const searching = Object.keys(search).length > 0;
   if (page.reports.length === 0) {
-    return searching
-      ? section(
-          "No report fits",
-          note("A key or an actor must be given whole, and without quotes."),
-        )
-      : section(
-          "No reports",
-          note(html("a", { href: "#/coverage" }, "Coverage"), " shows what has been checked."),
-        );
+    const whole =
+      (search.key || search.actor) && "A key or an actor must be given whole, and without quotes. ";
+    return section(
+      searching ? "No report fits" : "No reports",
+      mistake
+        ? note(mistake)
+        : note(
+            whole,
+            html("a", { href: "#/coverage" }, "Coverage"),
+            " shows what has been checked.",
+          ),
+    );
   }
-  return section(
-    searching ? "Matching reports" : "Latest reports",
+  return html(
+    "section",
+    {},
+    html("h2", { tabindex: -1 }, searching ? "Matching reports" : "Latest reports"),
     reportTable(page.reports, (report) => `#/reports/${report.id}`),
     page.next &&
       note(html("a", { href: reportsAddress({ ...search, page: page.next }) }, "Older reports →")),
+  );
+}
+
+/** @param {Violation[]} suspects */
+function drawSuspects(suspects) {
+  return section(
+    "Matching suspects",
+    note("These lie in a gap. Each looks like a violation, but what was lost could clear it."),
+    reportTable(suspects, (suspect) => `#/suspects/${suspect.id}`),
   );
 }
 

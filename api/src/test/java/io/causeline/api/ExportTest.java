@@ -13,6 +13,7 @@ import io.causeline.report.Report;
 import io.opentelemetry.proto.trace.v1.Span;
 import io.opentelemetry.proto.trace.v1.TracesData;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -41,6 +42,8 @@ class ExportTest {
     assertThat(diagram).doesNotContain("%", "<", "{");
     assertThat(diagram.lines().skip(1))
         .allMatch(line -> line.matches("  (participant|Note|a\\d->>).*"));
+    // The web page's tests give this file to Mermaid itself.
+    assertThat(Path.of("src/test/resources/hostile.mmd")).hasContent(diagram);
   }
 
   @Test

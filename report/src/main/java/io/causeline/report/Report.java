@@ -3,6 +3,7 @@ package io.causeline.report;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -136,21 +138,35 @@ public record Report(
     return grownBy(fresh.size() <= room ? later : later.leadingTo(fresh.subList(0, room)));
   }
 
-  /** This report with only some of its matches, and the events that lead to them. */
+  /**
+   * This report with only some of its matches, their causes, and the ways from those to the
+   * trigger.
+   */
   private Report leadingTo(List<String> kept) {
-    Map<String, List<Link>> byEnd = links.stream().collect(Collectors.groupingBy(Link::to));
-    Set<String> ids = new HashSet<>(kept);
-    for (Deque<String> open = new ArrayDeque<>(kept); !open.isEmpty(); ) {
-      byEnd.getOrDefault(open.pop(), List.of()).stream()
-          .map(Link::from)
-          .filter(ids::add)
-          .forEach(open::push);
-    }
+    Set<String> ids = reached(kept, Link::to, Link::from);
+    Set<String> onward = reached(ids, Link::from, Link::to);
+    onward.retainAll(reached(List.of(trigger), Link::to, Link::from));
+    ids.addAll(onward);
     return withChain(
         complete,
         kept,
         events.stream().filter(event -> ids.contains(event.id())).toList(),
-        links.stream().filter(link -> ids.contains(link.to())).toList());
+        links.stream()
+            .filter(link -> ids.contains(link.from()) && ids.contains(link.to()))
+            .toList());
+  }
+
+  private Set<String> reached(
+      Collection<String> first, Function<Link, String> near, Function<Link, String> far) {
+    Map<String, List<Link>> byNear = links.stream().collect(Collectors.groupingBy(near));
+    Set<String> ids = new HashSet<>(first);
+    for (Deque<String> open = new ArrayDeque<>(first); !open.isEmpty(); ) {
+      byNear.getOrDefault(open.pop(), List.of()).stream()
+          .map(far)
+          .filter(ids::add)
+          .forEach(open::push);
+    }
+    return ids;
   }
 
   public Report withChain(

@@ -17,8 +17,6 @@ import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.time.Instant;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -45,8 +43,6 @@ public final class Chain {
   private boolean complete = true;
   private boolean lacksEvents;
   private @Nullable Vertex recalled;
-
-  private record Placed(Event event, long record, int index) {}
 
   /** {@code clock} is that of the event which the chain is for. */
   public Chain(Graph graph, long clock) {
@@ -127,12 +123,7 @@ public final class Chain {
   }
 
   private List<Placed> inOrder() {
-    return events.values().stream()
-        .sorted(
-            Comparator.<Placed, Instant>comparing(placed -> placed.event().time())
-                .thenComparingLong(Placed::record)
-                .thenComparingInt(Placed::index))
-        .toList();
+    return events.values().stream().sorted(Placed.BY_TIME).toList();
   }
 
   public List<Link> links() {
@@ -200,60 +191,18 @@ public final class Chain {
     own.addCauses(match);
     Event shown = event(match);
     if (shown != null) {
-      List<Placed> matchsCauses = own.inOrder();
-      Event fork = linkFork(matchsCauses, triggersCauses);
-      linkIfAfter(trigger, matchsCauses);
+      Forks forks = new Forks(own.events.values(), own.links, events.keySet());
+      Event fork = forks.link(triggersCauses.inOrder(), links);
+      Event ofTrigger = event(trigger);
+      if (ofTrigger != null) {
+        forks.linkIfAfter(Objects.requireNonNull(events.get(ofTrigger.id())), links);
+      }
       Event marked = shown.asMatch(standings.of(shown, fork, links));
-      events.put(shown.id(), new Placed(own.complete ? marked : marked.cutShort(), match, 0));
+      events.computeIfPresent(
+          shown.id(),
+          (id, placed) ->
+              new Placed(own.complete ? marked : marked.cutShort(), placed.record(), 0));
     }
-  }
-
-  /** Finds the fork. If it is only on an actor that both chains pass through, it gets its link. */
-  private @Nullable Event linkFork(List<Placed> earlier, Chain triggersCauses) {
-    List<Placed> later = triggersCauses.inOrder();
-    for (int at = earlier.size() - 1; at >= 0; at--) {
-      Placed fork = earlier.get(at);
-      boolean shown = events.containsKey(fork.event().id());
-      if (triggersCauses.events.containsKey(fork.event().id())) {
-        return shown ? fork.event() : null;
-      }
-      for (Placed step : later) {
-        if (shown && precedesOnActor(fork, step)) {
-          link(fork.event(), step.event(), Link.Kind.SAME_ACTOR);
-          return fork.event();
-        }
-      }
-    }
-    return null;
-  }
-
-  /** The trigger's own actor may have gone on to cause the match. */
-  private void linkIfAfter(long trigger, List<Placed> matchsCauses) {
-    Event shown = event(trigger);
-    for (Placed step : shown == null ? List.<Placed>of() : matchsCauses) {
-      if (shown != null
-          && events.containsKey(step.event().id())
-          && (step.record() == trigger
-              ? step.index() > 0
-              : precedesOnActor(new Placed(shown, trigger, 0), step))) {
-        link(shown, step.event(), Link.Kind.SAME_ACTOR);
-        return;
-      }
-    }
-  }
-
-  private boolean precedesOnActor(Placed earlier, Placed later) {
-    boolean mayPrecede =
-        Stamp.node(earlier.record()) == Stamp.node(later.record())
-            && earlier.record() < later.record()
-            && Objects.equals(earlier.event().actor(), later.event().actor());
-    Vertex one = mayPrecede ? find(earlier.record()) : null;
-    Vertex other = one == null ? null : find(later.record());
-    return one != null
-        && other != null
-        && one.actor == other.actor
-        && !one.onStrand
-        && !other.onStrand;
   }
 
   /** Links an event to the receive that began its step or strand, if it has one. */
@@ -330,7 +279,7 @@ public final class Chain {
         Stamp.node(record.id) + "-" + Stamp.seq(record.id) + (index == 0 ? "" : "." + index);
     return events
         .computeIfAbsent(
-            id, unused -> new Placed(describe(id, record, kind, message), record.id, index))
+            id, unused -> new Placed(describe(id, record, kind, message), record, index))
         .event();
   }
 

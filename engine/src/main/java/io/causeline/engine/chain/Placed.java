@@ -1,0 +1,29 @@
+package io.causeline.engine.chain;
+
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.report.Event;
+import java.util.Comparator;
+
+/**
+ * An event of a chain, and the record that it comes from.
+ *
+ * @param index 0 for the record's own event; from 1 for the sends after it that have no record
+ */
+record Placed(Event event, Vertex record, int index) {
+  static final Comparator<Placed> BY_TIME =
+      Comparator.comparing(Placed::record, Vertex.BY_CLOCK).thenComparingInt(Placed::index);
+
+  String id() {
+    return event.id();
+  }
+
+  /** Whether both are in one actor's own order on one node, and this one is earlier. */
+  boolean precedesOnActor(Placed later) {
+    Vertex other = later.record;
+    return record.node() == other.node()
+        && record.id < other.id
+        && record.actor == other.actor
+        && !record.onStrand
+        && !other.onStrand;
+  }
+}

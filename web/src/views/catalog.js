@@ -1,0 +1,80 @@
+import { get } from "../api.js";
+import { html, note, part, section, table } from "../dom.js";
+import { plural } from "../format.js";
+
+const ROWS_LISTED = 1000;
+const RELOAD_MS = 5000;
+const VERBS = {
+  SEND: "sends",
+  RECEIVE: "receives",
+  START: "starts",
+  DEAD_LETTER: "dead letter",
+  PERSIST: "persists",
+  UNHANDLED: "leaves unhandled",
+};
+
+/** The kinds, messages and fields that agents have seen. @returns {View} */
+export function catalogView() {
+  /** @type {Sighting[]} */
+  let all = [];
+  let loadedAt = Number.NEGATIVE_INFINITY;
+  const list = part(draw);
+  const word = html("input", {
+    type: "search",
+    input: () => list.update({ all, word: word.value }),
+  });
+  return {
+    title: "Catalog",
+    element: html(
+      "div",
+      {},
+      html("div", { class: "search" }, html("label", {}, "Filter", word)),
+      list.element,
+    ),
+    async refresh() {
+      if (performance.now() - loadedAt > RELOAD_MS) {
+        all = await get("catalog");
+        loadedAt = performance.now();
+        list.update({ all, word: word.value });
+      }
+    },
+  };
+}
+
+/** @param {{all: Sighting[], word: string}} catalog */
+function draw({ all, word }) {
+  if (all.length === 0) {
+    return [section("No agent has seen a message yet", note("The catalog needs no rule."))];
+  }
+  const busy = new Set(all.filter((seen) => seen.event !== "START").map((seen) => seen.kind));
+  const rows = all
+    .filter((seen) => seen.event !== "START" || !busy.has(seen.kind))
+    .map(({ kind, event, type, fields }) => ({
+      actor: event === "DEAD_LETTER" ? "" : kind || "any",
+      verb: VERBS[event],
+      name: type
+        .replace(/\$$/, "")
+        .replaceAll("$", ".")
+        .replace(/(?<=\.pattern\.StatusReply)$/, ".Error"),
+      fields: fields.map((field) => `${field.path}: ${field.type}`),
+    }))
+    .filter((row) =>
+      Object.values(row).join(" ").toLowerCase().includes(word.trim().toLowerCase()),
+    );
+  const cells = rows
+    .slice(0, ROWS_LISTED)
+    .map(({ actor, verb, name, fields }) => [
+      html("b", {}, actor),
+      html("span", { class: "nowrap" }, verb),
+      html("code", {}, name),
+      html("code", { class: "list" }, ...fields.map((field) => html("span", {}, field))),
+    ]);
+  return [
+    section(
+      `${plural(rows.length, "pattern")} that agents have seen`,
+      note("A rule may write just the end of a message's name. No value is kept here."),
+      table(["Actor", "Event", "Message", "Fields"], cells),
+      rows.length > cells.length && note(`The first ${cells.length} are shown.`),
+    ),
+  ];
+}
