@@ -6,6 +6,7 @@ import io.causeline.report.Link;
 import io.causeline.report.Report;
 import io.causeline.report.Standing;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -18,7 +19,9 @@ final class Samples {
 
   /** A request and its release, and an ack that forks off. The dock's clock is behind. */
   static Report report(int number, String rule, String dock) {
-    Map<String, Object> fields = Map.of("shipment", (long) number, "note", dock);
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("shipment", (long) number);
+    fields.put("note", dock);
     List<Event> events =
         List.of(
             event("release", Event.Kind.SEND, "Dock/" + dock, "DockRelease", fields, 2),
