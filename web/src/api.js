@@ -1,5 +1,5 @@
 const TIMEOUT_MS = 15_000;
-const STATUS_TIMEOUT_MS = 3_000;
+export const STATUS_TIMEOUT_MS = 3_000;
 const PROBE_TIMEOUT_MS = 2_000;
 const TOKEN = "causeline-token";
 
@@ -16,7 +16,7 @@ export function logIn() {
 export async function getText(path, query = {}) {
   const token = localStorage.getItem(TOKEN);
   // The gateway needs the time to find a live monitor itself.
-  const patience = path === "status" ? STATUS_TIMEOUT_MS * (token ? 2 : 1) : TIMEOUT_MS;
+  const patience = path === "status" && !token ? STATUS_TIMEOUT_MS : TIMEOUT_MS;
   const response = await fetch(`api/v1/${path}?${new URLSearchParams(query)}`, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(patience),

@@ -1,4 +1,4 @@
-import { get, learnMonitors, logIn, moveOn } from "./api.js";
+import { get, learnMonitors, logIn, moveOn, STATUS_TIMEOUT_MS } from "./api.js";
 import { badge, patch, show } from "./dom.js";
 import { duration, millis, plural } from "./format.js";
 import { catalogView } from "./views/catalog.js";
@@ -56,51 +56,75 @@ function showHealth(status) {
   ]);
 }
 
-/** @type {View | undefined} */
-let current;
+/**
+ * The open screen. Its requests may hang, so the cluster's health is polled without waiting for them.
+ * @type {{view: View, busy: boolean, trouble: string, place: number | undefined}}
+ */
+let shown;
+let trouble = "";
+let polls = 0;
 
-/** @param {View} view @param {number} [place] how far to scroll once it has its content */
-async function refresh(view, place) {
-  let trouble = "";
-  let isCurrent = false;
+function showTrouble() {
+  find("#alert").textContent = trouble || shown.trouble;
+  find("main").classList.toggle("stale", trouble !== "");
+}
+
+/** @param {Status} status */
+async function refresh(status) {
+  const own = shown;
+  if (own.busy) {
+    return;
+  }
+  own.busy = true;
+  own.trouble = await Promise.all([own.view.refresh(status), learnMonitors(status)]).then(
+    () => "",
+    (failure) => failure.message,
+  );
+  own.busy = false;
+  if (own === shown) {
+    showTrouble();
+    document.title = `${own.view.title} · Causeline`;
+    if (own.place) {
+      scrollTo(0, own.place);
+      own.place = undefined;
+    }
+  }
+}
+
+async function poll() {
+  const own = ++polls;
+  const slow = setTimeout(
+    () => show(find("#health"), [badge("Waiting for an answer", "doubt")]),
+    STATUS_TIMEOUT_MS,
+  );
   try {
     /** @type {Status} */
-    const status = await get("status").catch((failure) => {
-      show(find("#health"), [badge("No contact", "bad")]);
-      throw failure;
-    });
-    isCurrent = !status.problem;
+    const status = await get("status");
     showHealth(status);
     trouble = status.problem ? `Nothing is being acknowledged: ${status.problem}` : "";
-    await Promise.all([view.refresh(status), learnMonitors(status)]);
+    refresh(status);
   } catch (failure) {
-    trouble ||= /** @type {Error} */ (failure).message;
+    show(find("#health"), [badge("No contact", "bad")]);
+    trouble = /** @type {Error} */ (failure).message;
   }
-  if (view === current) {
-    find("#alert").textContent = trouble;
-    document.title = `${view.title} · Causeline`;
-    find("main").classList.toggle("stale", !isCurrent);
-    if (place) {
-      scrollTo(0, place);
-    }
-    if (!isCurrent) {
-      await moveOn();
-    }
-    setTimeout(() => view === current && refresh(view), REFRESH_MS);
+  clearTimeout(slow);
+  showTrouble();
+  if (trouble) {
+    await moveOn();
   }
+  setTimeout(() => own === polls && poll(), REFRESH_MS);
 }
 
 function open() {
   logIn();
   const [tab, view] = route();
-  current = view;
+  shown = { view, busy: false, trouble: "", place: history.state?.place };
   for (const link of document.querySelectorAll("nav a")) {
     link.setAttribute("aria-current", String(link.getAttribute("href") === `#/${tab}`));
   }
   show(find("main"), [view.element]);
-  const place = history.state?.place;
   scrollTo(0, 0);
-  refresh(view, place);
+  poll();
 }
 
 // A screen's content comes later than the browser would restore its place.

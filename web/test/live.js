@@ -56,9 +56,9 @@ async function staged(first, origin, screen, answers) {
     }
   });
   await page.goto(`${origin}/#/${screen}`);
-  /** Returns once a refresh has begun and ended. */
+  /** Returns once the page has polled three times more. */
   async function refresh() {
-    for (const wanted = polls + 2; polls < wanted; ) {
+    for (const wanted = polls + 3; polls < wanted; ) {
       await page.clock.runFor(500);
     }
   }
@@ -119,10 +119,11 @@ export function liveTests(given) {
 
   test("Space selects a row, which stays selected when the report grows by a folded loop", async () => {
     const answers = { "reports/r1": report(1) };
-    const { page } = await open("reports/r1", answers);
+    const { page, refresh } = await open("reports/r1", answers);
     await page.locator(".row").first().press("Space");
     const loop = Array.from({ length: 20 }, (_, at) => event(at + 3, "Clock/1"));
     answers["reports/r1"].events.push(...loop);
+    await refresh();
     await page.getByText("18 events folded").waitFor();
 
     assert.equal(await page.locator(".selected:focus").getAttribute("data-event"), "e0");
