@@ -35,6 +35,8 @@ SCENARIOS = {
         application.partitioned,
         loads.awkward,
         loads.old_acks,
+        loads.archived_acks,
+        loads.edited,
         loads.hashed,
         loads.odd_values,
         abuse.burst,

@@ -6,10 +6,13 @@ from . import bystander
 from .abuse import REFERENCE_RULES
 from .cluster import wait_until
 from .odd_values import RULE, VALUES, wrong_values
+from .timing import CLOSE_CALL
 from .trial import Trial
 from .upkeep import LIGHT
 
 HASHING = "hash field truck\nhash actor Truck\n"
+LAST_CLAUSE = "Shipment(s) receives Confirm(shipment: s) or Shipment(s) sends Cancel(shipment: s)"
+NEW_CLAUSE = "\n  must not cause Shipment(s) sends Payout(shipment: s) within 1s"
 
 
 def awkward(trial: Trial) -> None:
@@ -28,6 +31,39 @@ def old_acks(trial: Trial) -> None:
     trial.expect_share_reported()
     share = trial.outcome.figures["uncheckedShare"]
     trial.expect("age-is-no-loss", share <= 0.001, f"{share:.2%} are unchecked")
+
+
+def archived_acks(trial: Trial) -> None:
+    """The same with acks 150 s old, which are on disk only. Two monitors lose their disks first."""
+    trial.load(220, "--old-acks", "150", *LIGHT)
+    trial.at(140)
+    victims = trial.cluster.by_rank()[:2]
+    trial.cluster.kill(*victims)
+    trial.cluster.wipe(*victims)
+    trial.judge()
+    trial.expect_no_gap()
+
+
+def edited(trial: Trial) -> None:
+    """A rule with many open matches gains a clause. Only that clause's first moments are a gap."""
+    cluster = trial.cluster
+    trial.load(70, *LIGHT)
+    trial.at(30)
+    rules = cluster.folder / "edited.rules"
+    rules.write_text(REFERENCE_RULES.read_text().replace(LAST_CLAUSE, LAST_CLAUSE + NEW_CLAUSE))
+    cluster.run("rules", "apply", str(rules))
+    edited_at = trial.recorder.now()
+    trial.fault(30, edited_at - trial.began)
+    trial.judge()
+    trial.expect_share_reported()
+    trial.outcome.breaches["edits-keep-state"] = [
+        f"gap {gap['id']} of {', '.join(gap['rules'])}: {gap['reason']}"
+        for gap in trial.history.last_gaps()
+        if gap["reason"] != CLOSE_CALL
+        and (gap["rules"] != ["picked-up"] or trial.history.time(gap["from"]) < trial.began + 29)
+    ]
+    installed = cluster.client(0).call("rules")[1]["text"]
+    trial.expect("was-edited", NEW_CLAUSE in installed, "the rules lack the new clause")
 
 
 def hashed(trial: Trial) -> None:
