@@ -49,6 +49,19 @@ class UnrelatedNodeTest {
   }
 
   @Test
+  void aKeyThatTheUnrelatedNodeHasUsedTooIsStillDecided() throws RuleException {
+    Scene scene =
+        new Scene(
+            "rule r { when any sends Release(shipment: s) must be followed by Truck(s) sends Confirm(shipment: s) within 2 steps or 1h }");
+    scene.west.thread("main").sends(new Release(1));
+    silence(scene, scene.west);
+    scene.east.start("Truck", 1).receives(release(scene)).wakes().wakes();
+    scene.pass(ofSeconds(5));
+    assertThat(scene.reports()).hasSize(1);
+    assertThat(scene.counts("r").unchecked()).isEqualTo(1);
+  }
+
+  @Test
   void aForbiddenOrderHolds() throws RuleException {
     Scene scene = new Scene(rule("must not be preceded by any sends Ack(shipment: s)"));
     silence(scene, scene.west);

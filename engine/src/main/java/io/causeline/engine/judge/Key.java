@@ -84,18 +84,17 @@ final class Key {
     watched.clear();
     visit++;
     row.parse();
-    coverage = in.coverage.hasLossOfNode() ? seenFromRow(in.coverage) : in.coverage;
+    coverage = in.coverage;
   }
 
-  /** No path between a key's events leaves their group of nodes, if they have only one. */
-  private Coverage seenFromRow(Coverage all) {
-    int first = row.cellCount == 0 ? Coverage.EVERYWHERE : node(row.cellAt(0));
-    for (int number = 1; number < row.cellCount; number++) {
-      if (!all.areTied(first, node(row.cellAt(number)))) {
-        return all;
+  /** No path to or from a trigger leaves its node's group, so losses outside that do not count. */
+  void lookFrom(int trigger) {
+    if (scope.coverage.hasLossOfNode()) {
+      coverage = scope.coverage.seenFrom(node(trigger));
+      if (graph != null) {
+        graph.lookFrom(coverage);
       }
     }
-    return all.seenFrom(first);
   }
 
   int node(int cell) {

@@ -102,7 +102,13 @@ public final class Coverage {
     return !known.lostEvents.isEmpty() || !known.lostSteps.isEmpty();
   }
 
-  public boolean areTied(int one, int other) {
+  public boolean isSameViewAs(Coverage other) {
+    return viewer == other.viewer
+        || (areTied(viewer, other.viewer)
+            && known.ties.hasSpoken(viewer) == known.ties.hasSpoken(other.viewer));
+  }
+
+  private boolean areTied(int one, int other) {
     return known.ties.groupOf(one) == known.ties.groupOf(other);
   }
 

@@ -23,6 +23,10 @@ final class Ties {
     spoken.add(node);
   }
 
+  boolean hasSpoken(int node) {
+    return spoken.contains(node);
+  }
+
   int groupOf(int node) {
     return groups.of(node);
   }

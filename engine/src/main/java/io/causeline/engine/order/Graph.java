@@ -46,11 +46,14 @@ public final class Graph {
     LOST
   }
 
-  public final Coverage coverage;
+  /** What was lost, and the work under way, as one group of nodes sees it. */
+  private record Viewpoint(Coverage coverage, Map<Object, Object> underWay, HandOffs handOffs) {}
+
+  public Coverage coverage;
   public final Moment moment;
   public final Roster roster;
   final int budget;
-  final HandOffs handOffs = new HandOffs(this);
+  HandOffs handOffs = new HandOffs(this);
 
   /** As they were at its moment. If they grew while it waited, its questions would begin anew. */
   private final ClockErrors clocks;
@@ -59,7 +62,8 @@ public final class Graph {
   private final Long2ObjectMap<Vertex> known = new Long2ObjectOpenHashMap<>();
   private final LongSet lost = new LongOpenHashSet(0);
   private final LongSet asked = new LongOpenHashSet();
-  private final Map<Object, Object> underWay = new HashMap<>();
+  private Map<Object, Object> underWay = new HashMap<>();
+  private final List<Viewpoint> otherViewpoints = new ArrayList<>(0);
   private final List<Lookup> open = new ArrayList<>();
   private int rounds;
   private int archiveRounds;
@@ -75,6 +79,23 @@ public final class Graph {
     clocks = coverage.clocks.copy();
   }
 
+  /** A loss may count for one of a key's triggers and not for another, so they share no work. */
+  public void lookFrom(Coverage view) {
+    if (coverage.isSameViewAs(view)) {
+      return;
+    }
+    Viewpoint next =
+        otherViewpoints.stream()
+            .filter(known -> known.coverage.isSameViewAs(view))
+            .findFirst()
+            .orElseGet(() -> new Viewpoint(view, new HashMap<>(), new HandOffs(this)));
+    otherViewpoints.removeIf(known -> known.coverage.isSameViewAs(view));
+    otherViewpoints.add(new Viewpoint(coverage, underWay, handOffs));
+    coverage = next.coverage;
+    underWay = next.underWay;
+    handOffs = next.handOffs;
+  }
+
   /** The questions that must be answered before the key is judged again. */
   public List<Lookup> open() {
     return open;
@@ -88,6 +109,7 @@ public final class Graph {
     rounds++;
     archiveRounds += open.stream().anyMatch(lookup -> lookup.ofArchives) ? 1 : 0;
     for (Lookup lookup : open) {
+      lookFrom(lookup.askedFrom);
       lookup.done = true;
       lookup.reply.partial |= !all || lacksWhatCounts(lookup);
       if (lookup.ofArchives && lookup.question != null) {
@@ -277,7 +299,7 @@ public final class Graph {
   }
 
   private Lookup ask(Question question, boolean ofArchives) {
-    Lookup lookup = new Lookup(question, new long[0], ofArchives);
+    Lookup lookup = new Lookup(question, new long[0], ofArchives, coverage);
     lookup.reply.partial = unanswered;
     lookup.done = unanswered || (question.slices().length == 0 && !question.kind().isForKeyOwner());
     if (!lookup.done) {
@@ -324,7 +346,7 @@ public final class Graph {
     LongArrayList unknown = cover.unknown();
     boolean skipped = unknown.removeIf((long slice) -> wasSkipped(slice));
     if (!unknown.isEmpty() && !unanswered) {
-      open.add(new Lookup(null, unknown.toLongArray(), false));
+      open.add(new Lookup(null, unknown.toLongArray(), false, coverage));
       throw NotYet.INSTANCE;
     }
     return new Directory.Cover(

@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,14 @@ public final class Lookup {
   public final boolean ofArchives;
 
   public final Reply reply = new Reply();
+
+  /** It decides whose missing pieces matter. */
+  final Coverage askedFrom;
+
   boolean done;
 
-  Lookup(@Nullable Question question, long[] extents, boolean ofArchives) {
+  Lookup(@Nullable Question question, long[] extents, boolean ofArchives, Coverage askedFrom) {
+    this.askedFrom = askedFrom;
     this.ofArchives = ofArchives;
     this.question = question;
     this.extents = extents;
