@@ -82,11 +82,7 @@ final class Absence {
 
   /** Each proof takes questions, so they are rationed, and none is tried in overload. */
   private boolean shown(Trial trial, Trial.NoteKind kind, BooleanSupplier proof) {
-    long subject = 0;
-    for (Object value : trial.bindings) {
-      subject = Keys.combine(subject, value == Route.UNBOUND ? 0 : Keys.code(value));
-    }
-    long code = trial.code(kind, subject);
+    long code = trial.code(kind, trial.valuesCode());
     return orders.noted(
             trial,
             code,
@@ -139,17 +135,7 @@ final class Absence {
   }
 
   private boolean mayMatch(Trial trial, Vertex record) {
-    for (Route route : key.plan.routes(record.type)) {
-      if (route.slot == trial.check.target) {
-        @Nullable Object[] known = trials.withValues(trial).bindings;
-        @Nullable Object[] bindings =
-            known == Trial.NO_VALUES ? Route.unbound(route.slot.variables) : known.clone();
-        if (route.bind(record.values(), bindings) != Answer.NO) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return key.matches(trial.check, record, trials.withValues(trial).bindings) != Answer.NO;
   }
 
   private boolean isInRow(Trial trial, Vertex record) {

@@ -272,8 +272,26 @@ final class Evidence {
             .orElse(0);
   }
 
+  /** The time after which a report can gain no match. */
+  long growsUntil(Trial trial, Ruling ruling) {
+    long until = ruling.settledAt + Timing.REPORT_GROWS;
+    if (key.crowd(trial.check) == null) {
+      return until;
+    }
+    IntArrayList nearest = matching(trial, ruling.settledAt);
+    return nearest.size() < MATCHES_SHOWN + trial.check.clause.count() - 1
+        ? until
+        : Math.min(until, trial.clock + Math.abs(row.clock(nearest.topInt()) - trial.clock));
+  }
+
   /** The events that match the clause's pattern in any order, until a report stops growing. */
   private IntArrayList matching(Trial trial, long settledAt) {
+    Crowd crowd = key.crowd(trial.check);
+    if (crowd != null) {
+      // In a crowd they are mostly other requests' events, so only the nearest are shown.
+      return crowd.nearest(
+          trial, MATCHES_SHOWN + trial.check.clause.count() - 1, settledAt + Timing.REPORT_GROWS);
+    }
     IntArrayList cells = new IntArrayList();
     for (int use = 0; use < row.useCount; use++) {
       int cell = row.cellOf(use);

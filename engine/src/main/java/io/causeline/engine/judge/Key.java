@@ -18,6 +18,8 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
 import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -48,6 +50,9 @@ final class Key {
   private Lifetime[] lifetimes = new Lifetime[0];
 
   private long visit;
+
+  /** By the check's index. */
+  private final Int2ObjectMap<Crowd> crowds = new Int2ObjectArrayMap<>();
 
   /** What the row shows of one history. */
   static final class Lifetime {
@@ -82,6 +87,7 @@ final class Key {
     graph = fetched;
 
     watched.clear();
+    crowds.clear();
     visit++;
     row.parse();
     coverage = in.coverage;
@@ -265,6 +271,48 @@ final class Key {
         bindings == Trial.NO_VALUES ? Route.unbound(slot(use).variables) : bindings;
     forEachMatch(row.cellOf(use), slot(use), known, (answer, unused) -> any[0] = any[0].or(answer));
     return any[0];
+  }
+
+  /** The same for a record that need not be in the row. The bindings must be the trigger's own. */
+  Answer matches(Check check, Vertex record, @Nullable Object[] bindings) {
+    Answer any = Answer.NO;
+    for (Route route : plan.routes(record.type)) {
+      if (route.slot == check.target) {
+        any =
+            any.or(
+                route.bind(
+                    record.values(),
+                    bindings == Trial.NO_VALUES
+                        ? Route.unbound(route.slot.variables)
+                        : bindings.clone()));
+      }
+    }
+    return any;
+  }
+
+  /** Finds the clauses that have too many events here for each to be tried, and thins those out. */
+  void noteCrowds(int crowd) {
+
+    int[] counts = new int[plan.checksEver().size()];
+    for (int use = 0; use < row.useCount; use++) {
+      Slot slot = row.slot(use) == 0 ? null : slot(use);
+      if (slot != null
+          && slot.part == Slot.Part.TARGET
+          && slot.check != null
+          && slot.check.mayWalk) {
+        counts[slot.check.index] += row.useIs(use, Use.THINNED) ? crowd : 1;
+      }
+    }
+    for (Check check : plan.checksEver()) {
+      if (counts[check.index] >= crowd) {
+        crowds.computeIfAbsent(check.index, unused -> new Crowd(this, check)).thin(crowd);
+      }
+    }
+  }
+
+  /** Null if the clause has few events here. */
+  @Nullable Crowd crowd(Check check) {
+    return crowds.isEmpty() ? null : crowds.get(check.index);
   }
 
   /** Whether history leaves it in doubt that a trigger can see all of its key's earlier events. */

@@ -12,6 +12,10 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class Limits {
   private final int chainEventsPerSecond;
+
+  /** As {@link EngineConfig#crowd}. */
+  final int crowd;
+
   private final Map<Integer, OfClause> byCheck = new ConcurrentHashMap<>();
 
   /** Keys that gaps may name. Past it, a gap names only their key ranges. */
@@ -31,6 +35,7 @@ public final class Limits {
   private volatile double shares = 1;
 
   public Limits(EngineConfig config) {
+    crowd = config.crowd;
     chainEventsPerSecond = config.chainEventsPerSecond;
   }
 

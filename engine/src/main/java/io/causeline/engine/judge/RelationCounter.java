@@ -8,6 +8,7 @@ import io.causeline.engine.plan.Route;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
+import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
@@ -23,6 +24,7 @@ final class RelationCounter {
   private final Row row;
   private final Orders orders;
   private final StepWindow stepWindow;
+  private final Trials trials;
   private final IntArrayList candidates = new IntArrayList();
   private final Set<@Nullable Object> sureValues = new HashSet<>();
   private final Set<@Nullable Object> possibleValues = new HashSet<>();
@@ -34,7 +36,8 @@ final class RelationCounter {
   /** How many events have been looked at. */
   long work;
 
-  RelationCounter(Key key, Orders orders, StepWindow stepWindow) {
+  RelationCounter(Key key, Orders orders, StepWindow stepWindow, Trials trials) {
+    this.trials = trials;
     this.key = key;
     this.orders = orders;
     this.stepWindow = stepWindow;
@@ -46,8 +49,48 @@ final class RelationCounter {
    * that doubt. For concurrency every event that counts is listed.
    */
   boolean count(Trial trial, Ruling ruling) {
-    Clause clause = trial.check.clause;
+    Crowd crowd = key.crowd(trial.check);
+    if (crowd != null) {
+      return countInCrowd(crowd, trial, ruling);
+    }
     gather(trial);
+    return countCandidates(trial, ruling);
+  }
+
+  /** Witnesses settle most triggers. The others are walked from, once their window has closed. */
+  private boolean countInCrowd(Crowd crowd, Trial trial, Ruling ruling) {
+    candidates.clear();
+    crowd.addWitnessed(trial, candidates);
+    if (countCandidates(trial, ruling)) {
+      return true;
+    }
+    ruling.reset();
+    ruling.closesAt = trial.to;
+    long code = trial.code(Trial.NoteKind.NOTHING_RELATED, trial.valuesCode());
+    if (key.moment.frontier() < trial.to || row.notes.get(code) != Notes.ABSENT) {
+      return false;
+    }
+    var search = new CrowdSearch(key, crowd, trials.withValues(trial));
+    long fall = trial.check.relation.causal() ? 0 : key.fallSince(trial.from);
+    search.run(Math.max(0, trial.from - fall), trial.to + fall, trial.skew);
+    work += search.work;
+    if (search.heldAt != 0) {
+      ruling.settledAt = search.heldAt;
+      return true;
+    } else if (search.doubt == null && search.candidates.isEmpty()) {
+      row.notes.put(trial.record, code, 0);
+    }
+    candidates.clear();
+    candidates.addAll(search.candidates);
+    if (countCandidates(trial, ruling)) {
+      return true;
+    }
+    ruling.doubt(search.doubt);
+    return false;
+  }
+
+  private boolean countCandidates(Trial trial, Ruling ruling) {
+    Clause clause = trial.check.clause;
     if (candidates.size() < clause.count()) {
       ruling.unmatched = candidates.isEmpty();
       return false;

@@ -61,6 +61,15 @@ final class Trial {
     return Keys.combine(Keys.combine(Keys.combine(check.code, record), kind.ordinal()), subject);
   }
 
+  /** Tells apart the trials of one trigger. */
+  long valuesCode() {
+    long code = 0;
+    for (Object value : bindings) {
+      code = value == Route.UNBOUND ? code : Keys.combine(code, Keys.code(value));
+    }
+    return code;
+  }
+
   /** What a trigger notes. */
   enum NoteKind {
     BEFORE,
@@ -69,6 +78,7 @@ final class Trial {
     STEPS_COUNTED,
     LAST_STEP,
     STEPPING_ACTOR,
+    NOTHING_RELATED,
     ALL_CAUSES_KNOWN,
     LIVED_ELSEWHERE,
     SUSPECT_SHOWN

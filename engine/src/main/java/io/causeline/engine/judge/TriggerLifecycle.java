@@ -54,7 +54,7 @@ final class TriggerLifecycle {
     Orders orders = new Orders(key);
     StepWindow stepWindow = new StepWindow(key, orders);
     trials = new Trials(key, orders);
-    counter = new RelationCounter(key, orders, stepWindow);
+    counter = new RelationCounter(key, orders, stepWindow, trials);
     judge = new Judge(key, orders, counter, stepWindow, new Absence(key, orders, trials, limits));
     evidence = new Evidence(key, orders, new Ways(key, orders));
   }
@@ -152,7 +152,7 @@ final class TriggerLifecycle {
     Doubt doubt = ruling.doubt;
     if (ruling.verdict == Ruling.Verdict.VIOLATED) {
       boolean reported = report(trial, Row.NO_CELL);
-      long growsUntil = ruling.settledAt + Timing.REPORT_GROWS;
+      long growsUntil = reported ? evidence.growsUntil(trials.withValues(trial), ruling) : 0;
       return reported && check.clause.needsMatch() && growsUntil > key.moment.frontier()
           ? growsUntil
           : DONE;

@@ -38,6 +38,7 @@ public final class Visit {
 
   public final Row row;
   private final Key key;
+  private final int crowd;
   private final TriggerLifecycle lifecycle;
 
   /** By check, each good only where the entry of {@link #visitOf} is this visit. */
@@ -59,6 +60,7 @@ public final class Visit {
   public Visit(Plan plan, RecordTypes types, GraphMaker graphs, Limits limits) {
     key = new Key(plan, types, graphs);
     row = key.row;
+    crowd = limits.crowd;
     lifecycle = new TriggerLifecycle(key, limits);
   }
 
@@ -73,7 +75,9 @@ public final class Visit {
     if (row.length > WORDS_PER_KEY) {
       thinOut();
     }
-    noteNews();
+    if (noteNews() || row.useCount >= crowd) {
+      key.noteCrowds(crowd);
+    }
     hasTrigger = false;
     due = Rows.NEVER;
     boolean waits = false;
@@ -156,8 +160,10 @@ public final class Visit {
     }
   }
 
-  private void noteNews() {
+  /** Returns whether a crowd has been thinned out. */
+  private boolean noteNews() {
     visit++;
+    boolean thinned = false;
     if (visitOf.length < key.plan.checksEver().size()) {
       visitOf = Arrays.copyOf(visitOf, key.plan.checksEver().size());
       hasNews = new boolean[visitOf.length];
@@ -173,6 +179,7 @@ public final class Visit {
       boolean news = row.is(cell, Cell.NEW) && clock <= key.moment.frontier();
       if (slot.check != null) {
         hasNews[touch(slot.check)] |= news && slot.part != Slot.Part.TRIGGER;
+        thinned |= isThinned(slot, use);
       } else if (slot.historyFrom != null) {
         Key.Lifetime history = key.lifetime(slot.historyFrom);
         history.hasNews |= news;
@@ -184,6 +191,11 @@ public final class Visit {
         }
       }
     }
+    return thinned;
+  }
+
+  private boolean isThinned(Slot slot, int use) {
+    return slot.part == Slot.Part.TARGET && row.useIs(use, Use.THINNED);
   }
 
   private int touch(Check check) {
@@ -310,7 +322,7 @@ public final class Visit {
           ++counts[row.slot(use)] > counts[busiest] && row.slot(use) != 0 ? row.slot(use) : busiest;
     }
     for (int use = 0, left = busiest == 0 ? 0 : counts[busiest] / 2; left > 0; use++) {
-      if (row.slot(use) == busiest) {
+      if (row.slot(use) == busiest && !isThinned(key.slot(use), use)) {
         forget(key.scope, use, "one key has too many open matches");
         row.drop(use);
         left--;

@@ -75,7 +75,7 @@ final class Ways {
             trial,
             ruling,
             count == null
-                ? STEPS_SHOWN_FOR_A_DEADLINE
+                ? key.crowd(trial.check) == null ? STEPS_SHOWN_FOR_A_DEADLINE : 1
                 : count.doubt() == null ? count.steps() : trial.check.clause.withinSteps());
     if (count == null) {
       return byEffects;

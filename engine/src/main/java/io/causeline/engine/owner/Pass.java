@@ -19,6 +19,7 @@ import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,6 +79,10 @@ final class Pass {
   private long unknownStepsUntil;
 
   private long sweptAt;
+
+  /** A key that waits only gathers events, so a hot one must stop the slices before it is full. */
+  private final LongSet largeRowsWaiting = new LongOpenHashSet(0);
+
   private boolean outOfRoom;
   private boolean closed;
 
@@ -122,6 +127,7 @@ final class Pass {
     // What was recent when a key began to wait must still be kept when it asks.
     return waiting.isEmpty()
         || (waiting.size() < WAITING_MAX
+            && largeRowsWaiting.isEmpty()
             && moment.frontier() - judgedThrough() < config.searchMicros / 6);
   }
 
@@ -175,6 +181,7 @@ final class Pass {
       }
       store(worker.visit, worker.visit.due);
       waiting.remove(key.key);
+      largeRowsWaiting.remove(key.key);
       if (hasMovedOn || key.laterReasons != 0) {
         rows.load(key.key, worker.visit.row);
         judge(
@@ -307,6 +314,9 @@ final class Pass {
     if (known != null) {
       known.laterReasons |= reasons;
       visit.hasTrigger = true;
+      if (visit.row.length > Rows.WORDS_MAX / 3) {
+        largeRowsWaiting.add(known.key);
+      }
       store(visit, Rows.NEVER);
       return;
     }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One clause of one installed rule, with the slots that hold its events. */
 public final class Check {
+  private static final long WALK_AHEAD_MAX = 600_000_000;
+
   /** Numbers checks densely, for arrays. */
   public final int index;
 
@@ -53,6 +55,15 @@ public final class Check {
 
   public final boolean hasTime;
   public final boolean hasSteps;
+
+  /** Whether any one related event that matches in time makes the clause hold. */
+  public final boolean isHeldByOneEvent;
+
+  /**
+   * Whether, in a key with very many events, a walk from the trigger may take the place of a search
+   * for each. A forward walk is made at the deadline, and asks every slice of the window.
+   */
+  public final boolean mayWalk;
 
   /** Whether the key's last event ends the window. */
   public final boolean closesWithHistory;
@@ -93,6 +104,13 @@ public final class Check {
             .distinct()
             .toList();
     needsValues = needsValues();
+    isHeldByOneEvent =
+        !clause.negated() && clause.count() == 1 && unless == null && clause.through().isEmpty();
+    boolean endsSoon = hasTime && !hasSteps && clause.withinMicros() <= WALK_AHEAD_MAX;
+    // Where values rule out most pairs, comparing them costs less than a walk through busy actors.
+    mayWalk =
+        (relation.backward() || (relation.forward() && !clause.negated() && endsSoon))
+            && (relation.causal() || !joinsBeyondKey());
     hasEarlierVariables = trigger.selector.alwaysBound().size() < rule.whenVariableCount();
     when.forEach(this::claim);
     claim(target);
@@ -141,6 +159,10 @@ public final class Check {
         || clause.through().stream().anyMatch(actor -> actor.id() != null)) {
       return true;
     }
+    return joinsBeyondKey();
+  }
+
+  private boolean joinsBeyondKey() {
     Set<Integer> taken = new HashSet<>();
     for (Slot slot : unless == null ? List.of(trigger, target) : List.of(trigger, target, unless)) {
       Set<Integer> own = new HashSet<>();

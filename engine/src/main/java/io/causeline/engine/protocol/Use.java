@@ -27,6 +27,12 @@ public final class Use {
    */
   public static final long OLDER_STEPS_NOT_AFTER_PARENT = 1L << 26;
 
+  /**
+   * Earlier events of this target's slot have been let go. A target is no trigger, so it has the
+   * bit that one has for watching.
+   */
+  public static final long THINNED = WATCHING;
+
   private static final long SLOT_MASK = (1L << Slot.BITS) - 1;
   private static final int STATE_MASK = 7;
   private static final int RECORDS_SHIFT = 27;

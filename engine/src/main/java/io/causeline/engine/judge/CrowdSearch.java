@@ -1,0 +1,84 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.order.Causes;
+import io.causeline.engine.order.Order;
+import io.causeline.engine.order.Related;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.protocol.Vertex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Looks for one trigger's events among the records that are related to it, and not in its key. */
+final class CrowdSearch {
+  private final Key key;
+  private final Crowd crowd;
+  private final Trial trial;
+  private final Check check;
+
+  /** The key's events that may count. No other does, unless there is a doubt. */
+  final IntArrayList candidates = new IntArrayList();
+
+  /** The time of an event that makes the clause hold, or 0. The key may no longer have it. */
+  long heldAt;
+
+  @Nullable Doubt doubt;
+
+  /** How many records were looked at. */
+  int work;
+
+  /** The trial must have its values. */
+  CrowdSearch(Key key, Crowd crowd, Trial trial) {
+    this.key = key;
+    this.crowd = crowd;
+    this.trial = trial;
+    check = trial.check;
+  }
+
+  /** Looks between two clocks. It throws while it waits. */
+  void run(long from, long to, long skew) {
+    Doubt unmet =
+        Related.offer(
+            key.graph(), trial.record, check.relation, from, to, record -> settles(record, skew));
+    doubt = unmet != null ? unmet : doubt;
+  }
+
+  private boolean settles(Vertex record, long skew) {
+    work++;
+    long apart = Math.abs(record.clock - trial.clock);
+    long within = check.hasTime ? check.clause.withinMicros() : Long.MAX_VALUE / 2;
+    Answer matches = apart > within + skew ? Answer.NO : key.matches(check, record, trial.bindings);
+    if (matches == Answer.NO) {
+      return false;
+    }
+    int use = crowd.useOf(key.row.find(record.id));
+    if (use >= 0 && !check.isHeldByOneEvent) {
+      candidates.add(use);
+      return false;
+    }
+    Order order = order(record);
+    if (order.answer() == Answer.YES
+        && matches == Answer.YES
+        && apart <= within - skew
+        && check.isHeldByOneEvent) {
+      heldAt = Math.max(record.clock, trial.clock);
+      return true;
+    }
+    if (order.answer() != Answer.NO && doubt == null) {
+      doubt =
+          order.doubt() != null
+              ? order.doubt()
+              : matches != Answer.YES
+                  ? Doubt.UNREADABLE
+                  : check.isHeldByOneEvent ? Doubt.CLOCK : Doubt.FORGOTTEN;
+    }
+    return false;
+  }
+
+  private Order order(Vertex record) {
+    Vertex earlier = check.relation.backward() ? record : key.vertex(trial.cell);
+    long later = check.relation.backward() ? trial.record : record.id;
+    return check.relation.causal() ? Causes.causes(key.graph(), earlier, later, null) : Order.YES;
+  }
+}

@@ -1,0 +1,193 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.rules.Relation;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks out from one event through all that may be related to it within some time. Where a key has
+ * very many events, that costs less than a search for each of them. Every record that is related is
+ * met, and so may be some that are not.
+ */
+public final class Related {
+  /** A walk gets this share of a search's budget, since its key has many to make. */
+  private static final int SHARE = 16;
+
+  private static final int FETCHED_WITH_ONE = 32;
+
+  private record Key(long event, Relation relation, long from, long to) {}
+
+  private final Graph graph;
+  private final Relation relation;
+  private final Vertex event;
+  private final long from;
+  private final long to;
+  private final @Nullable Cone future;
+  private final Reached reached;
+
+  /** Going back: the records that those reached name, and that are yet to be looked up. */
+  private final LongArrayList links = new LongArrayList();
+
+  private final List<Reached.Visit> edges = new ArrayList<>();
+  private int expanded;
+  private @Nullable Doubt doubt;
+
+  private Related(Graph graph, Vertex event, Relation relation, long from, long to) {
+    this.graph = graph;
+    this.event = event;
+    this.relation = relation;
+    this.from = from;
+    this.to = to;
+    future = relation.forward() ? new Cone(graph, event, walk(), to, 2, any -> true) : null;
+    reached = future != null ? future.reached : new Reached(-1);
+    if (future == null) {
+      reached.add(event, null);
+    }
+  }
+
+  /**
+   * Gives the records between two clocks to {@code settles}, nearest first, until it says yes. It
+   * throws while it waits, and then begins again with the first.
+   *
+   * @return why a record that is related may not have been given; null if none can be missing
+   */
+  public static @Nullable Doubt offer(
+      Graph graph, long event, Relation relation, long from, long to, Predicate<Vertex> settles) {
+    Vertex first = graph.find(event, relation.causal() ? Walk.CAUSES : Walk.ORDER, from);
+    if (first == null) {
+      return Doubt.ORDER;
+    }
+    Related walk =
+        graph.resume(
+            new Key(event, relation, from, to),
+            () -> new Related(graph, first, relation, from, to));
+    int offered = 1;
+    do {
+      for (; offered < walk.reached.size(); offered++) {
+        if (settles.test(walk.reached.inOrder.get(offered).record)) {
+          return null;
+        }
+      }
+      if (walk.reached.size() > graph.budget / SHARE) {
+        return Doubt.SEARCH;
+      }
+    } while (walk.grow());
+    return walk.doubt;
+  }
+
+  private Walk walk() {
+    return relation.causal() ? Walk.CAUSES : Walk.ORDER;
+  }
+
+  /** Returns false once there is no more to reach. */
+  private boolean grow() {
+    int before = reached.size();
+    for (; expanded < before; expanded++) {
+      expand(reached.inOrder.get(expanded));
+    }
+    if (future != null) {
+      future.growUntil(() -> reached.size() > before);
+    } else {
+      followLinks();
+    }
+    if (reached.size() > before || crossHandOffs()) {
+      return true;
+    }
+    // What follows a lost record does not name this walk's records, so nothing shows the loss.
+    if (future != null && (future.partial || graph.coverage.lacksLinks(from, to))) {
+      doubt(Doubt.ORDER);
+    }
+    return false;
+  }
+
+  private void expand(Reached.Visit visit) {
+    Vertex record = visit.record;
+    if (relation.causal() && record.type.role.nature() == Role.Nature.OPAQUE) {
+      doubt(Doubt.ORDER);
+    }
+    RecordKind edge = future != null ? RecordKind.STOP : RecordKind.START;
+    if (!relation.causal() && record.kind() == edge && record.type.boundsIncarnation()) {
+      edges.add(visit);
+    }
+    if (future != null || (relation.causal() && record.type.hidesCauses())) {
+      return;
+    }
+    boolean first = record.id == event.id;
+    if (relation.causal()
+        ? first || record.kind() != RecordKind.WAIT
+        : record.receivesMessage() || record.cause == Stamp.UNKNOWN) {
+      links.add(record.cause);
+    }
+    if (!relation.causal() || (record.type.readsResult() && !first)) {
+      links.add(record.previous);
+    }
+  }
+
+  private void followLinks() {
+    int before = reached.size();
+    LongArrayList elsewhere = new LongArrayList();
+    for (int at = 0; at < links.size(); at++) {
+      long id = links.getLong(at);
+      Graph.Place place = graph.placeOf(id, from);
+      if (place == Graph.Place.ELSEWHERE) {
+        elsewhere.add(id);
+      } else if (place == Graph.Place.LOST) {
+        doubt(Doubt.ORDER);
+      } else {
+        reach(graph.peek(id), null);
+      }
+    }
+    links.clear();
+    links.addAll(elsewhere);
+    if (reached.size() == before && !elsewhere.isEmpty()) {
+      graph.fetch(elsewhere, walk(), from, FETCHED_WITH_ONE);
+      throw NotYet.INSTANCE;
+    }
+  }
+
+  private void reach(@Nullable Vertex record, Reached.@Nullable Visit via) {
+    if (record == null || reached.of(record.id) != null) {
+      return;
+    }
+    if (future == null && record.clock >= from) {
+      reached.add(record, via);
+    } else if (future != null && record.clock <= to) {
+      future.add(record, via);
+    }
+  }
+
+  /** Returns whether there were any. */
+  private boolean crossHandOffs() {
+    long skew = graph.skewSince(from);
+    LongArrayList actors = new LongArrayList();
+    edges.forEach(edge -> actors.add(edge.record.actor));
+    if (!graph.handOffs.want(actors, from - skew, to + skew)) {
+      throw NotYet.INSTANCE;
+    }
+    for (Reached.Visit edge : edges) {
+      long other = graph.handOffs.across(edge.record, from - skew, to + skew);
+      if (other == Stamp.UNKNOWN) {
+        doubt(Doubt.HAND_OFF);
+      } else if (graph.handOffs.isPartial(edge.record.actor, from - skew, to + skew)
+          || graph.coverage.lacksLinks(from, to)) {
+        doubt(Doubt.ORDER);
+      }
+      reach(graph.peek(other), edge);
+    }
+    edges.clear();
+    return !actors.isEmpty();
+  }
+
+  private void doubt(Doubt more) {
+    doubt = doubt == null ? more : doubt;
+  }
+}

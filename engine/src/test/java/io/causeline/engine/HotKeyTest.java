@@ -1,0 +1,86 @@
+package io.causeline.engine;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Confirm;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.report.Report;
+import io.causeline.rules.RuleException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rules whose events all have one key, or none. Each flow has its own actors. */
+class HotKeyTest {
+  private static final int FLOWS_PER_ROUND = 3_000;
+  private static final int ROUNDS = 12;
+  private static final int ONE_BROKEN_IN = 1_000;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "must be caused by Payment sends Ack within 30s",
+        "must be preceded by Payment sends Ack within 30s",
+        "must cause Truck sends Confirm within 500ms",
+        "must be followed by Truck sends Confirm within 500ms"
+      })
+  void everyViolationIsReportedAt30000TriggersASecond(String clause) throws RuleException {
+    Scene scene = new Scene("show shipment rule r { when Dock sends Release " + clause + " }");
+
+    for (int flow = 1; flow <= ROUNDS * FLOWS_PER_ROUND; flow++) {
+      boolean broken = flow % ONE_BROKEN_IN == 500;
+      Entity payment = scene.west.start("Payment", flow).wakes();
+      Sent ack = payment.sends(broken ? "no ack" : new Ack(flow));
+      Sent release = scene.east.start("Dock", flow).receives(ack).sends(new Release(flow));
+      scene.west.start("Truck", flow).receives(release).sends(broken ? "no" : new Confirm(flow));
+      if (flow % FLOWS_PER_ROUND == 0) {
+        scene.pass(ofMillis(80));
+      }
+    }
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.reports()).hasSize(ROUNDS * FLOWS_PER_ROUND / ONE_BROKEN_IN);
+    assertThat(scene.counts("r").open()).isZero();
+    for (Report report : scene.reports()) {
+      assertThat(report.matches()).hasSizeLessThanOrEqualTo(3);
+      assertThat(
+              report.events().stream()
+                  .map(event -> event.fields().get("shipment"))
+                  .filter(shipment -> shipment != null)
+                  .distinct())
+          .hasSizeLessThanOrEqualTo(1 + report.matches().size());
+    }
+  }
+
+  /** The key has let go of the ack by then, and only the slices still have it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"caused", "preceded"})
+  void anEventThatTheCrowdHasPushedOutStillCounts(String relation) throws RuleException {
+    Scene scene =
+        new Scene(
+            "rule r { when Dock sends Release must be "
+                + relation
+                + " by Payment sends Ack within 30s }");
+    Sent ack = scene.west.start("Payment", 0).wakes().sends(new Ack(0));
+    Entity busy = scene.west.start("Payment", 1);
+    for (int round = 0; round < 10; round++) {
+      for (int other = 0; other < 8_000; other++) {
+        busy.wakes().sends(new Ack(1));
+      }
+      scene.pass(ofMillis(100));
+    }
+
+    scene.east.start("Dock", 1).receives(ack).sends(new Release(0));
+    scene.east.start("Dock", 2).wakes().sends(new Release(2));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.counts("r").held()).isEqualTo(1);
+    assertThat(scene.reports()).hasSize(1);
+  }
+}
