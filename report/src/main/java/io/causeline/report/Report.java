@@ -127,14 +127,20 @@ public record Report(
 
   /**
    * As {@link #grownBy}, for a report that has been acknowledged. It takes new matches only until
-   * it has gained {@link #MATCHES_GAINED_MAX}, and leaves out the others with their causes.
+   * it has gained {@link #MATCHES_GAINED_MAX}, and leaves out the others with their causes. A match
+   * from after the verdict counts as gained, though the first copy had it.
    */
   public Report grownBy(Report later, int gainedSoFar) {
     List<String> fresh =
         later.matches.stream()
             .filter(match -> !matches.contains(match) && !match.equals(trigger))
             .toList();
-    int room = MATCHES_GAINED_MAX - gainedSoFar;
+    List<String> first = matches.subList(0, matches.size() - gainedSoFar);
+    long lateAtFirst =
+        events.stream()
+            .filter(event -> event.time().isAfter(settledAt) && first.contains(event.id()))
+            .count();
+    int room = (int) Math.max(0, MATCHES_GAINED_MAX - gainedSoFar - lateAtFirst);
     return grownBy(fresh.size() <= room ? later : later.leadingTo(fresh.subList(0, room)));
   }
 

@@ -27,7 +27,7 @@ public final class EngineConfig {
   public int chainEventsPerSecond = 15_000;
 
   /** With so many of a clause's events in one key, triggers are no longer held against each. */
-  public int crowd = Integer.getInteger("crowd", 64);
+  public int crowd = 64;
 
   /** How many slices a key owner asks for ahead of the one that it needs. */
   public int slicesAhead = 20;

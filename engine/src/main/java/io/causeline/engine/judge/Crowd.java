@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ final class Crowd {
   private static final int CROWDS_KEPT_IF_NEEDED = 400;
 
   private static final long RECENT_MICROS = 2 * Slices.MICROS;
+  private static final int SMALL = 256;
   private static final int PARENTS_MAX = 16;
   private static final int TRIED_FOR_AN_ACTOR = 3;
 
@@ -72,6 +74,11 @@ final class Crowd {
       uses.removeElements(0, dropped);
       row.setUseFlag(uses.getInt(0), Use.THINNED, true);
     }
+  }
+
+  /** Whether it is whole, and a trigger can still be held against each event now and then. */
+  boolean isSmall() {
+    return uses.size() <= SMALL && uses.intStream().noneMatch(use -> row.useIs(use, Use.THINNED));
   }
 
   /** The use of a cell in this crowd, or -1. */
@@ -131,20 +138,24 @@ final class Crowd {
     }
   }
 
-  /** The cells of the matches that are nearest to a trigger, up to a time. */
-  IntArrayList nearest(Trial trial, int count, long latest) {
+  /** The cells of the matches between two clocks that are nearest to a time, nearest first. */
+  IntArrayList nearest(
+      Trial trial, long time, int count, long earliest, long latest, IntPredicate isLeftOut) {
     IntArrayList cells = new IntArrayList();
-    int end = firstAfter(uses, Math.min(latest, key.moment.frontier()));
-    int after = Math.min(end, firstAfter(uses, trial.clock));
-    for (int before = after - 1; cells.size() < count && (before >= 0 || after < end); ) {
+    int start = firstAfter(uses, earliest - 1);
+    int end = Math.max(start, firstAfter(uses, Math.min(latest, key.moment.frontier())));
+    int after = Math.max(start, Math.min(end, firstAfter(uses, time)));
+    for (int before = after - 1; cells.size() < count && (before >= start || after < end); ) {
       boolean earlier =
           after == end
-              || (before >= 0
-                  && trial.clock - clock(uses.getInt(before))
-                      <= clock(uses.getInt(after)) - trial.clock);
+              || (before >= start
+                  && time - clock(uses.getInt(before)) <= clock(uses.getInt(after)) - time);
       int use = uses.getInt(earlier ? before-- : after++);
-      if (row.cellOf(use) != trial.cell && key.matches(check, use, trial.bindings) == Answer.YES) {
-        cells.add(row.cellOf(use));
+      int cell = row.cellOf(use);
+      if (cell != trial.cell
+          && !isLeftOut.test(cell)
+          && key.matches(check, use, trial.bindings) == Answer.YES) {
+        cells.add(cell);
       }
     }
     return cells;

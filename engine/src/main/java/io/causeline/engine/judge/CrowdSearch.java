@@ -36,15 +36,22 @@ final class CrowdSearch {
     check = trial.check;
   }
 
-  /** Looks between two clocks. It throws while it waits. */
-  void run(long from, long to, long skew) {
+  /** It throws while it waits. */
+  void run() {
+    long fall = check.relation.causal() ? 0 : key.fallSince(trial.from);
     Doubt unmet =
         Related.offer(
-            key.graph(), trial.record, check.relation, from, to, record -> settles(record, skew));
+            key.graph(),
+            trial.record,
+            check.relation,
+            Math.max(0, trial.from - fall),
+            trial.to + fall,
+            this::settles);
     doubt = unmet != null ? unmet : doubt;
   }
 
-  private boolean settles(Vertex record, long skew) {
+  private boolean settles(Vertex record) {
+    long skew = trial.skew;
     work++;
     long apart = Math.abs(record.clock - trial.clock);
     long within = check.hasTime ? check.clause.withinMicros() : Long.MAX_VALUE / 2;

@@ -24,6 +24,7 @@ import io.causeline.wire.RecordKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes a violation's report from the records that show it. */
 final class Evidence {
   private static final int MATCHES_SHOWN = 3;
+  private static final int TRIED_BEFORE_A_ROOT = 64;
 
   private final Key key;
   private final Row row;
@@ -81,29 +83,45 @@ final class Evidence {
    */
   IntArrayList matches(Trial trial, Ruling ruling) {
     IntArrayList shown = new IntArrayList(ruling.counted);
-    if (trial.check.clause.needsMatch()) {
+    if (!trial.check.clause.needsMatch()) {
+      return shown;
+    }
+    Crowd crowd = key.crowd(trial.check);
+    if (crowd != null) {
+      // In a crowd they are mostly other requests' events, so only the very nearest are shown.
+      shown.addAll(nearestInCrowd(crowd, trial, ruling));
+    } else {
       IntArrayList others = matching(trial, ruling.settledAt);
       others.removeAll(shown);
+      // One that is related but does not count gets a place only if it is free.
       others.sort(
-          (int one, int other) ->
-              Long.compare(
-                  Math.abs(row.clock(one) - trial.clock),
-                  Math.abs(row.clock(other) - trial.clock)));
-      // Where there were too few to reach the clause's count, none was tried, and all may count.
-      int earlier = MATCHES_SHOWN + (shown.isEmpty() ? trial.check.clause.count() - 1 : 0);
+          Comparator.comparing((Integer cell) -> ruling.related.contains((int) cell))
+              .thenComparingLong(cell -> Math.abs(row.clock(cell) - trial.clock)));
       others
           .intStream()
           .filter(cell -> row.clock(cell) <= ruling.settledAt)
-          .limit(earlier)
+          .limit(MATCHES_SHOWN)
           .forEach(shown::add);
       others
           .intStream()
           .filter(cell -> row.clock(cell) > ruling.settledAt)
           .limit(MATCHES_SHOWN)
           .forEach(shown::add);
-      shown.sort((int one, int other) -> Long.compare(row.clock(one), row.clock(other)));
     }
+    shown.sort((int one, int other) -> Long.compare(row.clock(one), row.clock(other)));
     return shown;
+  }
+
+  /** For a missing later event, those are the first that came too late. */
+  private IntArrayList nearestInCrowd(Crowd crowd, Trial trial, Ruling ruling) {
+    long earliest = trial.check.relation.backward() ? trial.from : ruling.settledAt + 1;
+    return crowd.nearest(
+        trial,
+        ruling.settledAt,
+        MATCHES_SHOWN,
+        earliest,
+        ruling.settledAt + Timing.REPORT_GROWS,
+        cell -> ruling.counted.contains(cell) || ruling.related.contains(cell));
   }
 
   /** Null if a forbidden event is gone, or the path to it. */
@@ -248,7 +266,15 @@ final class Evidence {
   private boolean mayBeOrderedOutside(Trial trial, Ruling ruling, IntArrayList shown) {
     Relation relation = trial.check.relation;
     long triggersRoot = relation.forward() || shown.isEmpty() ? 0 : latestRoot(trial.cell);
-    for (int match : relation.backward() ? matching(trial, ruling.settledAt) : shown) {
+    Crowd crowd = key.crowd(trial.check);
+    IntArrayList matches =
+        !relation.backward()
+            ? shown
+            : crowd == null
+                ? matching(trial, ruling.settledAt)
+                : crowd.nearest(
+                    trial, triggersRoot, TRIED_BEFORE_A_ROOT, 0, triggersRoot - 1, cell -> false);
+    for (int match : matches) {
       if ((row.clock(match) < triggersRoot
               && orders.before(trial, match, trial.cell, null) != Answer.YES)
           || (!relation.backward()
@@ -275,23 +301,16 @@ final class Evidence {
   /** The time after which a report can gain no match. */
   long growsUntil(Trial trial, Ruling ruling) {
     long until = ruling.settledAt + Timing.REPORT_GROWS;
-    if (key.crowd(trial.check) == null) {
-      return until;
-    }
-    IntArrayList nearest = matching(trial, ruling.settledAt);
-    return nearest.size() < MATCHES_SHOWN + trial.check.clause.count() - 1
+    Crowd crowd = key.crowd(trial.check);
+    IntArrayList nearest = crowd == null ? IntArrayList.of() : nearestInCrowd(crowd, trial, ruling);
+    return nearest.size() < MATCHES_SHOWN
         ? until
-        : Math.min(until, trial.clock + Math.abs(row.clock(nearest.topInt()) - trial.clock));
+        : Math.min(
+            until, ruling.settledAt + Math.abs(row.clock(nearest.topInt()) - ruling.settledAt));
   }
 
   /** The events that match the clause's pattern in any order, until a report stops growing. */
   private IntArrayList matching(Trial trial, long settledAt) {
-    Crowd crowd = key.crowd(trial.check);
-    if (crowd != null) {
-      // In a crowd they are mostly other requests' events, so only the nearest are shown.
-      return crowd.nearest(
-          trial, MATCHES_SHOWN + trial.check.clause.count() - 1, settledAt + Timing.REPORT_GROWS);
-    }
     IntArrayList cells = new IntArrayList();
     for (int use = 0; use < row.useCount; use++) {
       int cell = row.cellOf(use);

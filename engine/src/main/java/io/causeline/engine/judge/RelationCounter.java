@@ -31,6 +31,7 @@ final class RelationCounter {
   private @Nullable Doubt doubt;
   private boolean doubtsOnlyUnseen;
   private boolean anyValuePossible;
+  private boolean isRelated;
   private @Nullable Object[] countedWith = Trial.NO_VALUES;
 
   /** How many events have been looked at. */
@@ -71,14 +72,17 @@ final class RelationCounter {
       return false;
     }
     var search = new CrowdSearch(key, crowd, trials.withValues(trial));
-    long fall = trial.check.relation.causal() ? 0 : key.fallSince(trial.from);
-    search.run(Math.max(0, trial.from - fall), trial.to + fall, trial.skew);
+    search.run();
     work += search.work;
     if (search.heldAt != 0) {
       ruling.settledAt = search.heldAt;
       return true;
     } else if (search.doubt == null && search.candidates.isEmpty()) {
       row.notes.put(trial.record, code, 0);
+    } else if (search.doubt != null && crowd.isSmall()) {
+      // What a walk could not see may lie where no path from any of these events does.
+      gather(trial);
+      return countCandidates(trial, ruling);
     }
     candidates.clear();
     candidates.addAll(search.candidates);
@@ -91,7 +95,10 @@ final class RelationCounter {
 
   private boolean countCandidates(Trial trial, Ruling ruling) {
     Clause clause = trial.check.clause;
-    if (candidates.size() < clause.count()) {
+    // Too few can settle nothing, but a report on them must say which did count.
+    boolean mayBeReported =
+        clause.needsMatch() && (trial.check.hasSteps || key.moment.frontier() >= trial.to);
+    if (candidates.isEmpty() || (candidates.size() < clause.count() && !mayBeReported)) {
       ruling.unmatched = candidates.isEmpty();
       return false;
     }
@@ -107,7 +114,14 @@ final class RelationCounter {
     for (int at = 0; at < candidates.size(); at++) {
       int use = nearestFrom(at, trial);
       int valuesBefore = sureValues.size();
+      isRelated = false;
       Answer answer = counts(trial, use);
+      if (isRelated
+          && clause.needsMatch()
+          && clause.relation().backward()
+          && !trial.check.isHeldByOneEvent) {
+        ruling.related.add(row.cellOf(use));
+      }
       possible += answer == Answer.NO ? 0 : 1;
       if (answer == Answer.YES && (!distinct || sureValues.size() > valuesBefore)) {
         ruling.counted.add(row.cellOf(use));
@@ -218,6 +232,7 @@ final class RelationCounter {
     Check check = trial.check;
     int cell = row.cellOf(use);
     Answer answer = inOrder(ordered(trial, cell, bindings));
+    isRelated |= answer == Answer.YES;
     if (answer != Answer.NO) {
       answer = answer.and(inTime(trial, cell));
     }

@@ -3,6 +3,8 @@ package io.causeline.engine.judge;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.state.Rows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,11 @@ final class Ruling {
 
   final List<@Nullable Object[]> countedWith = new ArrayList<>();
 
+  /**
+   * The cells of the events that match and are related to the trigger, whether they count or not.
+   */
+  final IntSet related = new IntOpenHashSet(0);
+
   /** Null if the clause counts no steps, or it is too early to. */
   StepWindow.@Nullable Count steps;
 
@@ -56,6 +63,7 @@ final class Ruling {
     settledAt = 0;
     closesAt = Rows.NEVER;
     counted.clear();
+    related.clear();
     countedWith.clear();
     steps = null;
     unmatched = false;

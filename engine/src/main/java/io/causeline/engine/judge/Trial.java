@@ -49,6 +49,15 @@ final class Trial {
     clock = row.clock(cell);
   }
 
+  /** The same trial, in the same window, with its values read. */
+  Trial with(Row row, @Nullable Object[] values) {
+    Trial read = new Trial(row, check, use, values, earlier);
+    read.from = from;
+    read.to = to;
+    read.skew = skew;
+    return read;
+  }
+
   /** The address of the actor whose steps are counted. */
   long address() {
     Object id = Route.valueOf(Objects.requireNonNull(check.namedActors.get(0).id()), bindings);

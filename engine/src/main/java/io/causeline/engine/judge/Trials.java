@@ -80,9 +80,7 @@ final class Trials {
   Trial withValues(Trial trial) {
     List<@Nullable Object[]> own =
         trial.bindings == Trial.NO_VALUES ? own(trial.check, trial.cell) : List.of();
-    return own.isEmpty()
-        ? trial
-        : new Trial(row, trial.check, trial.use, own.get(0), trial.earlier);
+    return own.isEmpty() ? trial : trial.with(row, own.get(0));
   }
 
   /** The ways in which the event alone may match the trigger's selector under the key at hand. */

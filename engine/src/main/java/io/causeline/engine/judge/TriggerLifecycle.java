@@ -15,6 +15,7 @@ import io.causeline.wire.Keys;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -220,8 +221,13 @@ final class TriggerLifecycle {
     String id = evidence.reportId(trial, partner);
     IntArrayList matches = pair ? IntArrayList.of(partner) : evidence.matches(trial, ruling);
     long code = Keys.code(id);
-    long digest = pair ? 0 : matches.intStream().mapToLong(row::id).map(Keys::code).sum();
     long said = row.notes.get(code);
+    // A report gains only the matches that come after its verdict.
+    IntPredicate isLate = cell -> !pair && row.clock(cell) > ruling.settledAt;
+    long digest = matches.intStream().filter(isLate).mapToLong(row::id).map(Keys::code).sum();
+    if (said != Notes.ABSENT && check.clause.needsMatch()) {
+      matches.removeIf(isLate.negate());
+    }
     if (said != digest) {
       Budget budget = limits.of(check).chainEvents();
       settledAt = pair ? Math.max(trial.clock, row.clock(partner)) : ruling.settledAt;

@@ -38,14 +38,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
 
   /** The engine is known to have these. They count only when a twist or a seed is asked for. */
   private static final List<String> OPEN_FAULTS =
-      List.of(
-          "not checked late",
-          "touched by an unrelated death",
-          "not decided by",
-          " fork",
-          "matches that are not ordered before",
-          "it lacks a matching event",
-          "it lacks a match that counted");
+      List.of("not checked late", "touched by an unrelated death", "not decided by", " fork");
 
   static volatile boolean showsOpenFaults;
 
