@@ -117,17 +117,10 @@ public final class Archive {
     return catalogs.stream().mapToLong(catalog -> catalog.firstHeld).min().orElse(0);
   }
 
-  /** A slice's keys as {@link #add} takes them. It overwrites the array. Any thread may call it. */
-  public static byte[] postingsOf(long[] keys, int count) {
-    for (int at = 0; at < count; at++) {
-      keys[at] = Postings.of(keys[at]);
-    }
-    return Pages.bytesOf(Postings.sorted(keys, count, 0, Long.MAX_VALUE), count);
-  }
-
   /** Stores a slice, unless it is here with all its pieces. */
-  public void add(Stored.Head head, byte[] postings, List<byte[]> content) throws IOException {
-    if (holdsWhole(head.slice(), head.lastSlice())) {
+  public void add(Stored.Head head, long[] postings, List<byte[]> content) throws IOException {
+    if (holdings(head.slice(), head.lastSlice())
+        .cover(head.slice(), head.lastSlice(), anyNode -> true)) {
       return;
     }
     if (address >= Math.min(VOLUME_BYTES_MAX, bytesMax / VOLUMES_MIN)
@@ -151,13 +144,7 @@ public final class Archive {
     while (bytes > bytesMax && !volumes.isEmpty()) {
       dropOldest();
     }
-    merge(2 * (postings.length / Long.BYTES) / Merge.POSTINGS_PER_STEP + 1);
-  }
-
-  private boolean holdsWhole(long first, long last) {
-    Holdings held = new Holdings();
-    addHoldings(first, last, held);
-    return held.cover(first, last, anyNode -> true);
+    merge(2 * postings.length / Merge.POSTINGS_PER_STEP + 1);
   }
 
   private void noteInVolume(Stored stored) {
@@ -279,13 +266,21 @@ public final class Archive {
     }
   }
 
-  /** Adds at least those of {@code first..last} that are here. */
-  public void addHoldings(long first, long last, Holdings into) {
+  /** Adds at least those of {@code first..last} that are here, as spare copies or as the others. */
+  public void addHoldings(long first, long last, boolean spare, Holdings into) {
     for (Catalog catalog : catalogs) {
       if (catalog.firstSlice <= last && catalog.lastSlice >= first) {
-        into.addAll(catalog.holdings, first, last);
+        into.addAll(spare ? catalog.spares : catalog.holdings, first, last);
       }
     }
+  }
+
+  /** At least those of {@code first..last} that are here in any form. */
+  public Holdings holdings(long first, long last) {
+    Holdings held = new Holdings();
+    addHoldings(first, last, false, held);
+    addHoldings(first, last, true, held);
+    return held;
   }
 
   /** A slice before which no record has this clock or a later one, or 0 if none is known. */
@@ -311,9 +306,14 @@ public final class Archive {
     return pages.read(Volumes.name(slice.volume()), slice.address() + offset, length);
   }
 
-  /** A slice as {@link #add} took it. */
-  public List<byte[]> postingsAndContent(Stored slice) throws IOException {
-    return Volumes.postingsAndContent(pages, slice);
+  /** A slice's postings, as {@link #add} took them. */
+  public long[] postings(Stored slice) throws IOException {
+    Postings own = Volumes.read(pages, slice.volume(), slice.start(), 0).catalog().postings;
+    return own.read(pages, 0, Integer.MAX_VALUE);
+  }
+
+  public byte[] content(Stored slice) throws IOException {
+    return read(slice, 0, Volumes.contentBytes(pages, slice));
   }
 
   /** The last that were stored of the wanted slices. */

@@ -29,6 +29,7 @@ final class Catalog {
   final long firstSlice;
   final long lastSlice;
   Holdings holdings = new Holdings();
+  Holdings spares = new Holdings();
   long firstHeld;
 
   Catalog(int level, long firstSerial, long nextSerial, List<Stored> slices, Postings postings) {
@@ -45,12 +46,17 @@ final class Catalog {
   /** Takes the slices of earlier volumes out of its holdings. */
   void holdFrom(long volume) {
     holdings = new Holdings();
-    slices.stream()
-        .filter(stored -> stored.volume() >= volume)
-        .map(Stored::head)
-        .sorted(Comparator.comparingLong(Stored.Head::slice))
-        .forEach(head -> holdings.add(head.lacking(), head.slice(), head.lastSlice()));
-    firstHeld = holdings.firstSlice();
+    spares = new Holdings();
+    List<Stored.Head> held =
+        slices.stream()
+            .filter(stored -> stored.volume() >= volume)
+            .map(Stored::head)
+            .sorted(Comparator.comparingLong(Stored.Head::slice))
+            .toList();
+    held.forEach(
+        head ->
+            (head.spare() ? spares : holdings).add(head.lacking(), head.slice(), head.lastSlice()));
+    firstHeld = held.isEmpty() ? 0 : held.get(0).slice();
   }
 
   /** Ends the file that has its postings, and returns the address after it. */

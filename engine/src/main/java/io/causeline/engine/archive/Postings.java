@@ -1,5 +1,7 @@
 package io.causeline.engine.archive;
 
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import java.io.IOException;
@@ -10,7 +12,7 @@ import java.util.Arrays;
  * number of a slice in its {@link Catalog}. Hashes are evenly spread, so a posting's place can be
  * guessed, and a list needs no index.
  */
-record Postings(String file, long address, long count) {
+public record Postings(String file, long address, long count) {
   static final int NUMBER_BITS = 24;
   private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
   private static final int READ_AT_ONCE = 4 * Pages.CONTENT_WORDS;
@@ -21,6 +23,30 @@ record Postings(String file, long address, long count) {
   /** The posting of a key for the slice with the number 0. */
   static long of(long key) {
     return HashCommon.murmurHash3(key) >>> 1 & ~NUMBER_MASK;
+  }
+
+  /** A slice's keys as {@link Archive#add} takes them. It overwrites the array. */
+  public static long[] ofSlice(long[] keys, int count) {
+    for (int at = 0; at < count; at++) {
+      keys[at] = of(keys[at]);
+    }
+    return sorted(keys, count, 0, Long.MAX_VALUE);
+  }
+
+  /** Writes one slice's postings as their differences, which take about half the room. */
+  public static void write(long[] postings, ByteWriter out) {
+    out.varint(postings.length);
+    for (int at = 0; at < postings.length; at++) {
+      out.varint((postings[at] - (at == 0 ? 0 : postings[at - 1])) >>> NUMBER_BITS);
+    }
+  }
+
+  public static long[] read(ByteReader in) {
+    long[] postings = new long[Math.min(in.count(), in.remaining())];
+    for (int at = 0; at < postings.length; at++) {
+      postings[at] = (at == 0 ? 0 : postings[at - 1]) + (in.varint() << NUMBER_BITS);
+    }
+    return postings;
   }
 
   /** Sorts the first postings of an array, which are spread evenly over {@code low..high}. */

@@ -19,17 +19,20 @@ public record Stored(Head head, long volume, long start, long address) {
    *
    * @param latestEarlier the latest clock of any record in an earlier slice
    * @param lacking the nodes of which it lacks a piece
+   * @param spare it is slow to search, so it serves only where another monitor's copy is lost
    */
-  public record Head(long slice, long lastSlice, long latestEarlier, IntList lacking) {
+  public record Head(
+      long slice, long lastSlice, long latestEarlier, IntList lacking, boolean spare) {
 
     public void write(ByteWriter out) {
       Messages.writeNodes(
           out.varint(slice).varint(lastSlice - slice).varint(latestEarlier), lacking);
+      out.int8(spare ? 1 : 0);
     }
 
     public static Head read(ByteReader in) {
       long slice = in.varint();
-      return new Head(slice, slice + in.varint(), in.varint(), Messages.nodes(in));
+      return new Head(slice, slice + in.varint(), in.varint(), Messages.nodes(in), in.int8() != 0);
     }
   }
 

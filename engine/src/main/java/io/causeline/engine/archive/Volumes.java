@@ -35,21 +35,18 @@ final class Volumes {
       long address,
       long serial,
       Stored.Head head,
-      byte[] postings,
+      long[] postings,
       List<byte[]> content)
       throws IOException {
     ByteWriter written = new ByteWriter();
     head.write(written);
     long[] prefix = {
-      FORMAT,
-      written.size(),
-      postings.length / Long.BYTES,
-      content.stream().mapToLong(part -> part.length).sum()
+      FORMAT, written.size(), postings.length, content.stream().mapToLong(part -> part.length).sum()
     };
     List<byte[]> parts = new ArrayList<>();
     parts.add(Pages.bytesOf(prefix, PREFIX_WORDS));
     parts.add(written.toArray());
-    parts.add(postings);
+    parts.add(Pages.bytesOf(postings, postings.length));
     parts.addAll(content);
     pages.append(name(volume), address, parts.toArray(byte[][]::new));
     return place(volume, address, serial, head, prefix);
@@ -64,13 +61,8 @@ final class Volumes {
     return place(volume, address, serial, Stored.Head.read(new ByteReader(head)), prefix);
   }
 
-  static List<byte[]> postingsAndContent(Pages pages, Stored slice) throws IOException {
-    String file = name(slice.volume());
-    long[] prefix = pages.readWords(file, slice.start(), PREFIX_WORDS);
-    int postingBytes = Math.toIntExact(prefix[2] * Long.BYTES);
-    return List.of(
-        pages.read(file, slice.address() - postingBytes, postingBytes),
-        pages.read(file, slice.address(), Math.toIntExact(prefix[3])));
+  static int contentBytes(Pages pages, Stored slice) throws IOException {
+    return Math.toIntExact(pages.readWords(name(slice.volume()), slice.start(), PREFIX_WORDS)[3]);
   }
 
   private static Placed place(

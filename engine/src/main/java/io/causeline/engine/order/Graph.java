@@ -108,22 +108,33 @@ public final class Graph {
     unanswered |= !all;
     rounds++;
     archiveRounds += open.stream().anyMatch(lookup -> lookup.ofArchives) ? 1 : 0;
-    for (Lookup lookup : open) {
-      lookFrom(lookup.askedFrom);
-      lookup.done = true;
-      lookup.reply.partial |= !all || lacksWhatCounts(lookup);
-      if (lookup.ofArchives && lookup.question != null) {
-        takeFromArchives(lookup.question, lookup.reply);
+    open.removeIf(lookup -> take(lookup, all));
+    asked.removeIf((long id) -> open.isEmpty() || known.containsKey(id) || lost.contains(id));
+  }
+
+  /** Returns false if it must be asked again, of the archives' spare copies. */
+  private boolean take(Lookup lookup, boolean allAnswered) {
+    lookFrom(lookup.askedFrom);
+    Question question = lookup.question;
+    Reply reply = lookup.reply;
+    reply.records.forEach(record -> known.putIfAbsent(record.id, record));
+    if (question != null && lookup.ofArchives) {
+      boolean whole = archivesGaveAll(question, reply);
+      if (!whole && !lookup.ofSpares && !unanswered) {
+        lookup.ofSpares = true;
+        return false;
       }
-      lookup.reply.records.forEach(record -> known.putIfAbsent(record.id, record));
-      if (lookup.question != null && lookup.question.kind() == Question.Kind.PAST) {
-        LongStream.of(lookup.question.subjects())
-            .filter(id -> !known.containsKey(id))
-            .forEach(lost::add);
-      }
+      // Two archives may have the same slice.
+      LongSet seen = new LongOpenHashSet();
+      reply.records.removeIf(record -> !seen.add(record.id));
+      reply.partial |= !whole;
     }
-    open.clear();
-    asked.clear();
+    lookup.done = true;
+    reply.partial |= !allAnswered || lacksWhatCounts(lookup);
+    if (question != null && question.kind() == Question.Kind.PAST) {
+      LongStream.of(question.subjects()).filter(id -> !known.containsKey(id)).forEach(lost::add);
+    }
+    return true;
   }
 
   private boolean lacksWhatCounts(Lookup lookup) {
@@ -137,17 +148,15 @@ public final class Graph {
             .anyMatch(node -> coverage.counts(node, question.from()));
   }
 
-  /** An archive may lack slices, and two may have the same. */
-  private void takeFromArchives(Question question, Reply reply) {
-    LongSet seen = new LongOpenHashSet();
-    reply.records.removeIf(record -> !seen.add(record.id));
+  private boolean archivesGaveAll(Question question, Reply reply) {
+    if (question.kind() == Question.Kind.PAST) {
+      return LongStream.of(question.subjects()).allMatch(known::containsKey);
+    }
     long first = Math.max(question.slices()[0], reply.reachedFrom);
     // While the roster has the very first node, it shows when time began.
     first = roster.get(1) == null ? first : Math.max(first, firstSlice());
-    reply.partial |=
-        question.kind() != Question.Kind.PAST
-            && !reply.holdings.cover(
-                first, question.slices()[1], node -> coverage.counts(node, question.from()));
+    return reply.holdings.cover(
+        first, question.slices()[1], node -> coverage.counts(node, question.from()));
   }
 
   /** As {@link HandOffs#hasMovedSince}. */

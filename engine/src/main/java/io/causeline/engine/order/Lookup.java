@@ -16,6 +16,11 @@ public final class Lookup {
   /** Whether it is about old time, and so goes to every monitor's archive. */
   public final boolean ofArchives;
 
+  /**
+   * Whether the archives' first copies were not enough, so that it now goes to their spare ones.
+   */
+  public boolean ofSpares;
+
   public final Reply reply = new Reply();
 
   /** It decides whose missing pieces matter. */

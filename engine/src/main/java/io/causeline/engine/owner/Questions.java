@@ -12,6 +12,7 @@ import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.Request;
 import io.causeline.engine.protocol.VertexReader;
 import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -132,7 +133,13 @@ final class Questions {
     Letters letters = part.question.kind().isForKeyOwner() ? toKeys : toSlices;
     Messages.Part kind =
         part.lookup.ofArchives ? Messages.Part.QUESTION_OF_ARCHIVE : Messages.Part.QUESTION;
-    part.question.write(letters.begin(part.monitor, kind).varint(ticket));
+    ByteWriter out = letters.begin(part.monitor, kind).varint(ticket);
+    part.question.write(out);
+    if (part.lookup.ofSpares) {
+      part.lookup.reply.holdings.write(out.int8(1));
+    } else if (part.lookup.ofArchives) {
+      out.int8(0);
+    }
   }
 
   void answered(ByteReader in, VertexReader vertices) {

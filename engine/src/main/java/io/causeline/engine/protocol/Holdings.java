@@ -85,15 +85,6 @@ public final class Holdings {
     other.held.forEach((lacking, bits) -> of(lacking).addAll(bits, first, last));
   }
 
-  /** It is 0 if there is none. */
-  public long firstSlice() {
-    return held.values().stream()
-        .filter(own -> !own.bits.isEmpty())
-        .mapToLong(own -> own.first + own.bits.nextSetBit(0))
-        .min()
-        .orElse(0);
-  }
-
   /** Whether each of {@code first..last} is held, with the pieces of all the nodes that count. */
   public boolean cover(long first, long last, IntPredicate counts) {
     Bits all = merged(first, last, counts);
@@ -167,7 +158,7 @@ public final class Holdings {
   }
 
   /** Adds what another's {@link #write} wrote. */
-  public void read(ByteReader in) {
+  public Holdings read(ByteReader in) {
     for (int left = in.count(); left > 0; left--) {
       long first = in.varint();
       Bits own = of(Messages.nodes(in));
@@ -177,5 +168,6 @@ public final class Holdings {
         throw new WireException("an archive's holdings cannot be read");
       }
     }
+    return this;
   }
 }

@@ -17,7 +17,10 @@ public final class Messages {
     WITHDRAWAL,
     /** To either owner: a {@link Question}. */
     QUESTION,
-    /** To a slice's owner: a {@link Question} for its archive. */
+    /**
+     * To a slice's owner: a {@link Question} for its archive, whether it is for the spare copies,
+     * and if so the {@link Holdings} that have been searched.
+     */
     QUESTION_OF_ARCHIVE,
     /** From a slice's owner to its other holders: what they need to archive it too. */
     FOR_ARCHIVE,

@@ -3,9 +3,11 @@ package io.causeline.engine.slice;
 import io.causeline.engine.archive.Archive;
 import io.causeline.engine.archive.Stored;
 import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.Vertex;
+import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a question about a long time from the few archived slices that concern its subjects. One
@@ -22,35 +25,44 @@ final class ArchiveAnswerer {
   /** A question that concerns more slices gets a partial answer, so that others get their turn. */
   private static final int SLICES_MAX = 512;
 
+  /**
+   * Each spare copy that is searched is decoded whole, so a question may reach only so many
+   * records.
+   */
+  private static final int SPARE_RECORDS_MAX = 4_000_000;
+
   /** A search asks about the same slices round after round. */
   private static final int SLICES_KEPT_OPEN = 64;
 
   private final Archive archive;
   private final long decodedBytesMax;
+  private final RecordTypes types = new RecordTypes();
   private final Answerer answerer;
   private final Map<Stored, ArchivedSlice> open = new LinkedHashMap<>(16, 0.75f, true);
   private long decodedBytes;
+  private long spareRecords;
 
   ArchiveAnswerer(Archive archive, long decodedBytesMax) {
     this.archive = archive;
     this.decodedBytesMax = decodedBytesMax;
-    answerer = new Answerer(new RecordTypes(), bytes -> decodedBytes += bytes);
+    answerer = new Answerer(types, bytes -> decodedBytes += bytes);
   }
 
-  /** What it has found stays in the reply if the disk then fails. */
-  void answer(Question question, Reply reply) throws IOException {
-    Map<Stored, LongArrayList> concerned = new LinkedHashMap<>();
-    if (question.kind() == Question.Kind.PAST) {
-      for (long record : question.subjects()) {
-        note(concerned, 0, Long.MAX_VALUE, new long[] {record}, ArchivedSlice.keyOfHolder(record));
-      }
-    } else {
-      reply.reachedFrom = archive.firstReaching(question.from());
-      long first = Math.max(question.slices()[0], reply.reachedFrom);
-      archive.addHoldings(first, question.slices()[1], reply.holdings);
-      findConcerned(question, first, question.slices()[1], concerned);
-    }
+  /**
+   * What it has found stays in the reply if the disk then fails, but the reply then holds nothing.
+   *
+   * @param searched null to leave out the spare copies. Otherwise it searches only those, of the
+   *     other slices than these
+   */
+  void answer(Question question, @Nullable Holdings searched, Reply reply) throws IOException {
+    boolean past = question.kind() == Question.Kind.PAST;
+    reply.reachedFrom = past ? 0 : archive.firstReaching(question.from());
+    long first = Math.max(question.slices()[0], reply.reachedFrom);
+    long last = past ? Long.MAX_VALUE : question.slices()[1];
+    Map<Stored, LongArrayList> concerned = concerned(question, first, last);
+    concerned.keySet().removeIf(slice -> !isDue(slice.head(), searched));
     reply.partial |= concerned.size() > SLICES_MAX;
+    spareRecords = 0;
     try {
       concerned.entrySet().stream()
           .limit(SLICES_MAX)
@@ -58,29 +70,43 @@ final class ArchiveAnswerer {
     } catch (UncheckedIOException unreadable) {
       throw unreadable.getCause();
     }
+    if (!past) {
+      archive.addHoldings(first, last, searched != null, reply.holdings);
+    }
   }
 
-  private void findConcerned(
-      Question question, long first, long last, Map<Stored, LongArrayList> concerned)
+  private static boolean isDue(Stored.Head head, @Nullable Holdings searched) {
+    return searched == null
+        ? !head.spare()
+        : head.spare()
+            && !searched.cover(
+                head.slice(), head.lastSlice(), node -> !head.lacking().contains(node));
+  }
+
+  private Map<Stored, LongArrayList> concerned(Question question, long first, long last)
       throws IOException {
+    Map<Stored, LongArrayList> concerned = new LinkedHashMap<>();
     long[] subjects = question.subjects();
-    if (question.kind() == Question.Kind.FUTURE) {
-      for (int at = 0; at < subjects.length; at += 2) {
-        long[] subject = {subjects[at], subjects[at + 1]};
-        long from = Math.max(first, subject[1] + 1);
-        note(concerned, from, last, subject, subject[0], ArchivedSlice.keyOfHolder(subject[0]));
-      }
-    } else {
-      boolean steps = question.kind() == Question.Kind.STEPS;
-      for (long actor : subjects) {
-        note(
-            concerned,
-            first,
-            last,
-            new long[] {actor},
-            steps ? RecordIndex.stepsKey(actor) : actor);
+    for (int at = 0; at < subjects.length; at++) {
+      long subject = subjects[at];
+      switch (question.kind()) {
+        case PAST ->
+            note(concerned, first, last, new long[] {subject}, ArchivedSlice.keyOfHolder(subject));
+        case INCARNATIONS -> note(concerned, first, last, new long[] {subject}, subject);
+        case FUTURE -> {
+          long askedThrough = subjects[++at];
+          note(
+              concerned,
+              Math.max(first, askedThrough + 1),
+              last,
+              new long[] {subject, askedThrough},
+              subject,
+              ArchivedSlice.keyOfHolder(subject));
+        }
+        default -> throw new WireException("an archive cannot answer " + question.kind());
       }
     }
+    return concerned;
   }
 
   /** Notes a subject for each slice in {@code first..last} that has one of its keys. */
@@ -106,8 +132,17 @@ final class ArchiveAnswerer {
       open.remove(open.keySet().iterator().next());
     }
     ArchivedSlice slice = open.computeIfAbsent(stored, key -> new ArchivedSlice(archive, key));
+    if (stored.head().spare() && slice.index == null && question.kind() != Question.Kind.PAST) {
+      if (spareRecords > SPARE_RECORDS_MAX) {
+        reply.partial = true;
+        return;
+      }
+      spareRecords += slice.slice.table.size();
+      slice.index = new Linker(types, 0).indexAgain(slice.slice.table, new Records(types));
+      decodedBytes += slice.index.heapBytes();
+    }
     int before = reply.records.size();
-    answerer.answer(question, slice.slice, slice, reply);
+    answerer.answer(question, slice.slice, slice.index != null ? slice.index : slice, reply);
     // Another monitor may have this slice with more pieces, and so with more that follows.
     for (Vertex record : reply.records.subList(before, reply.records.size())) {
       record.followedIn = stored.head().lacking().isEmpty() ? record.followedIn : 0;

@@ -1,6 +1,7 @@
 package io.causeline.engine.slice;
 
 import io.causeline.engine.archive.Archive;
+import io.causeline.engine.archive.Postings;
 import io.causeline.engine.archive.Stored;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Post;
@@ -24,6 +25,10 @@ import java.util.Set;
  */
 final class ArchiveRepair {
   private static final long BATCH_BYTES = 8 << 20;
+
+  /** A message has a limit, so a larger slice is left out. */
+  private static final long SLICE_BYTES_MAX = 48 << 20;
+
   private static final int BATCH_SLICES = 1_024;
   private static final long BATCH_EVERY = 2 * Slices.MICROS;
 
@@ -100,10 +105,10 @@ final class ArchiveRepair {
       }
       case HOLDINGS -> {
         if (!counted) {
-          theirs.put(from, read(in));
+          theirs.put(from, new Holdings().read(in));
         }
       }
-      case SLICES_WANTED -> send(from, read(in));
+      case SLICES_WANTED -> send(from, new Holdings().read(in));
       case SLICES -> receive(from, in);
     }
   }
@@ -115,10 +120,12 @@ final class ArchiveRepair {
     ByteWriter out = begin(Part.SLICES);
     for (Stored slice : archive.newestOf(wanted, BATCH_SLICES)) {
       try {
-        List<byte[]> parts = archive.postingsAndContent(slice);
-        if (parts.stream().mapToLong(part -> part.length).sum() <= Unstored.SENT_BYTES_MAX) {
+        long[] postings = archive.postings(slice);
+        byte[] content = archive.content(slice);
+        if (content.length <= SLICE_BYTES_MAX) {
           slice.head().write(out);
-          parts.forEach(out::blob);
+          Postings.write(postings, out);
+          out.blob(content);
         }
       } catch (IOException unreadable) {
         // Another monitor may have it whole.
@@ -137,7 +144,7 @@ final class ArchiveRepair {
     }
     try {
       while (in.remaining() > 0) {
-        archive.add(Stored.Head.read(in), in.blob(), List.of(in.blob()));
+        archive.add(Stored.Head.read(in), Postings.read(in), List.of(in.blob()));
       }
     } catch (IOException failure) {
       sources.clear();
@@ -146,15 +153,7 @@ final class ArchiveRepair {
   }
 
   private Holdings own() {
-    Holdings own = new Holdings();
-    archive.addHoldings(0, Long.MAX_VALUE, own);
-    return own;
-  }
-
-  private static Holdings read(ByteReader in) {
-    Holdings holdings = new Holdings();
-    holdings.read(in);
-    return holdings;
+    return archive.holdings(0, Long.MAX_VALUE);
   }
 
   private static ByteWriter begin(Part part) {

@@ -1,6 +1,7 @@
 package io.causeline.engine.slice;
 
 import io.causeline.engine.archive.Archive;
+import io.causeline.engine.archive.Postings;
 import io.causeline.engine.archive.Stored;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.Sealed;
@@ -38,6 +39,9 @@ final class ArchivedSlice implements RecordFinder {
   private final int indexEntries;
   private IntBuffer window = IntBuffer.allocate(0);
   private int windowFrom;
+
+  /** Of a spare copy, once it has been made again. */
+  @Nullable RecordIndex index;
 
   private final class StoredPiece implements Piece {
     private final BatchHeader header;
@@ -86,8 +90,8 @@ final class ArchivedSlice implements RecordFinder {
   }
 
   /** Null if the monitor no longer has all the pieces. */
-  static @Nullable List<byte[]> content(List<Piece> pieces, byte[] index) {
-    ByteWriter list = new ByteWriter().varint(index.length / Integer.BYTES);
+  static @Nullable List<byte[]> content(List<Piece> pieces, int[] index) {
+    ByteWriter list = new ByteWriter().varint(index.length);
     List<byte[]> content = new ArrayList<>();
     for (Piece piece : pieces) {
       byte[] batch = piece.bytes();
@@ -99,7 +103,8 @@ final class ArchivedSlice implements RecordFinder {
       list.varint(batch.length);
       content.add(batch);
     }
-    content.add(0, index);
+    content.add(0, new byte[Integer.BYTES * index.length]);
+    ints(content.get(0)).put(index);
     content.add(0, new ByteWriter().int64(list.size()).raw(list).toArray());
     return content;
   }
@@ -110,24 +115,25 @@ final class ArchivedSlice implements RecordFinder {
       IntList lacking,
       PieceTable table,
       RecordIndex index,
-      LongArrayList indexKeys) {
-    var head = new Stored.Head(extent.slice(), extent.lastSlice(), extent.latestEarlier(), lacking);
-    byte[] entries = new byte[Integer.BYTES * index.entries().length];
-    ints(entries).put(index.entries());
-    LongArrayList keys = keys(table, indexKeys);
+      long[] indexKeys,
+      int keyCount) {
+    var head =
+        new Stored.Head(extent.slice(), extent.lastSlice(), extent.latestEarlier(), lacking, false);
+    LongArrayList keys = keys(table, indexKeys, keyCount);
     return new Unstored(
-        head, extent.runs(), entries, Archive.postingsOf(keys.elements(), keys.size()));
+        head, extent.runs(), index.entries(), Postings.ofSlice(keys.elements(), keys.size()));
   }
 
   /**
    * What the archive must find a slice by: its own records, and those keys of its index that are
-   * none of them. Those are the records of other slices that it follows, and its actors.
+   * none of them. Those are the records of other slices that it follows, and the entities that
+   * start or stop in it.
    */
-  private static LongArrayList keys(PieceTable table, LongArrayList indexKeys) {
-    LongArrayList keys = new LongArrayList(indexKeys.size() / 2);
-    for (int at = 0; at < indexKeys.size(); at++) {
-      if (table.position(indexKeys.getLong(at)) == PieceTable.ELSEWHERE) {
-        keys.add(indexKeys.getLong(at));
+  private static LongArrayList keys(PieceTable table, long[] indexKeys, int count) {
+    LongArrayList keys = new LongArrayList(count / 2);
+    for (int at = 0; at < count; at++) {
+      if (table.position(indexKeys[at]) == PieceTable.ELSEWHERE) {
+        keys.add(indexKeys[at]);
       }
     }
     for (int piece = 0; piece < table.pieces.length; piece++) {

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one sealed slice at a time. One thread uses it. */
@@ -36,6 +37,11 @@ final class Linker {
   private final ByteReader in = new ByteReader(new byte[0]);
   private final LongArrayList indexKeys = new LongArrayList();
   private final IntArrayList indexPositions = new IntArrayList();
+
+  /** They come last in the index, since the archives do without them. */
+  private final LongArrayList stepKeys = new LongArrayList();
+
+  private final IntArrayList stepPositions = new IntArrayList();
   private final IntArrayList stepped = new IntArrayList();
   private final List<Handling> typesSeen = new ArrayList<>();
 
@@ -93,9 +99,7 @@ final class Linker {
     }
     long earlierThrough = lacking.isEmpty() ? sealed.extent().latestEarlier() : Long.MAX_VALUE;
     cells.complete(records, earlierThrough);
-    var index =
-        new RecordIndex(
-            indexKeys.elements(), indexPositions.elements(), indexKeys.size(), table.size());
+    RecordIndex index = index(table);
     byte[] outline = outline(sealed.extent(), lacking, plan, source.retentionMicros());
     long[][] edges = cells.edges();
     var falls = new ClockFalls(sealed, lacking.isEmpty(), remarks.clockError(), edges);
@@ -104,7 +108,13 @@ final class Linker {
         index,
         // Half leaves room for a report to grow, and for a takeover.
         plan.reachMicros() > Math.min(searchMicros, source.retentionMicros()) / 2
-            ? ArchivedSlice.describe(sealed.extent(), lacking, table, index, indexKeys)
+            ? ArchivedSlice.describe(
+                sealed.extent(),
+                lacking,
+                table,
+                index,
+                indexKeys.elements(),
+                indexKeys.size() - stepKeys.size())
             : null,
         outline,
         cells.cells(),
@@ -116,11 +126,33 @@ final class Linker {
         messages);
   }
 
+  /** Makes only the index of a slice whose pieces are all at hand, and under no rule. */
+  RecordIndex indexAgain(PieceTable table, Records records) {
+    Plan none = new Plan();
+    begin(table, records, none);
+    for (int piece = 0; piece < table.pieces.length; piece++) {
+      if (decoder.decode(records, piece, Objects.requireNonNull(table.pieces[piece].bytes()))
+          == null) {
+        read(records, table.starts[piece], table.starts[piece + 1], none);
+      }
+    }
+    return index(table);
+  }
+
+  private RecordIndex index(PieceTable table) {
+    indexKeys.addAll(stepKeys);
+    indexPositions.addAll(stepPositions);
+    return new RecordIndex(
+        indexKeys.elements(), indexPositions.elements(), indexKeys.size(), table.size());
+  }
+
   private void begin(PieceTable table, Records records, Plan plan) {
     records.reset(table, 0, table.pieces.length);
     cells.reset(plan, table.size());
     indexKeys.clear();
     indexPositions.clear();
+    stepKeys.clear();
+    stepPositions.clear();
     stepped.clear();
     typesSeen.clear();
     lastStepSeen.clear();
@@ -201,7 +233,8 @@ final class Linker {
             role.nature() == Role.Nature.ENTITY && kind.equals(role.kind())
                 ? records.actor(position)
                 : RecordType.address(kind, Values.readCode(records.seekActorId(position, in)));
-        index(RecordIndex.stepsKey(address), position);
+        stepKeys.add(RecordIndex.stepsKey(address));
+        stepPositions.add(position);
         stepped.add(Outline.print(address));
       }
     }

@@ -9,6 +9,7 @@ import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
+import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
@@ -45,7 +46,7 @@ public final class OldSlices {
 
   private record Ticket(String by, long number) {}
 
-  private record Asked(Question question, long at) {}
+  private record Asked(Question question, @Nullable Holdings searched, long at) {}
 
   private record Opened(Archive archive, ArchiveAnswerer answerer, ArchiveRepair repair) {}
 
@@ -112,8 +113,11 @@ public final class OldSlices {
     }
   }
 
-  synchronized void ask(String by, long ticket, Question question, long at) {
-    questions.putIfAbsent(new Ticket(by, ticket), new Asked(question, at));
+  synchronized void ask(String by, ByteReader in, long at) {
+    Ticket ticket = new Ticket(by, in.varint());
+    Question question = Question.read(in);
+    Holdings searched = in.int8() == 0 ? null : new Holdings().read(in);
+    questions.putIfAbsent(ticket, new Asked(question, searched, at));
     wake.run();
   }
 
@@ -173,7 +177,7 @@ public final class OldSlices {
       warn.accept("cannot keep old slices on disk: " + failure);
     }
     if (question != null) {
-      answer(open, question.getKey(), question.getValue().question);
+      answer(open, question.getKey(), question.getValue());
     }
     opened = open;
     return question != null;
@@ -195,7 +199,7 @@ public final class OldSlices {
 
   private void store(Archive archive, Queued next) throws IOException {
     Unstored slice = next.slice;
-    if (!next.backups.isEmpty() && slice.heapBytes() <= Unstored.SENT_BYTES_MAX) {
+    if (!next.backups.isEmpty()) {
       byte[] copy = slice.message();
       next.backups.stream()
           .filter(backup -> !post.isBackedUp(backup))
@@ -223,14 +227,14 @@ public final class OldSlices {
     }
   }
 
-  private void answer(@Nullable Opened open, Ticket ticket, Question question) {
+  private void answer(@Nullable Opened open, Ticket ticket, Asked asked) {
     Reply reply = new Reply();
     try {
       if (open != null) {
-        open.answerer.answer(question, reply);
+        open.answerer.answer(asked.question, asked.searched, reply);
       }
     } catch (IOException failure) {
-      reply.partial = true;
+
       warn.accept("cannot read old slices: " + failure);
     } finally {
       synchronized (this) {

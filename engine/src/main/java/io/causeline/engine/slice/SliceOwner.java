@@ -146,7 +146,7 @@ public final class SliceOwner {
           requests.headMap(in.varint()).values().forEach(askers -> askers.remove(asker));
         }
         case QUESTION -> questions.add(new Asked(letter.from, in.varint(), Question.read(in), now));
-        case QUESTION_OF_ARCHIVE -> old.ask(letter.from, in.varint(), Question.read(in), now);
+        case QUESTION_OF_ARCHIVE -> old.ask(letter.from, in, now);
         case FOR_ARCHIVE -> old.store(Unstored.read(in), List.of());
         case ARCHIVE_REPAIR -> old.repair(letter.from, in);
         case WITNESSES_WANTED -> witnesses.asked(letter.from, in, now);

@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.archive.Postings;
 import io.causeline.engine.archive.Stored;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
@@ -16,26 +17,32 @@ import org.jspecify.annotations.Nullable;
  * All that an archive stores of a slice but its pieces, which each of its holders already has.
  *
  * @param runs as its extent has them: for each piece its first record, and how many it has
- * @param index the entries of its {@link RecordIndex}
+ * @param index the entries of its {@link RecordIndex}. A spare copy has none
  * @param postings its keys, as the archive lists them
  */
-record Unstored(Stored.Head head, long[] runs, byte[] index, byte[] postings) {
-
-  /** No more of one slice is sent to another monitor, since a message has a limit. */
-  static final long SENT_BYTES_MAX = 54 << 20;
+record Unstored(Stored.Head head, long[] runs, int[] index, long[] postings) {
 
   long heapBytes() {
-    return (long) Long.BYTES * runs.length + index.length + postings.length;
+    return (long) Long.BYTES * (runs.length + postings.length)
+        + (long) Integer.BYTES * index.length;
   }
 
+  /**
+   * Its spare copy, for the other holders. The index would be most of it, and can be made again.
+   */
   byte[] message() {
-    ByteWriter out = new ByteWriter((int) heapBytes() + 256);
-    head.write(Messages.begin(out, Messages.Part.FOR_ARCHIVE));
-    return out.varint(runs.length).words(runs, 0, runs.length).blob(index).blob(postings).toArray();
+    ByteWriter out =
+        Messages.begin(
+            new ByteWriter(Long.BYTES * runs.length + Integer.BYTES * postings.length + 256),
+            Messages.Part.FOR_ARCHIVE);
+    new Stored.Head(head.slice(), head.lastSlice(), head.latestEarlier(), head.lacking(), true)
+        .write(out);
+    Postings.write(postings, out.varint(runs.length).words(runs, 0, runs.length));
+    return out.toArray();
   }
 
   static Unstored read(ByteReader in) {
-    return new Unstored(Stored.Head.read(in), Messages.words(in), in.blob(), in.blob());
+    return new Unstored(Stored.Head.read(in), Messages.words(in), new int[0], Postings.read(in));
   }
 
   /** The pieces that it was linked from. Null if some are not here. */

@@ -26,10 +26,11 @@ class ArchiveTest {
     for (long slice = first; slice <= last; slice++) {
       long[] keys = LongStream.range(slice * KEYS_EACH, (slice + 1) * KEYS_EACH).toArray();
       keys[0] = IN_EVERY_SLICE;
-      var head = new Stored.Head(slice, slice, Slices.firstMicro(slice) - 1, lacking);
+      var head =
+          new Stored.Head(slice, slice, Slices.firstMicro(slice) - 1, lacking, slice % 3 == 0);
       archive.add(
           head,
-          Archive.postingsOf(keys, keys.length),
+          Postings.ofSlice(keys, keys.length),
           List.of(new byte[600], "%6d".formatted(slice).getBytes(UTF_8)));
     }
   }
@@ -51,9 +52,7 @@ class ArchiveTest {
   }
 
   private static Holdings holdings(Archive archive) {
-    Holdings held = new Holdings();
-    archive.addHoldings(0, Long.MAX_VALUE, held);
-    return held;
+    return archive.holdings(0, Long.MAX_VALUE);
   }
 
   private static void assertHolds(Archive archive, long first, long last) throws IOException {
