@@ -73,3 +73,22 @@ seemed likely to break the rules' 5 s deadlines. We did not try without it. The 
 The first run on 4 busy JVMs had no wrong report, but 2 gaps, over 4 of 10 million triggers: "the order of two events could
 not be found". The one flow that we looked at was 62 s old, at the edge of the step log. The same command had no gap after
 the search learned to use an ack's footholds when only its receive has expired.
+
+## A cheaper simulator
+
+The simulator made 200,000 to 300,000 messages for each core-second of a worker, and a tenfold burst needs 15 million a second.
+These runs are on shared cores, against a stub that acknowledges batches, so they are rough.
+
+| Change | Worker, messages a core-second |
+|---|---|
+| As it was: 2 threads, 80 nodes, 300,000 a second | 307,000 |
+| Huge pages, the parallel collector and no customized method handles: 1 thread, 40 nodes, 600,000 a second | 945,000 |
+| The same with G1, and envelopes handed over in memory: 2 threads, 130 nodes, 600,000 a second | 648,000 |
+| That with the parallel collector | 577,000 |
+
+Every simulated node has its own recorder, and so its own method handle for each field. The JVM compiled each apart after 127 calls, and reading
+fields was a fifth of a worker's time. G1 stayed, since the parallel collector gained nothing here and would pause for a full collection in a long run.
+
+Each pair of workers had a socket, in one process too. With 60 workers and a round of 1 ms, a write would carry about four messages.
+A worker now has one link to each other process, and the worker at its far end passes envelopes on in memory.
+Over half of what remains is the real recorder and its sender, which the load must keep.

@@ -195,7 +195,11 @@ final class Agents {
     }
     var writer = new BatchWriter(node);
     List<Arrival> batches = new ArrayList<>();
-    var associations = new Associations(recording, node);
+    var associations =
+        new Associations(
+            recording,
+            node,
+            twists.contains(Twist.SHARDS) ? new ShardHomes(recording, node) : null);
     int next = 0;
     // Real agents cut where slices end, but nothing may rely on that.
     boolean cutsAtSlices = dice.percent(60);

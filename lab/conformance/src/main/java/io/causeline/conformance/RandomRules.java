@@ -68,7 +68,8 @@ final class RandomRules {
 
   private String rule(String name) {
     var text = new StringBuilder("rule " + name + " {\n");
-    if (twists.contains(Twist.NEIGHBOUR_DEATH) && dice.percent(45)) {
+    if (twists.contains(Twist.ENTITY_RULES)
+        || (twists.contains(Twist.NEIGHBOUR_DEATH) && dice.percent(45))) {
       return text + aboutOneEntity() + "}\n";
     }
     history = dice.percent(30);
@@ -101,7 +102,7 @@ final class RandomRules {
     return "  when E(x) receives %s\n  must %s%s E(x) %s %s within %s\n"
         .formatted(
             dice.pick("A", "Base", "A(k: x)"),
-            dice.percent(25) ? "not " : "",
+            dice.percent(twists.contains(Twist.ENTITY_RULES) ? 50 : 25) ? "not " : "",
             dice.pick("be followed by", "be preceded by", "cause"),
             dice.pick("sends", "receives"),
             dice.pick("B", "B(k: x)"),

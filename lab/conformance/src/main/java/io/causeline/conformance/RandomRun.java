@@ -51,6 +51,7 @@ final class RandomRun {
   private final List<TruthLog> logs = new ArrayList<>();
   private final List<TruthLog> living = new ArrayList<>();
   private final Map<Long, Life> entities = new HashMap<>();
+  private final Map<Integer, TruthLog> homes = new HashMap<>();
   private final Map<Long, Life> twins = new HashMap<>();
   private final List<Life> workers = new ArrayList<>();
   private final List<Long> openKeys = new ArrayList<>();
@@ -257,12 +258,36 @@ final class RandomRun {
       TruthLog log =
           dice.pick(
               living.stream().filter(each -> topology.hostsEntities(logs.indexOf(each))).toList());
+      log = twists.contains(Twist.SHARDS) ? homeOfShard(id, log) : log;
       // One node never runs two incarnations at once.
       Life twin = twins.get(id);
       life = twin != null && !twin.stopped && twin.log.equals(log) ? twin : startEntity(log, id);
       entities.put(id, life);
     }
     return twists.contains(Twist.SPLIT_BRAIN) && dice.percent(20) ? twinOf(life, id) : life;
+  }
+
+  /** The shard may move to the node that was drawn. Its entities then stop first. */
+  private TruthLog homeOfShard(long id, TruthLog drawn) {
+    int shard = ShardHomes.shardOf(id);
+    TruthLog home = homes.get(shard);
+    List<Life> lives =
+        entities.entrySet().stream()
+            .filter(entity -> ShardHomes.shardOf(entity.getKey()) == shard)
+            .map(Map.Entry::getValue)
+            .filter(life -> !life.stopped && !isDead(life.log))
+            .toList();
+    if (home != null
+        && !isDead(home)
+        && (dice.percent(60) || lives.stream().anyMatch(life -> life.busy))) {
+      return home;
+    }
+    for (Life life : lives) {
+      life.log.stop(life.lane);
+      life.stopped = true;
+    }
+    homes.put(shard, drawn);
+    return drawn;
   }
 
   private Life twinOf(Life life, long id) {

@@ -17,7 +17,8 @@ final class Topology {
     for (int node = 1; node < nodes; node++) {
       boolean apart = twists.contains(Twist.UNRELATED_DEATH) && node == nodes - 1;
       boolean few = twists.contains(Twist.FEW_LINKS);
-      hostsEntities[node] = !apart && (!few || dice.percent(35));
+      hostsEntities[node] =
+          !apart && (!few || twists.contains(Twist.ENTITY_RULES) || dice.percent(35));
       for (int other = 0; other < node; other++) {
         int never = Integer.MAX_VALUE;
         int after = apart ? never : few ? dice.pick(0, 30, 80, never, never, never) : 0;

@@ -87,12 +87,26 @@ enum Twist {
   /** In mid-run clauses are added, removed, moved or changed. */
   EDITED_RULES(true),
   /** The first rule is switched off for a while. */
-  SWITCHED_RULE(true);
+  SWITCHED_RULE(true),
+  /** Entities keep to shards, which move now and then, and nodes say which they host. */
+  SHARDS(false),
+  /** Every rule is about one entity's own events. */
+  ENTITY_RULES(false);
 
   /** With only these, the engine must still decide every trigger. */
   static final Set<Twist> HARMLESS =
       EnumSet.of(
-          WAITS, ODD_VALUES, SLOW_NETWORK, HAND_OVER, TIES, FEW_LINKS, OLD_EVENTS, HOT_KEY, NOTES);
+          WAITS,
+          ODD_VALUES,
+          SLOW_NETWORK,
+          HAND_OVER,
+          TIES,
+          FEW_LINKS,
+          OLD_EVENTS,
+          HOT_KEY,
+          NOTES,
+          SHARDS,
+          ENTITY_RULES);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
   static final Set<Twist> DELAYS = EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, SHEDDING);
@@ -140,7 +154,13 @@ enum Twist {
 
   /** No rare seed from before the situations ends so. */
   static boolean hasSituation(long seed) {
-    return seed % 1_000 >= 950 || (seed % 1_000 >= 610 && seed % 1_000 < 780);
+    return seed % 1_000 >= 950
+        || isAboutEntities(seed)
+        || (seed % 1_000 >= 610 && seed % 1_000 < 780);
+  }
+
+  private static boolean isAboutEntities(long seed) {
+    return seed % 1_000 >= 900 && seed % 1_000 < 930;
   }
 
   /**
@@ -152,6 +172,16 @@ enum Twist {
       return;
     }
     var dice = new Dice(seed, "situation");
+    if (isAboutEntities(seed)) {
+      twists.retainAll(Set.of(WAITS, SLOW_NETWORK, HAND_OVER, REMOVED_NODE, LOST_BATCHES));
+      twists.addAll(
+          Set.of(
+              TIES,
+              ENTITY_RULES,
+              NEIGHBOUR_DEATH,
+              dice.pick(List.of(FEW_LINKS, SPLIT_BRAIN, SHARDS))));
+      return;
+    }
     Twist situation =
         seed % 1_000 >= 950
             ? dice.pick(List.of(EDITED_RULES, EDITED_RULES, SWITCHED_RULE))
