@@ -45,10 +45,7 @@ final class LastingGaps {
       return open.add(gap.id());
     }
     // The node's own gap has told of the loss, so all that it touches can be posted together.
-    boolean follows =
-        gap.nodes() == null
-            && !gap.isOfDeclaredLoss()
-            && gap.incidentOrId().startsWith(Gap.DECLARED_LOSS);
+    boolean follows = !gap.isOfDeclaredLoss() && gap.incidentOrId().startsWith(Gap.DECLARED_LOSS);
     Cause cause =
         follows
             ? new Cause(gap.incidentOrId(), List.of(), null)

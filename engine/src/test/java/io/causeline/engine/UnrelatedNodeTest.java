@@ -59,6 +59,7 @@ class UnrelatedNodeTest {
     scene.pass(ofSeconds(5));
     assertThat(scene.reports()).hasSize(1);
     assertThat(scene.counts("r").unchecked()).isEqualTo(1);
+    assertThat(scene.gaps()).allMatch(gap -> List.of("west").equals(gap.nodes()));
   }
 
   @Test

@@ -148,7 +148,12 @@ public final class GapBook {
     Loss culprit = trigger.culprit();
     var subject =
         new TriggerGaps.Subject(
-            trigger.rule(), trigger.doubt(), culprit == null ? null : incidents.of(culprit));
+            trigger.rule(),
+            trigger.doubt(),
+            culprit == null ? null : incidents.of(culprit),
+            culprit != null && culprit.node() == trigger.node()
+                ? roster.nameOf(trigger.node())
+                : null);
     triggers.computeIfAbsent(subject, it -> new TriggerGaps(it, progress, gaps)).add(trigger);
   }
 

@@ -35,8 +35,13 @@ final class TriggerGaps {
   /** A gap is read whole, so further suspects go in parts of their own. */
   private static final int SUSPECTS_MAX = 20;
 
-  /** What the triggers have in common. */
-  record Subject(String rule, Doubt doubt, Incidents.@Nullable Head incident) {
+  /**
+   * What the triggers have in common.
+   *
+   * @param node the lost node, for its own triggers. Others of their keys and times may be checked
+   */
+  record Subject(
+      String rule, Doubt doubt, Incidents.@Nullable Head incident, @Nullable String node) {
     String reason() {
       return doubt.text + (incident == null ? "" : " (latest loss: " + incident.reason() + ")");
     }
@@ -68,7 +73,7 @@ final class TriggerGaps {
     int suspectCount;
 
     Tally(boolean keyed, Object name) {
-      id = Ids.of(subject.rule, subject.doubt, String.valueOf(incident), keyed, name);
+      id = Ids.of(subject.rule, subject.doubt, incident + " " + subject.node, keyed, name);
       keys = keyed ? new LinkedHashSet<>() : null;
     }
 
@@ -93,10 +98,11 @@ final class TriggerGaps {
     }
 
     void state() {
+      List<String> nodes = subject.node == null ? null : List.of(subject.node);
       var extent =
           keys == null
-              ? new Gaps.Extent(null, null, ranges.stream().boxed().toList())
-              : new Gaps.Extent(null, List.copyOf(keys), null);
+              ? new Gaps.Extent(nodes, null, ranges.stream().boxed().toList())
+              : new Gaps.Extent(nodes, List.copyOf(keys), null);
       gaps.state(
           id,
           incident,

@@ -16,6 +16,7 @@ public record Unchecked(
     String rule,
     Doubt doubt,
     long clock,
+    int node,
     int partition,
     @Nullable Map<String, Object> key,
     @Nullable Report suspect,

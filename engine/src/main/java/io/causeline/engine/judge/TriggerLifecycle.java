@@ -293,6 +293,7 @@ final class TriggerLifecycle {
               trial.check.rule.name(),
               doubt,
               trial.clock,
+              key.node(trial.cell),
               key.scope.partition,
               keyOf(trial, doubt),
               suspect,
