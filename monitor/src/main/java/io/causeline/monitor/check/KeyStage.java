@@ -117,7 +117,7 @@ public final class KeyStage {
       mailbox.drainTo(engine::receive);
       engine.storeIsBehind(outbox.isFull());
       outbox.add(engine.tick(situation));
-      partitions.checkpoint(engine, now, idle);
+      partitions.checkpoint(engine, now, idle, Surroundings.isLate(view));
       outbox.checkingIsLate(now - view.overallCheckedThrough() > Timing.NODE_SILENT);
     }
     for (; skipsCounted < engine.skips(); skipsCounted++) {

@@ -22,6 +22,9 @@ final class Partitions {
   /** Much state means a high rate, at which a takeover has little time to spare for its replay. */
   private static final long LARGE_CHECKPOINT_MICROS = Timing.PROMISE * 3 / 10;
 
+  /** While checking is late, catching up comes before a large checkpoint for up to this long. */
+  private static final long PUT_OFF_MICROS_MAX = 3 * Timing.PROMISE / 2;
+
   private static final long LARGE_BYTES = 256 << 10;
   private static final long IDLE_CHECKPOINT_MICROS = 60_000_000;
 
@@ -89,14 +92,15 @@ final class Partitions {
   }
 
   /** Takes the checkpoints that are due. */
-  void checkpoint(KeyOwner engine, long now, boolean idle) {
+  void checkpoint(KeyOwner engine, long now, boolean idle, boolean late) {
     for (Partition partition : all) {
-      long busy = partition.wholeBytes > LARGE_BYTES ? LARGE_CHECKPOINT_MICROS : CHECKPOINT_MICROS;
+      boolean large = partition.wholeBytes > LARGE_BYTES;
+      long busy = large ? LARGE_CHECKPOINT_MICROS : CHECKPOINT_MICROS;
       long period = idle ? IDLE_CHECKPOINT_MICROS : busy;
       // Each partition has its own moment in the period, so that they do not all come at once.
       long phase = period * partition.number / Keys.PARTITIONS;
       long next = now + period - Math.floorMod(now - phase, period);
-      if (now >= partition.dueAt
+      if (now >= partition.dueAt + (late && large ? PUT_OFF_MICROS_MAX : 0)
           && partition.unwritten.isEmpty()
           && unwrittenBytes < bytesMax
           && engine.holds(partition.number)) {
@@ -146,6 +150,7 @@ final class Partitions {
             "cannot read the checkpoint of partition " + partition.number);
       }
       partition.needsWhole = true;
+      partition.wholeBytes = checkpoints.isEmpty() ? 0 : checkpoints.get(0).length;
       // While the restored chain still serves, catching up comes before a new one.
       partition.dueAt = checkpoints.isEmpty() ? 0 : situation.now() + CHECKPOINT_MICROS;
     }

@@ -46,6 +46,9 @@ public final class Keeper {
   /** An owner writes checkpoints more often than this, even with no node running. */
   public static final long RECENT_MICROS = 90_000_000;
 
+  private static final int COPIED_BYTES_PER_MICRO = 8;
+  private static final long COPIES_WAIT_MICROS_MAX = 3 * Timing.PROMISE;
+
   private static final int MESSAGES_WAITING_MAX = 1_000;
 
   private final Surroundings around;
@@ -65,6 +68,11 @@ public final class Keeper {
 
   private volatile @Nullable Chains loaded;
 
+  /** When checking was last not late, and when the next new copy may be begun. */
+  private long currentAt;
+
+  private long nextCopyAt;
+
   private record Restore(CompletableFuture<List<byte[]>> result, long begunAt) {}
 
   private record Source(String peer, ChainTip tip) {}
@@ -81,6 +89,8 @@ public final class Keeper {
     this.assignment = assignment;
     this.wake = wake;
     this.pullBytesMax = pullBytesMax;
+    currentAt = around.monotonic().getAsLong();
+    nextCopyAt = currentAt;
   }
 
   /** Whether it has read its disk, so that {@link #tips} tells all. */
@@ -152,12 +162,10 @@ public final class Keeper {
     for (var restore : restores.entrySet()) {
       restore(chains, restore.getKey(), restore.getValue(), live, view);
     }
-    // A takeover needs the network and the processor more than backups do.
-    boolean mayPull =
-        restores.isEmpty() && live.stream().noneMatch(peer -> isTakingOver(peer, view));
+    currentAt = Surroundings.isLate(view) ? currentAt : now;
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       if (!restores.containsKey(partition)) {
-        backUp(chains, partition, live, mayPull);
+        backUp(chains, partition, live, now);
       }
     }
     return restores.isEmpty() && pulls.isEmpty() ? TICK_MICROS : RESTORING_TICK_MICROS;
@@ -183,14 +191,7 @@ public final class Keeper {
     return written;
   }
 
-  private static boolean isTakingOver(Peers.Peer peer, View view) {
-    long frontier = peer.standing().judging().frontier();
-    return view.workers().contains(peer.name())
-        && frontier > 0
-        && frontier < view.overallCheckedThrough();
-  }
-
-  private void backUp(Chains chains, int partition, List<Peers.Peer> live, boolean mayPull) {
+  private void backUp(Chains chains, int partition, List<Peers.Peer> live, long now) {
     Assignment assigned = assignment.get();
     boolean keeps = assigned.keepers(partition).contains(around.peers().self());
     if (assigned.owns(partition) || !keeps) {
@@ -201,13 +202,23 @@ public final class Keeper {
       }
       return;
     }
-    Pull pull = pull(chains, partition, live, mayPull);
+    boolean fresh = !chains.tip(partition).exists() && !pulls.containsKey(partition);
+    Pull pull = pull(chains, partition, live, restores.isEmpty() && (!fresh || mayCopy(now)));
+    if (fresh && pull != null) {
+      nextCopyAt =
+          Math.max(nextCopyAt, now - Timing.RETRY) + pull.bytes.length / COPIED_BYTES_PER_MICRO;
+    }
     if (pull != null && pull.isComplete()) {
       pulls.remove(partition);
       if (intactLinks(chains, pull) != null && pull.target.isLaterThan(chains.tip(partition))) {
         chains.write(partition, pull.target, pull.bytes);
       }
     }
+  }
+
+  /** New copies are wanted just after a failure, when checking needs the network most. */
+  private boolean mayCopy(long now) {
+    return now >= nextCopyAt && (now == currentAt || now - currentAt > COPIES_WAIT_MICROS_MAX);
   }
 
   private static boolean isSpare(int partition, ChainTip own, List<Peers.Peer> live) {

@@ -31,6 +31,11 @@ public record Surroundings(
         && clock.now() - view.rosterTime() < VIEW_AGE_MICROS_MAX;
   }
 
+  /** Whether checking is so late that all work which can wait should do so. */
+  public static boolean isLate(View view) {
+    return view.rosterTime() - view.overallCheckedThrough() > Timing.AGENT_RESENDS && !isIdle(view);
+  }
+
   /** Whether no node runs or has lately run, so that everything may be done less often. */
   public static boolean isIdle(View view) {
     for (NodeState node : view.roster()) {

@@ -1,6 +1,5 @@
 package io.causeline.monitor.store;
 
-import io.causeline.engine.host.Timing;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
@@ -19,9 +18,6 @@ import java.util.function.Supplier;
 public final class Refill {
   private static final int SLICES_AT_ONCE_MAX = 8;
   private static final long RECORDS_AT_ONCE = 200_000;
-
-  /** It pauses while checking is later than this, since the present needs the network more. */
-  private static final long LATE_MICROS = Timing.NODE_SILENT;
 
   private final Surroundings around;
   private final PieceStore store;
@@ -55,7 +51,7 @@ public final class Refill {
       return false;
     }
     next = next != 0 ? next : Slices.of(view.rosterTime());
-    if (store.hasBacklog() || view.rosterTime() - view.overallCheckedThrough() > LATE_MICROS) {
+    if (store.hasBacklog() || Surroundings.isLate(view)) {
       return false;
     }
     long firstJoin =
