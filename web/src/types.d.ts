@@ -84,6 +84,7 @@ interface Gap {
   nodes?: string[];
   keys?: Values[];
   keyRanges?: number[];
+  checkedLate?: Record<string, number>;
   suspects?: Violation[];
   incident?: string;
 }

@@ -61,6 +61,8 @@ function draw({ gap, others }) {
         Nodes: gap.nodes?.join(", ") ?? "all",
         Keys: gap.keys ? listed(gap.keys) : gap.keyRanges ? "" : "all",
         "Key ranges": gap.keyRanges?.join(", "),
+        "Checked late":
+          gap.checkedLate && checkedLate(gap.checkedLate, gap.keyRanges?.length ?? 60),
         Id: html("code", {}, gap.id),
       }),
     ),
@@ -73,4 +75,14 @@ function draw({ gap, others }) {
     ),
     others.length > 0 && drawOthers(others),
   ];
+}
+
+/**
+ * @param {Record<string, number>} byRange
+ * @param {number} ranges
+ */
+function checkedLate(byRange, ranges) {
+  const counts = Object.values(byRange);
+  const unchecked = counts.reduce((sum, count) => sum + count, 0);
+  return `In ${counts.length} of ${ranges} key ranges, which left ${plural(unchecked, "trigger")} unchecked`;
 }

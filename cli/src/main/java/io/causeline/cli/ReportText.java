@@ -6,6 +6,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.Incident;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
+import io.causeline.wire.Keys;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -106,8 +107,20 @@ final class ReportText {
             ? null
             : listed(gap.keys().stream().map(key -> "(" + Chain.values(key) + ")").toList()));
     page.fact("key ranges", listed(gap.keyRanges()));
+    page.fact("since", checkedLate(gap));
     page.fact("suspects", gap.suspects().isEmpty() ? null : gap.suspects().size());
     return page.text.toString();
+  }
+
+  private static @Nullable String checkedLate(Gap gap) {
+    long unchecked = gap.checkedLate().values().stream().mapToLong(Long::longValue).sum();
+    return gap.checkedLate().isEmpty()
+        ? null
+        : "checked late in %d of %d key ranges, which left %s unchecked"
+            .formatted(
+                gap.checkedLate().size(),
+                gap.keyRanges() == null ? Keys.PARTITIONS : gap.keyRanges().size(),
+                Text.count(unchecked, "trigger"));
   }
 
   private static @Nullable String listed(@Nullable List<?> items) {

@@ -12,9 +12,11 @@ import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.report.NodeState.Status;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,5 +155,30 @@ class SkipTest {
     assertThat(scene.counts("paid"))
         .extracting(RuleCounts::triggers, RuleCounts::violated, RuleCounts::unchecked)
         .containsExactly(1L, 1L, 0L);
+    assertThat(scene.gaps())
+        .singleElement()
+        .satisfies(gap -> assertThat(gap.checkedLate().keySet()).hasSameElementsAs(gap.keyRanges()))
+        .satisfies(gap -> assertThat(gap.checkedLate().values()).containsOnly(0L));
+  }
+
+  @ParameterizedTest(name = "a batch is lost for good: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSilencesGapSaysWhetherItWasCheckedLate(boolean lost) throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.pass(ofSeconds(1));
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(3));
+    scene.west.start("Dock", 1).wakes().sends(new Release(7));
+    if (lost) {
+      scene.west.losesItsBatch();
+    }
+    scene.pass(ofSeconds(3));
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.gaps())
+        .filteredOn(gap -> gap.reason().equals("west fell silent"))
+        .singleElement()
+        .satisfies(gap -> assertThat(gap.checkedLate()).hasSize(lost ? 0 : Keys.PARTITIONS));
   }
 }

@@ -3,9 +3,12 @@ package io.causeline.report;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param keyRanges the partitions that the triggers' keys hash to
  * @param suspects unchecked triggers that look like violations
  * @param incident the id of the gap that this one is a further part of, or its own
+ * @param checkedLate the key ranges in which its time has since been checked with all records, each
+ *     with the number of triggers that this second pass, too, left unchecked
  */
 public record Gap(
     String id,
@@ -29,13 +34,18 @@ public record Gap(
     @Nullable List<Map<String, Object>> keys,
     @Nullable List<Integer> keyRanges,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Report> suspects,
-    @Nullable String incident) {
+    @Nullable String incident,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> checkedLate) {
 
   /** How the id begins for a loss that a node declares, which is open for as long as it does so. */
   public static final String DECLARED_LOSS = "loss-";
 
   public Gap {
     suspects = suspects == null ? List.of() : suspects;
+    checkedLate =
+        checkedLate == null || checkedLate.isEmpty()
+            ? Map.of()
+            : Collections.unmodifiableMap(new TreeMap<>(checkedLate));
   }
 
   /** A gap that is no part of another. */
@@ -49,7 +59,7 @@ public record Gap(
       @Nullable List<Map<String, Object>> keys,
       @Nullable List<Integer> keyRanges,
       List<Report> suspects) {
-    this(id, rules, from, to, reason, nodes, keys, keyRanges, suspects, null);
+    this(id, rules, from, to, reason, nodes, keys, keyRanges, suspects, null, Map.of());
   }
 
   /** What all the parts of one {@link Incident} share. */
@@ -62,6 +72,8 @@ public record Gap(
     Map<String, Report> allSuspects = new LinkedHashMap<>();
     suspects.forEach(suspect -> allSuspects.put(suspect.id(), suspect));
     later.suspects.forEach(suspect -> allSuspects.putIfAbsent(suspect.id(), suspect));
+    Map<Integer, Long> allChecked = new HashMap<>(checkedLate);
+    allChecked.putAll(later.checkedLate);
     return new Gap(
         id,
         Report.union(rules, later.rules),
@@ -72,7 +84,8 @@ public record Gap(
         widen(keys, later.keys),
         widen(keyRanges, later.keyRanges),
         List.copyOf(allSuspects.values()),
-        incident);
+        incident,
+        allChecked);
   }
 
   @JsonIgnore
@@ -81,15 +94,24 @@ public record Gap(
   }
 
   public Gap withSuspects(List<Report> remaining) {
-    return new Gap(id, rules, from, to, reason, nodes, keys, keyRanges, remaining, incident);
+    return new Gap(
+        id, rules, from, to, reason, nodes, keys, keyRanges, remaining, incident, checkedLate);
   }
 
   public Gap withKeys(@Nullable List<Map<String, Object>> others) {
-    return new Gap(id, rules, from, to, reason, nodes, others, keyRanges, suspects, incident);
+    return new Gap(
+        id, rules, from, to, reason, nodes, others, keyRanges, suspects, incident, checkedLate);
+  }
+
+  public Gap checkedLateIn(int keyRange, long stillUnchecked) {
+    var checked = Map.of(keyRange, stillUnchecked);
+    return new Gap(
+        id, rules, from, to, reason, nodes, keys, keyRanges, suspects, incident, checked);
   }
 
   public Gap partOf(String other) {
-    return new Gap(id, rules, from, to, reason, nodes, keys, keyRanges, suspects, other);
+    return new Gap(
+        id, rules, from, to, reason, nodes, keys, keyRanges, suspects, other, checkedLate);
   }
 
   private static <T> @Nullable List<T> widen(@Nullable List<T> first, @Nullable List<T> second) {

@@ -73,7 +73,8 @@ final class Gaps {
             extent.keys,
             extent.keyRanges,
             suspects,
-            incident);
+            incident,
+            Map.of());
     unsaid.merge(id, gap, Gap::mergedWith);
     return gap;
   }
@@ -91,7 +92,8 @@ final class Gaps {
             null,
             null,
             List.of(),
-            open.incident());
+            open.incident(),
+            Map.of());
     unsaid.merge(gap.id(), gap, Gap::mergedWith);
     return gap;
   }

@@ -41,6 +41,15 @@ public final class Counts {
     return counts;
   }
 
+  /** One kind of a sum that {@link #take} gave, over all clauses. */
+  public static long total(long[] sum, Kind kind) {
+    long total = 0;
+    for (int at = kind.ordinal(); at < sum.length; at += KINDS) {
+      total += sum[at];
+    }
+    return total;
+  }
+
   /** Returns the sum, which may be the first array. */
   public static long[] plus(long[] counts, long[] more, int sign) {
     long[] sum = counts.length < more.length ? Arrays.copyOf(counts, more.length) : counts;

@@ -7,12 +7,15 @@ import io.causeline.engine.judge.Output;
 import io.causeline.engine.judge.Visit;
 import io.causeline.engine.plan.Plan;
 import io.causeline.report.Findings;
+import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Takes from the passes what a turn has given: reports, gaps, counts, progress and questions. */
 final class Collector {
@@ -41,6 +44,7 @@ final class Collector {
   Findings collect(List<Partition> all, Situation situation) {
     List<Report> reports = new ArrayList<>();
     List<String> cleared = new ArrayList<>();
+    List<Gap> checkedLate = new ArrayList<>();
     Map<Integer, Long> checkedThrough = new HashMap<>();
     OpenSince openSince = OpenSince.UNKNOWN;
     for (Partition partition : all) {
@@ -71,15 +75,29 @@ final class Collector {
         checkedThrough.put(partition.number, through);
         openSince = openSince.mergedWith(partition.census(plan, visit));
       }
-      lateChecking.review(partition, situation.rosterTime());
+      lateChecking.review(partition, situation.rosterTime(), checkedLate);
     }
     return new Findings(
         reports,
-        gaps.take(situation.openLosses()),
+        takeGaps(all, situation, checkedLate),
         cleared,
         checkedThrough,
         tally.take(),
         openSince);
+  }
+
+  private List<Gap> takeGaps(List<Partition> all, Situation situation, List<Gap> checkedLate) {
+    List<Gap> stated = gaps.take(situation.openLosses());
+    for (Partition partition : stated.isEmpty() ? List.<Partition>of() : all) {
+      Copy copy = partition.copy;
+      if (copy != null) {
+        stated.forEach(gap -> copy.gaps.note(gap, partition.number));
+      }
+    }
+    Map<String, Gap> byId = new LinkedHashMap<>();
+    Stream.concat(stated.stream(), checkedLate.stream())
+        .forEach(gap -> byId.merge(gap.id(), gap, Gap::mergedWith));
+    return List.copyOf(byId.values());
   }
 
   private void collect(

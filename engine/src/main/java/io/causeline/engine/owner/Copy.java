@@ -30,6 +30,8 @@ final class Copy {
 
   boolean skipped;
 
+  final LackGaps gaps = new LackGaps();
+
   /** The frontier at which the pass last went without some. */
   long lastLackAt;
 
@@ -60,6 +62,7 @@ final class Copy {
     out.varint(copy.nodes.size());
     copy.nodes.forEach(out::varint);
     Counts.of(copy.surplus).write(out, plan);
+    copy.gaps.write(out);
   }
 
   /** {@code earlier} is what the checkpoint before this one held. */
@@ -80,6 +83,7 @@ final class Copy {
     Counts counts = new Counts();
     counts.read(in, plan);
     copy.surplus = counts.take(0, Long.MAX_VALUE);
+    copy.gaps.read(in);
     return copy;
   }
 }

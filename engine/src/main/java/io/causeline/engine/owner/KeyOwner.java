@@ -40,8 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One monitor's half for keys. One thread calls it, apart from {@link #receive}. */
 public final class KeyOwner {
-  private static final String SKIPPED = "checking fell behind, and this time was put aside";
-
   private record Letter(String from, byte[] message) {}
 
   private final EngineConfig config;
@@ -206,7 +204,7 @@ public final class KeyOwner {
     if (partition.pass.nextSlice < slice) {
       lateChecking.beforeSkipping(partition, slice, all);
       gaps.addUnreadJoins(Slices.firstMicro(partition.pass.nextSlice), Slices.firstMicro(slice));
-      partition.pass.skipTo(slice, SKIPPED);
+      partition.pass.skipTo(slice, LackGaps.SKIPPED);
       skips += slice > lastSkippedTo ? 1 : 0;
       lastSkippedTo = Math.max(lastSkippedTo, slice);
     }

@@ -3,9 +3,11 @@ package io.causeline.engine.owner;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.judge.Counts;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Slices;
 import java.util.Collections;
@@ -98,8 +100,8 @@ final class LateChecking {
     }
   }
 
-  /** Starts or ends the partition's late pass, if either is due. */
-  void review(Partition partition, long present) {
+  /** Starts or ends the partition's late pass, if either is due. Its end adds to the gaps. */
+  void review(Partition partition, long present, List<Gap> checked) {
     Copy copy = partition.copy;
     Pass late = partition.latePass;
     long frontier = partition.pass.moment.frontier();
@@ -109,6 +111,8 @@ final class LateChecking {
       // A late pass with keys that still wait for old answers would hold the present up.
       if (late.nextSlice >= partition.pass.nextSlice
           && late.judgedThrough() >= partition.pass.judgedThrough() - CALM_MICROS) {
+        long unchecked = Counts.total(copy.lateCounts, Counts.Kind.UNCHECKED);
+        checked.addAll(copy.gaps.checked(partition.number, late.scope.coverage, unchecked));
         replace(partition, copy, late);
       }
       return;

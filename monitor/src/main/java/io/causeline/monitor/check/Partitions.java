@@ -39,6 +39,9 @@ final class Partitions {
       IntStream.range(0, Keys.PARTITIONS).mapToObj(Partition::new).toList();
   private long unwrittenBytes;
 
+  /** Large checkpoints that were put off must not all come in one turn. */
+  private long nextLargeAt;
+
   private static final class Partition {
     final int number;
     final ArrayDeque<Unwritten> unwritten = new ArrayDeque<>();
@@ -101,11 +104,13 @@ final class Partitions {
       long phase = period * partition.number / Keys.PARTITIONS;
       long next = now + period - Math.floorMod(now - phase, period);
       if (now >= partition.dueAt + (late && large ? PUT_OFF_MICROS_MAX : 0)
+          && (!large || now >= nextLargeAt)
           && partition.unwritten.isEmpty()
           && unwrittenBytes < bytesMax
           && engine.holds(partition.number)) {
         take(engine, partition);
         partition.dueAt = next;
+        nextLargeAt = large ? now + LARGE_CHECKPOINT_MICROS / Keys.PARTITIONS : nextLargeAt;
       }
       partition.dueAt = Math.min(partition.dueAt, next);
     }

@@ -36,8 +36,9 @@ final class SlowWorkers {
     slowSince.keySet().retainAll(workers);
     long count = workers.stream().filter(fit::containsKey).count();
     boolean idle = load <= IDLE_PERCENT;
+    // Workers that wait for a slow one look idle, so two are not trusted to carry all the work.
     boolean othersHaveRoom =
-        count >= Standing.COPIES
+        count >= (strain == Strain.OVERLOADED ? Standing.COPIES : Standing.COPIES + 1)
             && (idle
                 || (strain != Strain.OVERLOADED && load * count <= ROOM_PERCENT * (count - 1)));
     boolean late = strain == Strain.LATE || strain == Strain.OVERLOADED;

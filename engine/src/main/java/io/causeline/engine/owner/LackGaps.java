@@ -1,0 +1,75 @@
+package io.causeline.engine.owner;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.causeline.engine.loss.Coverage;
+import io.causeline.report.Gap;
+import io.causeline.report.Json;
+import io.causeline.report.Times;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.WireException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The gaps for the records that one partition's first pass went without. Once a late pass has read
+ * those records, each gap is stated again and says so.
+ */
+final class LackGaps {
+  static final String SKIPPED = "checking fell behind, and this time was put aside";
+
+  /** Each node of a cut-off fleet has a gap, and the first stands for the incident. */
+  private static final int KEPT_MAX = 64;
+
+  private final Map<String, Gap> byId = new LinkedHashMap<>();
+
+  /** Takes any gap that the monitor states. */
+  void note(Gap gap, int partition) {
+    List<Integer> ranges = gap.keyRanges();
+    boolean lacks =
+        ranges == null
+            ? gap.keys() == null && (gap.isOfDeclaredLoss() || gap.incident() != null)
+            : gap.reason().equals(SKIPPED) && ranges.contains(partition);
+    if (lacks && (byId.size() < KEPT_MAX || byId.containsKey(gap.id()))) {
+      byId.merge(gap.id(), gap.withSuspects(List.of()), Gap::mergedWith);
+    }
+  }
+
+  /** Those in whose time the late pass has lacked nothing. */
+  List<Gap> checked(int partition, Coverage late, long stillUnchecked) {
+    return byId.values().stream()
+        .filter(gap -> isWhole(gap, late))
+        .map(gap -> gap.checkedLateIn(partition, stillUnchecked))
+        .toList();
+  }
+
+  private static boolean isWhole(Gap gap, Coverage late) {
+    Instant end = gap.to();
+    long from = Times.micros(gap.from());
+    return end != null
+        && !late.lacksRecords(from, Times.micros(end))
+        && !late.lacksState(from, Times.micros(end));
+  }
+
+  void write(ByteWriter out) {
+    try {
+      out.blob(Json.MAPPER.writeValueAsBytes(byId.values()));
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void read(ByteReader in) {
+    try {
+      for (Gap gap : Json.MAPPER.readValue(in.blob(), Gap[].class)) {
+        byId.put(gap.id(), gap);
+      }
+    } catch (IOException e) {
+      throw new WireException("a checkpoint's gaps cannot be read: " + e.getMessage());
+    }
+  }
+}
