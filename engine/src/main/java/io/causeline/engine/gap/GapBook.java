@@ -193,18 +193,20 @@ public final class GapBook {
 
   /** Whether any violation of a trigger was settled by {@code covered}, and so has been told. */
   public boolean isCovered(Unchecked trigger, long covered, OpenSince openSince) {
-    // A clause that has been removed may have reached further than its rule now does. A match that
-    // has long been under a gap is still to be shown when it closes as a suspect.
+    // A match that has long been under a gap is still to be shown when it closes as a suspect.
     Report suspect = trigger.suspect();
-    if (trigger.clock() > covered
-        || trigger.doubt() == Doubt.REMOVED
-        || (suspect != null && Times.micros(suspect.settledAt()) > covered)) {
+    if (suspect != null) {
+      return Times.micros(suspect.settledAt()) + SECOND < covered;
+    }
+    // A clause that has been removed may have reached further than its rule now does.
+    if (trigger.clock() > covered || trigger.doubt() == Doubt.REMOVED) {
       return false;
     }
     for (InstalledRule rule : plan.edition().rules()) {
       if (rule.rule().name().equals(trigger.rule())) {
-        return trigger.clock() + SECOND / 4
-            < uncoveredFrom(rule, trigger.partition(), covered, openSince);
+        long settledBy = trigger.clock() + Math.min(covered, rule.rule().reachMicros());
+        return settledBy < covered
+            || trigger.clock() + SECOND / 4 < openSince.get(trigger.rule(), trigger.partition());
       }
     }
     return false;

@@ -196,7 +196,8 @@ public final class KeyOwner {
       Lateness lateness = partition.lateness;
       skip(partition, lateness.review(present, partition.covered, partition.frontier()), all);
       partition.pass.answersOverdueBefore =
-          lateness.answersOverdueBefore(partition.covered, partition.pass.moment.frontier());
+          lateness.answersOverdueBefore(
+              partition.covered, partition.pass.moment.frontier(), partition.pass.vouchingMargin());
     }
   }
 

@@ -64,17 +64,24 @@ final class Lateness {
     if (gain * (double) timeLeft > (double) (lag - Timing.OVERLOADED)) {
       return 0;
     }
-    // It keeps what it has time for, so that the gap ends before the outage did.
-    long time = present - timeLeft;
+    // Before its deadline it keeps the last few seconds, so that the gap ends before the outage
+    // did.
+    long time = present - Math.min(timeLeft, Timing.OVERLOADED / 2);
+    if (timeLeft > 0 && skippedTo < resumedAt - Timing.OVERLOADED) {
+      startsAfresh(present);
+    }
     skippedTo = time - time % SKIPS_TO_MULTIPLE_OF;
     return Slices.of(skippedTo);
   }
 
-  /** The partition's keys that have waited for answers since before this time must go without. */
-  long answersOverdueBefore(long covered, long frontier) {
+  /**
+   * The partition's keys that have waited for answers since before this time must go without. It
+   * vouches for the time up to {@code margin} before them.
+   */
+  long answersOverdueBefore(long covered, long frontier, long margin) {
     long overdue = lastPresent - ANSWERS_OVERDUE;
     boolean holdUp = Math.max(covered, deadline - Timing.OVERLOADED) < overdue;
     return Math.max(
-        skippedTo - Timing.RETRY, holdUp ? Math.min(overdue, frontier - Timing.RETRY) : 0);
+        skippedTo - Timing.RETRY, holdUp ? Math.min(overdue + margin, frontier - Timing.RETRY) : 0);
   }
 }

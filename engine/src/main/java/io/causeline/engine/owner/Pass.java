@@ -105,9 +105,12 @@ final class Pass {
 
   /** Every violation that was settled by this time has been said, or is under a gap. */
   long vouchesThrough() {
-    long through = judgedThrough();
-    // A trigger waits out the worst error in all the time that it looks back over.
-    return Math.max(0, through - Timing.STEPS_COUNTED_AFTER - scope.coverage.clocks.skewSince(0));
+    return Math.max(0, judgedThrough() - vouchingMargin());
+  }
+
+  /** A trigger waits out the worst error in all the time that it looks back over. */
+  long vouchingMargin() {
+    return Timing.STEPS_COUNTED_AFTER + scope.coverage.clocks.skewSince(0);
   }
 
   /** Every key has been judged, and held against the losses, through this time. */

@@ -81,9 +81,13 @@ final class KeptSlice {
     return sealed.extent().slice();
   }
 
-  void take(Linked linked, long now) {
+  void takeIndex(Linked linked) {
     lacking = linked.lacking();
     index = linked.index();
+  }
+
+  void take(Linked linked, long now) {
+    takeIndex(linked);
     records = linked.records();
     outline = linked.outline();
     cells = linked.cells();

@@ -54,6 +54,12 @@ final class KeptSlices {
     return spare.isEmpty() ? new Records(types) : spare.pop();
   }
 
+  void giveBack(Records records) {
+    if (spare.size() < SPARE_RECORDS_MAX && records.heapBytes() < config.sliceBytes / 16) {
+      spare.push(records);
+    }
+  }
+
   void noteDecoded(long bytes) {
     decodedSinceTidied += bytes;
   }
@@ -77,9 +83,7 @@ final class KeptSlices {
       if (records != null && (decodedRoom < 0 || now - slice.linkedAt > DECODED_MICROS)) {
         slice.records = null;
         slice.keysOfUnreceived = Long2LongMaps.EMPTY_MAP;
-        if (spare.size() < SPARE_RECORDS_MAX && records.heapBytes() < config.sliceBytes / 16) {
-          spare.push(records);
-        }
+        giveBack(records);
       }
       for (Records piece :
           slice.decodedPieces.isEmpty() ? List.<Records>of() : slice.decodedPieces.values()) {

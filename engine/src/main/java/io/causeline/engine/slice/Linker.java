@@ -54,6 +54,9 @@ final class Linker {
   private Remarks remarks = new Remarks();
   private long messages;
 
+  /** If false, only the index of what it gives is of use. That takes half the time. */
+  private boolean withCells;
+
   /**
    * A send is sought only a few slices back, so this keeps to {@link Cell#FIRST_RECEIVE_WITHIN}.
    */
@@ -71,7 +74,13 @@ final class Linker {
    * forgotten, or a record was read under newer rules than these.
    */
   @Nullable Linked link(
-      Sealed sealed, PieceTable table, Records records, Plan plan, PieceSource source) {
+      Sealed sealed,
+      PieceTable table,
+      Records records,
+      Plan plan,
+      PieceSource source,
+      boolean withCells) {
+    this.withCells = withCells;
     begin(table, records, plan);
     latestWitness = Slices.lastMicro(sealed.extent().slice()) + Cell.FIRST_RECEIVE_WITHIN / 2;
     IntList lacking = new IntArrayList(sealed.extent().lacking());
@@ -107,7 +116,7 @@ final class Linker {
         records,
         index,
         // Half leaves room for a report to grow, and for a takeover.
-        plan.reachMicros() > Math.min(searchMicros, source.retentionMicros()) / 2
+        withCells && plan.reachMicros() > Math.min(searchMicros, source.retentionMicros()) / 2
             ? ArchivedSlice.describe(
                 sealed.extent(),
                 lacking,
@@ -178,7 +187,8 @@ final class Linker {
       if (cause == Stamp.UNKNOWN || previous == Stamp.UNKNOWN) {
         remarks.unknownCause(records.clock(position));
       }
-      if (Stamp.isRecord(cause)
+      if (withCells
+          && Stamp.isRecord(cause)
           && records.causeIndex(position) == 0
           && !records.onStrand(position)
           && records.clock(position) <= latestWitness) {
@@ -194,7 +204,7 @@ final class Linker {
         index(records.actor(position), position);
         cells.addIncarnationEdge(records, position);
       }
-      if (handling.routes.length > 0) {
+      if (withCells && handling.routes.length > 0) {
         events.match(records, position, handling, remarks);
       }
     }

@@ -54,7 +54,11 @@ public final class SliceOwner {
   private record Attempt(long changes, long rosterTime, long at) {}
 
   private record Finished(
-      KeptSlice slice, Linker linker, @Nullable Linked linked, @Nullable Throwable failure) {}
+      KeptSlice slice,
+      Linker linker,
+      boolean withCells,
+      @Nullable Linked linked,
+      @Nullable Throwable failure) {}
 
   private final EngineConfig config;
   private final PieceSource source;
@@ -159,7 +163,7 @@ public final class SliceOwner {
   private void want(String monitor, Request request, long now) {
     if (request.purpose() == Request.Purpose.FINDING_LINKER) {
       KeptSlice slice = kept.get(request.slice());
-      if (slice != null && slice.sealed.holes().isEmpty() && slice.linkedAt != 0) {
+      if (slice != null && slice.sealed.holes().isEmpty() && slice.index != null) {
         slice.sealed.extent().write(letters.begin(monitor, Messages.Part.EXTENT));
       }
       return;
@@ -212,7 +216,7 @@ public final class SliceOwner {
     }
     byte[] message = slice.cellsMessage(request);
     if (message == null) {
-      link(slice, threads, situation.now());
+      link(slice, true, threads, situation.now());
       return false;
     }
     slice.noteSent(monitor, request, situation.now());
@@ -230,7 +234,8 @@ public final class SliceOwner {
       } else if (slice != null && Answerer.mayGoWithout(asked.question)) {
         left++;
       } else if (slice != null) {
-        link(slice, config.threads, situation.now());
+        // After a takeover, one search may need the index of every slice that the dead had linked.
+        link(slice, requests.containsKey(number), config.threads, situation.now());
       }
     }
     if (slices.size() + left < asked.question.slices().length) {
@@ -306,7 +311,7 @@ public final class SliceOwner {
     return holdsNone || source.index().changes(slice.number()) != slice.sealed.changes();
   }
 
-  private void link(KeptSlice slice, int threads, long now) {
+  private void link(KeptSlice slice, boolean withCells, int threads, long now) {
     if (slice.beingLinked || slice.awaitsWitnesses || linking >= threads || now < slice.notBefore) {
       return;
     }
@@ -328,10 +333,11 @@ public final class SliceOwner {
     Runnable task =
         () -> {
           try {
-            Linked linked = linker.link(slice.sealed, slice.table, records, rules, source);
-            finished.add(new Finished(slice, linker, linked, null));
+            Linked linked =
+                linker.link(slice.sealed, slice.table, records, rules, source, withCells);
+            finished.add(new Finished(slice, linker, withCells, linked, null));
           } catch (RuntimeException | Error failure) {
-            finished.add(new Finished(slice, linker, null, failure));
+            finished.add(new Finished(slice, linker, withCells, null, failure));
           }
           wake.run();
         };
@@ -355,6 +361,11 @@ public final class SliceOwner {
       if (source.index().changes(slice.number()) != slice.sealed.changes()) {
         kept.remove(slice);
       }
+      return;
+    }
+    if (!done.withCells) {
+      slice.takeIndex(done.linked);
+      kept.giveBack(done.linked.records());
       return;
     }
     Unstored forArchives = done.linked.forArchives();

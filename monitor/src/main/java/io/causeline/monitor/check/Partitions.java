@@ -157,7 +157,7 @@ final class Partitions {
       partition.needsWhole = true;
       partition.wholeBytes = checkpoints.isEmpty() ? 0 : checkpoints.get(0).length;
       // While the restored chain still serves, catching up comes before a new one.
-      partition.dueAt = checkpoints.isEmpty() ? 0 : situation.now() + CHECKPOINT_MICROS;
+      partition.dueAt = checkpoints.isEmpty() ? 0 : situation.now() + 2 * Timing.RETRY;
     }
   }
 

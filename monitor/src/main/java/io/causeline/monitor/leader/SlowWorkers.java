@@ -17,8 +17,10 @@ final class SlowWorkers {
   /** Up to this load the others are so idle that a saturated worker surely has a fault. */
   private static final int IDLE_PERCENT = SATURATED_PERCENT / 3;
 
-  /** A slow monitor stays out for this long, and twice as long each further time. */
-  private static final long REST_MICROS = 5_000_000;
+  /** A slow monitor stays out for this long, and after a few times twice as long each time. */
+  private static final long REST_MICROS = 4_000_000;
+
+  private static final int SHORT_RESTS = 4;
 
   /** Under load it is more likely a weaker machine, and each new try costs the others a replay. */
   private static final long REST_UNDER_LOAD_MICROS = 120_000_000;
@@ -28,20 +30,20 @@ final class SlowWorkers {
   private final Map<String, Long> slowSince = new HashMap<>();
   private final Map<String, Rest> rests = new HashMap<>();
 
-  private record Rest(long micros, long until) {}
+  private record Rest(int times, long micros, long until) {}
 
   /** Takes the slow workers out of {@code fit}. {@code load} is the median worker's. */
   void remove(List<String> workers, Map<String, Standing> fit, int load, Strain strain, long now) {
     rests.values().removeIf(rest -> now - rest.until > Math.max(60_000_000, rest.micros));
     slowSince.keySet().retainAll(workers);
-    long count = workers.stream().filter(fit::containsKey).count();
+    long count = fit.size();
     boolean idle = load <= IDLE_PERCENT;
     // Workers that wait for a slow one look idle, so two are not trusted to carry all the work.
     boolean othersHaveRoom =
         count >= (strain == Strain.OVERLOADED ? Standing.COPIES : Standing.COPIES + 1)
             && (idle
                 || (strain != Strain.OVERLOADED && load * count <= ROOM_PERCENT * (count - 1)));
-    boolean late = strain == Strain.LATE || strain == Strain.OVERLOADED;
+    boolean late = strain != Strain.IDLE && strain != Strain.CURRENT;
     long patience =
         strain == Strain.OVERLOADED ? Timing.NODE_SILENT : idle ? 0 : Timing.AGENT_RESENDS;
     for (String name : workers) {
@@ -70,8 +72,10 @@ final class SlowWorkers {
   private void rest(String name, long least, long now) {
     Rest last = rests.get(name);
     if (last == null || now >= last.until || now - (last.until - last.micros) > REST_MICROS) {
-      long micros = Math.min(REST_MICROS_MAX, Math.max(least, last == null ? 0 : 2 * last.micros));
-      rests.put(name, new Rest(micros, now + micros));
+      int times = last == null ? 1 : last.times + 1;
+      long grown = last == null || times <= SHORT_RESTS ? 0 : 2 * last.micros;
+      long micros = Math.min(REST_MICROS_MAX, Math.max(least, grown));
+      rests.put(name, new Rest(times, micros, now + micros));
     }
   }
 }

@@ -30,8 +30,8 @@ public final class Staffing {
 
   private static final long CALM_MICROS = 3_000_000;
 
-  /** While checking is late, a move and a cold monitor would first make it later still. */
-  private static final long CALM_WHILE_LATE_MICROS = 2 * Timing.PROMISE;
+  /** A monitor waits this long to join workers that are catching up without it. */
+  private static final long CALM_WHILE_CATCHING_UP_MICROS = 2 * Timing.PROMISE;
 
   /** Busy monitors are easily late with a heartbeat or a write, so they get this long. */
   private static final long STUMBLE_MICROS = Timing.NODE_SILENT;
@@ -42,6 +42,7 @@ public final class Staffing {
   private static final long LATE_MICROS = 2_000_000;
   private static final int BUSY_PERCENT = 75;
 
+  private final Pace pace = new Pace();
   private final SlowWorkers slow = new SlowWorkers();
   private final Map<String, Long> fitSince = new HashMap<>();
   private final Map<String, Long> unfitSince = new HashMap<>();
@@ -54,6 +55,8 @@ public final class Staffing {
     /** A monitor that is busy holds nobody up: it may be checking late what was put aside. */
     CURRENT,
     LATE,
+    /** It is late, and gaining. A move would only set it back. */
+    CATCHING_UP,
     /** Busy and idle monitors change places by the second, and every one of them is needed. */
     OVERLOADED
   }
@@ -90,12 +93,22 @@ public final class Staffing {
         : "it and another monitor do not hear each other";
   }
 
-  private static Strain strain(View view, Map<String, Standing> live) {
+  private Strain strain(View view, Map<String, Standing> live) {
     long time = view.rosterTime();
+    boolean gains =
+        pace.gains(
+            time,
+            view.workers().stream()
+                .map(live::get)
+                .filter(Objects::nonNull)
+                .map(Standing::judging)
+                .toList());
     if (Surroundings.isIdle(view)) {
       return Strain.IDLE;
     } else if (time - view.overallCheckedThrough() < LATE_MICROS) {
       return Strain.CURRENT;
+    } else if (gains) {
+      return Strain.CATCHING_UP;
     }
     boolean skipped =
         live.values().stream().anyMatch(it -> time - it.judging().skippedAt() < 3 * Timing.PROMISE);
@@ -115,8 +128,12 @@ public final class Staffing {
 
     List<String> chosen = new ArrayList<>(fit.keySet());
     chosen.removeIf(name -> !workers.contains(name) && !mayJoin(name, load, strain, now));
-    // With most of the workers gone, waiting would cost more.
-    Set<String> best = new TreeSet<>(2 * chosen.size() > fit.size() ? chosen : fit.keySet());
+    // With most of the workers gone, waiting would cost more, unless the rest are under way.
+    boolean underWay =
+        chosen.stream().map(fit::get).filter(it -> it != null && it.judging().held() != 0).count()
+            >= 2;
+    boolean enough = 2 * chosen.size() > fit.size() || underWay;
+    Set<String> best = new TreeSet<>(enough ? chosen : fit.keySet());
     // Moving a worker's share costs more than a short wait if the others could not carry it.
     boolean patient =
         best.size() < Standing.COPIES
@@ -126,8 +143,11 @@ public final class Staffing {
     unfitSince.forEach(
         (name, since) -> {
           // Under overload a monitor that is not heard is most likely starved, and not dead.
-          boolean alive = live.containsKey(name) || strain == Strain.OVERLOADED;
-          if (patient && alive && !slow.isSlow(name) && now - since < STUMBLE_MICROS) {
+          Standing standing = live.get(name);
+          boolean alive = standing != null || strain == Strain.OVERLOADED;
+          // One that has restarted is cold, and would hold up those that are under way.
+          boolean cold = standing != null && standing.judging().held() == 0 && underWay;
+          if (patient && alive && !cold && !slow.isSlow(name) && now - since < STUMBLE_MICROS) {
             best.add(name);
           }
         });
@@ -147,7 +167,7 @@ public final class Staffing {
   }
 
   private boolean mayJoin(String name, int load, Strain strain, long now) {
-    long calm = strain == Strain.CURRENT ? CALM_MICROS : CALM_WHILE_LATE_MICROS;
+    long calm = strain == Strain.CATCHING_UP ? CALM_WHILE_CATCHING_UP_MICROS : CALM_MICROS;
     return strain == Strain.IDLE
         || (now - fitSince.getOrDefault(name, now) >= calm && !slow.isResting(name, load, now));
   }

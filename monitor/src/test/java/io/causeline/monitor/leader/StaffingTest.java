@@ -35,7 +35,7 @@ class StaffingTest {
 
   @Test
   void aMonitorThatIsTooSlowStaysOutLongerEachTime() {
-    for (int rest : new int[] {5, 10, 20}) {
+    for (int rest : new int[] {4, 4, 4, 4, 8, 16}) {
       stands("b", 100);
       strain = Staffing.Strain.LATE;
       assertThat(after(1)).doesNotContain("b");
@@ -105,7 +105,8 @@ class StaffingTest {
   }
 
   @Test
-  void aMonitorJoinsLaterWhileCheckingIsLate() {
+  void aMonitorJoinsLaterWhileTheOthersAreCatchingUp() {
+    strain = Staffing.Strain.CATCHING_UP;
     live.remove("c");
     after(1);
     stands("c", 0);

@@ -207,10 +207,6 @@ final class Simulation {
     for (SimMonitor monitor : world.monitors) {
       assertThat(monitor.counters.snapshot()).containsEntry("internalErrorsTotal", 0L);
     }
-    // A monitor that was too slow more than once stays out for longer.
-    for (int seconds = 0; seconds < 10 && !allHoldTheirShare(); seconds++) {
-      pass(SECOND);
-    }
     if (scenario != Scenario.BACKLOG) {
       assertThat(allHoldTheirShare()).as("three current copies of each partition").isTrue();
     }

@@ -1,0 +1,33 @@
+package io.causeline.monitor.leader;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.monitor.peer.Standing;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** Tells from the workers' heartbeats whether the slowest of them gains on the present. */
+final class Pace {
+  private static final long MEASURED_OVER = 2 * Timing.RETRY;
+
+  private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+
+  private record Sample(long at, long lag) {}
+
+  /** Call it often. Workers that are restoring partitions get the benefit of the doubt. */
+  boolean gains(long present, List<Standing.Judging> workers) {
+    long frontier =
+        workers.stream()
+            .mapToLong(Standing.Judging::frontier)
+            .filter(time -> time > 0)
+            .min()
+            .orElse(present);
+    if (samples.isEmpty() || samples.getLast().at < present) {
+      samples.add(new Sample(present, present - frontier));
+    }
+    while (present - samples.element().at > MEASURED_OVER) {
+      samples.remove();
+    }
+    return workers.stream().anyMatch(worker -> worker.awaited() != 0)
+        || present - frontier < samples.element().lag - MEASURED_OVER / 4;
+  }
+}
