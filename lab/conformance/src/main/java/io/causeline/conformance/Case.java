@@ -37,8 +37,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
   private static final Set<Twist> HASHED = Set.of(Twist.HASHED_IDS, Twist.HASHED_KEYS);
 
   /** The engine is known to have these. They count only when a twist or a seed is asked for. */
-  private static final List<String> OPEN_FAULTS =
-      List.of("not checked late", "touched by an unrelated death", "not decided by", " fork");
+  private static final List<String> OPEN_FAULTS = List.of("not checked late");
 
   static volatile boolean showsOpenFaults;
 
@@ -126,9 +125,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
         .limit(1)
         .forEach(gap -> faults.add("needless gap: " + gap.withSuspects(List.of())));
     if (!showsOpenFaults) {
-      faults.removeIf(
-          fault ->
-              twists.contains(Twist.OLD_EVENTS) && fault.matches("(needless|miscounted|short).*"));
+      faults.removeIf(fault -> twists.contains(Twist.OLD_EVENTS) && fault.matches("needless.*"));
       faults.removeIf(fault -> OPEN_FAULTS.stream().anyMatch(fault::contains));
     }
     return new Result(outcome, faults, claims);

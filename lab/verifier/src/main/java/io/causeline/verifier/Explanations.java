@@ -8,7 +8,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Checks what a report says beside its links: who received a send, a match's order, its fork. */
 final class Explanations {
@@ -20,8 +22,10 @@ final class Explanations {
   private final int trigger;
   private final List<Fault> faults = new ArrayList<>();
 
-  /** The monitors cannot tell whether an actor whose id they never had is on both chains. */
-  private final IntSet nameless = new IntOpenHashSet();
+  /**
+   * The monitors know an entity by its id, so not where that is unknown or is hashed in two ways.
+   */
+  private final Map<Integer, String> actors = new HashMap<>();
 
   Explanations(Report report, Chain chain, Descriptions descriptions) {
     this.report = report;
@@ -33,10 +37,12 @@ final class Explanations {
   }
 
   List<Fault> faults() {
-    report.events().stream()
-        .filter(
-            described -> described.actor() != null && descriptions.hasUnknownId(described.actor()))
-        .forEach(described -> nameless.add(chain.event(described.id())));
+    for (Event described : report.events()) {
+      String actor = described.actor();
+      if (actor != null && !descriptions.hasUnknownId(actor)) {
+        actors.put(chain.event(described.id()), actor);
+      }
+    }
     for (Event described : report.events()) {
       int event = chain.event(described.id());
       if (event == Run.NONE || trigger == Run.NONE) {
@@ -89,7 +95,6 @@ final class Explanations {
     withCauses(match)
         .intStream()
         .filter(event -> chain.holds(event) && event != trigger)
-        .filter(event -> ofTrigger.contains(event) || !nameless.contains(event))
         .filter(
             event ->
                 ofTrigger.intStream().anyMatch(own -> event == own || isEarlierInActor(event, own)))
@@ -103,7 +108,11 @@ final class Explanations {
   }
 
   private boolean isEarlierInActor(int event, int other) {
-    return run.lane(event) == run.lane(other) && !run.onStrand(event) && event < other;
+    return run.lane(event) == run.lane(other)
+        && !run.onStrand(event)
+        && event < other
+        && actors.containsKey(event)
+        && actors.get(event).equals(actors.get(other));
   }
 
   /** The contract calls a step the fork, so any event of that step may stand for it. */
