@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a recording as imperfect agents would: skewed, with drops, in uneven batches, late. */
@@ -79,7 +80,16 @@ final class Agents {
     this.tickMicros = tickMicros;
     clockError = twists.contains(Twist.SKEWED_CLOCKS) ? (int) tickMicros * dice.pick(1, 3) : 0;
     List<Entry> all = recording.nodes.stream().flatMap(List::stream).toList();
-    end = all.stream().mapToLong(entry -> entry.clock).max().orElseThrow() + clockError + 1;
+    // A deadline can fall in a long pause that only a send with no record follows.
+    long[] clocks =
+        LongStream.concat(
+                all.stream().mapToLong(entry -> entry.clock),
+                twists.contains(Twist.OLD_EVENTS)
+                    ? LongStream.of(recording.lastWatermark)
+                    : LongStream.empty())
+            .sorted()
+            .toArray();
+    end = clocks[clocks.length - 1] + clockError + 1;
     disguise =
         new Disguise(twists, new Dice(seed, "hashing"), recording.nodes.size(), end, tickMicros);
     if (edits != null) {
@@ -103,7 +113,7 @@ final class Agents {
     removedAt = twists.contains(Twist.REMOVED_NODE) ? removalTime() : Long.MAX_VALUE;
     int drawn = 1 + dice.below(recording.nodes.size());
     faulty = Collections.disjoint(twists, STRIKE_LAST_NODE) ? drawn : recording.nodes.size();
-    leaps = new Leaps(all.stream().mapToLong(entry -> entry.clock).sorted().toArray());
+    leaps = new Leaps(clocks);
     long frozenAt = twists.contains(Twist.FROZEN_NODES) ? firstLull(all) : Long.MAX_VALUE;
     for (int node = 1; node <= recording.nodes.size(); node++) {
       List<Arrival> batches = batches(node);

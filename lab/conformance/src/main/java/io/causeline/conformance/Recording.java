@@ -23,6 +23,9 @@ final class Recording {
   /** By node, from 0. */
   final List<List<Entry>> nodes = new ArrayList<>();
 
+  /** Just after the run's last event, which may have no record. */
+  long lastWatermark;
+
   private final List<BatchReader> readers = new ArrayList<>();
   private final Map<Object, Object> interned = new HashMap<>();
   private final Map<List<Object>, Who> threads = new HashMap<>();
@@ -68,6 +71,7 @@ final class Recording {
         truth,
         plan,
         (batches, watermark) -> {
+          lastWatermark = watermark;
           for (int node = 0; node < batches.size(); node++) {
             read(node, batches.get(node));
           }
