@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
@@ -215,7 +216,9 @@ final class Key {
     long from =
         switch (doubt) {
           case LOSS, HISTORY -> 0;
-          case ORDER, HAND_OFF, EVIDENCE -> Math.min(trial.clock, row.clock(row.cellAt(0)));
+          // The slices around a loss lack pieces too, and its entities are started afresh.
+          case ORDER, HAND_OFF, EVIDENCE ->
+              Math.min(trial.clock, row.clock(row.cellAt(0))) - Timing.PROMISE;
           default -> Long.MAX_VALUE;
         };
     long to = trial.check.relation.backward() ? trial.clock : moment.frontier();
