@@ -1,6 +1,7 @@
 package testapp;
 
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.apache.pekko.actor.AbstractActor;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
@@ -13,7 +14,6 @@ import org.apache.pekko.actor.typed.javadsl.AbstractBehavior;
 import org.apache.pekko.actor.typed.javadsl.ActorContext;
 import org.apache.pekko.actor.typed.javadsl.Adapter;
 import org.apache.pekko.actor.typed.javadsl.Behaviors;
-import org.apache.pekko.actor.typed.javadsl.Receive;
 import org.apache.pekko.remote.RemoteScope;
 
 /** Starts actors that are recorded before, or without, the agent seeing whose names they have. */
@@ -27,8 +27,8 @@ public final class HiddenNamesApp {
         "pekko.actor.provider = remote, pekko.remote.use-unsafe-remote-features-outside-cluster = on";
     ActorSystem here = ActorSystem.create("here", Scene.config(remote));
     var there = (ExtendedActorSystem) ActorSystem.create("there", Scene.config(remote));
-    here.actorOf(
-        Props.create(Classic.Customer.class, there.provider().getDefaultAddress()), "secret");
+    Address away = there.provider().getDefaultAddress();
+    here.actorOf(Props.create(Classic.Customer.class, () -> new Classic.Customer(away)), "secret");
     Adapter.spawn(here, sendsInItsSetUp(Customer::new, "secret"), "typed-secret").tell("step");
     Adapter.spawn(here, sendsInItsSetUp(Shop::new, "open"), "shop").tell("step");
     DONE.acquire(5);
@@ -36,7 +36,7 @@ public final class HiddenNamesApp {
   }
 
   private static Behavior<String> sendsInItsSetUp(
-      java.util.function.Function<ActorContext<String>, Behavior<String>> behavior, String name) {
+      Function<ActorContext<String>, Behavior<String>> behavior, String name) {
     return Behaviors.setup(
         context -> {
           Semaphore born = new Semaphore(0);
@@ -55,7 +55,7 @@ public final class HiddenNamesApp {
     }
 
     @Override
-    public Receive<String> createReceive() {
+    public org.apache.pekko.actor.typed.javadsl.Receive<String> createReceive() {
       return newReceiveBuilder()
           .onAnyMessage(
               step -> {

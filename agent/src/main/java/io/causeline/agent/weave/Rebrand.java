@@ -27,6 +27,17 @@ public final class Rebrand {
             return name.replace(from.replace('.', '/'), to.replace('.', '/'));
           }
 
+          // Scala spells a trait's package out in the names of its private members.
+          @Override
+          public String mapMethodName(String owner, String name, String descriptor) {
+            return name.replace(from.replace('.', '$'), to.replace('.', '$'));
+          }
+
+          @Override
+          public String mapFieldName(String owner, String name, String descriptor) {
+            return mapMethodName(owner, name, descriptor);
+          }
+
           @Override
           public Object mapValue(Object value) {
             return value instanceof String text ? texts.apply(text) : super.mapValue(value);
