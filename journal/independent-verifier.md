@@ -193,3 +193,9 @@ On that last log the claims took 2,063 MiB before and 412 after. Counting garbag
 which leaves 18%, with 6.7 million violations and no full collection. Time is now the danger: `right-truck` took 721 s with 8 threads on
 3 to 5 shared cores. In 53 stack samples at most one thread was waiting for another's large search, so the searches themselves are slow.
 No real burst has been verified at full scale since.
+
+## Many reports
+
+A run with a bug in 7 flows of 10 was played through one engine with no limit on reports, which gave 119,835. Ten thousand gaps were made up,
+four in five with 100 keys. The reports were parsed twice, as the watcher's file and the cluster's answer would be, and the run was verified:
+46 s on 4 shared cores, with every chain checked. Fetching the reports over HTTP was not part of it.
