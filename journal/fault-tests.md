@@ -111,7 +111,7 @@ Each was read against its earlier self and the contract, and where it looked loo
 |---|---|---|
 | The simulation's BURST | The cost moved from each partition's matching to each slice's judging. "No monitor skips" became "80% of the slices that there is time for are judged", and one pinned seed of the old design went | As strict. The overload was 1.0 to 2.7 times for a monitor's own partitions, and is 1.25 to 3.25 times. The limit of 85% unchecked stayed. Skipping is now the design, so that check had to go |
 | Its BACKLOG | A message costs five times as much, and only the monitor that links it pays | As strict: each monitor is still 67 to 90% busy |
-| Its settling time | Three current copies had to be back 12 s after a fault (18 s in three scenarios). A loop added up to 10 s, for monitors that had been slow twice | **Looser.** The loop excuses every run. Without it, 8 of 400 seeds and 6 of 20 restarts failed, two of them after faults of under a second |
+| Its settling time | Three current copies had to be back 12 s after a fault (18 s in three scenarios). A loop added up to 10 s, for monitors that had been slow twice | **Looser.** The loop excuses every run. Without it, 8 of 400 seeds and 6 of 20 restarts failed, two of them after faults of under a second. The monitors were changed, and the loop is gone |
 | The audit's `burst` | Its rate was messages read, times the share of partitions not shed. It is now messages linked, and also triggers judged | As strict, with both. Messages alone would not be: one run linked 59% of its best rate and judged 12%. But "best" comes from the same run, which may never show it, and the burst is no set multiple of the capacity. `triple-burst` and `tenfold-burst` measure the capacity first |
 | The property test's stand-in for the leader's gap | It excuses lateness under a slow network, lost messages or lost batches | **Looser** for lost batches, which had no excuse before, and that is restored. The other two faults are new, and the real leader does flag them. With no excuse at all, 3 cases were late in three runs of 3,000, each with lost batches and a bad network together |
 | `ChainDuties` | It asks for the three nearest matches where it asked for all, and lets a grown report stay complete | The contract changed in the same way, but the check went further in three places. Matches that counted towards `N of` excused a missing unordered one. Any three matches excused one that came after the verdict. And the trigger itself could be marked as cut short. The verifier's author was asked to close these |
