@@ -258,7 +258,7 @@ test("names stay text, and long numbers keep their digits", async () => {
 test("a report shows what it assumes, and its rule as it was", async () => {
   const report = await latestReport();
   const ruleText = `rule ${report.rule} {\n  # as it was\n  ${report.clauseText}\n}`;
-  const doubts = { assumptions: ["history", "no outside order"], neverMatched: true, ruleText };
+  const doubts = { assumptions: ["history", "no outside order"], neverMatched: true, matches: [], ruleText };
   await showMadeUp("doubts", JSON.stringify({ ...report, ...doubts }));
 
   assert.match(await page.locator("aside").innerText(), /as it was.*history.*no outside order/s);

@@ -85,6 +85,7 @@ function drawHeading({ report, gapId }) {
       ),
     !report.complete && note("The chain is incomplete: its earliest causes are not known."),
     report.neverMatched === true &&
+      report.matches.length === 0 &&
       note("No event has ever matched ", html("code", {}, report.missing), ". Is it misspelt?"),
   ];
 }

@@ -7,6 +7,7 @@ import io.causeline.report.Incident;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
 import io.causeline.wire.Keys;
+import io.causeline.wire.TypeNames;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,7 +43,9 @@ final class ReportText {
     chain.findings().stream().limit(LISTED_MOST).forEach(finding -> page.fact("why", finding));
     page.fact(
         "beware",
-        report.neverMatched() ? "no event has ever matched that pattern; is it misspelt?" : null);
+        report.neverMatched() && report.matches().isEmpty()
+            ? "no event has ever matched that pattern; is it misspelt?"
+            : null);
     page.fact("with", report.bindings().isEmpty() ? null : Chain.values(report.bindings()));
     page.fact("settled", report.settledAt());
     report.assumptions().forEach(assumption -> page.fact("assumes", inWords(assumption)));
@@ -171,7 +174,7 @@ final class ReportText {
     String actorClass = event.kind() == Event.Kind.SEND ? event.actorClass() : null;
     String place = Chain.lines(event);
     if (place.isEmpty() && actorClass != null) {
-      place = actorClass.replaceFirst(".*[.$](?=.)", "");
+      place = TypeNames.simpleName(actorClass);
     }
     return (event.continuation() ? " in a callback" : "")
         + (place.isEmpty() ? "" : "  [" + place + "]")
