@@ -41,3 +41,14 @@ The page was first drawn from a made-up report of four events. Screenshots of li
   chain the ack followed the trigger, by an order within one actor that the chain had no need to link.
   The page now says only what the chain shows, "not linked".
 - A timeline of five minutes was almost empty on a new cluster. It now starts where the rules do.
+
+## A page that outlives its monitor
+
+Letting the page read from the other monitors would open each to another origin, and on loopback any user can take a dead monitor's port.
+So the page only loads an image from each, and goes to the first that has it. The image's address names the cluster, because behind a tunnel
+the same ports may be another cluster's.
+
+The first version took 20 s to leave a frozen monitor in the browser test: a screen's own request hung for 15 s, and the poll of `status` waited
+behind it. With the two apart, the whole test takes 7 s.
+
+Redrawing in place keeps focus and scrolling, but a new row still moves the others. So a list waits behind a button while one of its rows is in use.

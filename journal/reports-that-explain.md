@@ -1,0 +1,54 @@
+# Reports that explain themselves
+
+## The problem
+
+A new user's first rule was guesswork, and 0 of the demo's 70 races showed where the race began. The best clue to the code was a class's
+name. Two groups with the same text held the demo's four bugs.
+
+## A send's line
+
+A stack walk takes microseconds, and a recorded message well under one. Only the last option was built, and none was timed apart.
+
+| Option | Against it |
+|---|---|
+| Walk the stack at each named send | Rules name a large share of the messages |
+| Rewrite the application's call sites | Every class would be parsed at the start, and a send through a helper would still name the helper |
+| Walk once for each kind of actor and class of message | With two lines that send one message, it names the wrong one with no warning |
+| Walk the first 32 times, then once in 10 s, and mark the others (chosen) | Under load, most reports say "usually" |
+
+So a test run has exact lines, and production has the lines seen so far. In the demo, at 300 messages a second, 1 of 16 triggers had
+its own line. The line is part of the record's shape, which a batch spells out once, so a record is no longer.
+An exception gives its class and line. Its text often holds users' data, and stays in the application.
+
+## A send's recipient
+
+The agent knows only a reference, which is often a shard region or a router, and its name would need the rules for hashing a second time.
+The monitor instead asks the send's own slice and the next for its receives, beside the questions for the chain. That names the real
+actor. The price is that a message which nobody received has no recipient.
+
+## The words
+
+Whether a match was concurrent could be settled by two more searches, for a report that is due in 10 s. We ask for none.
+"Before" and "after" come from the chain's links, and "concurrent" only where the verdict has proved it. The rest is said to be by the clock.
+
+Our first fork was the latest common event by time. The verifier found cases with tied clocks where it was not the latest, so it now goes by
+links. It also found that a report which had gained three matches dropped a fork's link. An entity whose id is withheld, or was hashed in
+mid-run, gets no fork: its records are not known to be one actor's.
+
+## Groups
+
+The trigger's last causes are the same for all four bugs. Adding how the match stands still left two together, which differ only in who
+heard the ack. So the recipient's kind counts too, but not for a later match, which may be reported before anyone has received it. A late match
+arrives after the report is stored, so a report moves to another group when it grows.
+
+## The catalog
+
+Batches name only the messages that have records, and a send that no rule names has none. Giving first sends a record would have changed what
+rules see. So the first meeting of a kind, an event and a class, which already takes a slow path, is queued, and a thread of its own describes it.
+`rules apply` only warns, since a rare message is rightly absent, and `Nack` is one letter from `Ack`.
+
+## New events without new order
+
+What is persisted or left unhandled has the place in the order of a send that nobody receives. It is recorded as one, and only its shape
+differs, so no search had to change. A typed actor's event is taken from its effect: the journal's reply holds the adapted event, which a rule
+that names the application's class would never match.
