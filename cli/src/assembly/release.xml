@@ -24,6 +24,7 @@
         <include>journal/**</include><include>experiments/**</include><include>lab/audit/*.md</include><include>lab/audit/audit/*</include>
         <include>lab/workload/src/main/**/*.rules</include><include>lab/workload/src/main/**/Script.java</include>
       </includes>
+      <excludes><exclude>**/target/**</exclude></excludes>
     </fileSet>
   </fileSets>
 </assembly>

@@ -2,11 +2,12 @@ package testapp
 
 import java.util.concurrent.Semaphore
 import java.util.concurrent.TimeUnit.SECONDS
-import org.apache.pekko.actor.{Actor, ActorSystem, Props}
+import org.apache.pekko.actor.{AbstractActor, ActorSystem, Props}
 import org.apache.pekko.actor.typed.{ActorRef, Behavior}
 import org.apache.pekko.actor.typed.scaladsl.Behaviors
 import org.apache.pekko.actor.typed.scaladsl.adapter._
-import org.apache.pekko.persistence.PersistentActor
+import org.apache.pekko.japi.Procedure
+import org.apache.pekko.persistence.AbstractPersistentActor
 import org.apache.pekko.persistence.journal.Tagged
 import org.apache.pekko.persistence.typed.{EventAdapter, EventSeq, PersistenceId}
 import org.apache.pekko.persistence.typed.scaladsl.{Effect, EventSourcedBehavior}
@@ -73,13 +74,14 @@ object Wallet {
   }
 }
 
-final class Book extends PersistentActor {
+// Scala's own actor traits leave the framework's package in method names, which rebranding misses.
+final class Book extends AbstractPersistentActor {
   def persistenceId = "classic"
-  def receiveRecover: Receive = Actor.emptyBehavior
-  def receiveCommand: Receive = { case Order(id, _) =>
-    persist(Tagged(Placed(id), Set("tag")))(_ => ())
-    defer(Placed("deferred"))(_ => done.release())
-  }
+  def createReceiveRecover(): AbstractActor.Receive = receiveBuilder().build()
+  def createReceive(): AbstractActor.Receive = new AbstractActor.Receive({ case Order(id, _) =>
+    persist(Tagged(Placed(id), Set("tag")), ((_: Tagged) => ()): Procedure[Tagged])
+    defer(Placed("deferred"))(((_: Placed) => done.release()): Procedure[Placed])
+  })
 }
 
 object Till {
@@ -93,10 +95,10 @@ object Till {
   def here(): String = "NotesApp.scala:" + new Throwable().getStackTrace()(1).getLineNumber
 }
 
-final class Fragile extends Actor {
-  def receive: Receive = { case _: Order =>
+final class Fragile extends AbstractActor {
+  def createReceive(): AbstractActor.Receive = new AbstractActor.Receive({ case _: Order =>
     println("THROWN " + Till.here()); Nil.head
-  }
+  })
 
   override def postRestart(reason: Throwable): Unit = done.release()
 }

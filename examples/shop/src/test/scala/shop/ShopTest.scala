@@ -13,6 +13,8 @@ class ShopTest {
       val address = URI.create(s"http://127.0.0.1:${Server.start(0)(shop)}/orders/1")
       val request = HttpRequest.newBuilder(address).POST(HttpRequest.BodyPublishers.noBody()).build()
       assertEquals("shipped 1\n", HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString()).body())
+      // The bank takes longer than the warehouse.
+      Thread.sleep(500)
     } finally shop.terminate()
   }
 }
