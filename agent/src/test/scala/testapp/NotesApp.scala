@@ -6,7 +6,6 @@ import org.apache.pekko.actor.{AbstractActor, ActorSystem, Props}
 import org.apache.pekko.actor.typed.{ActorRef, Behavior}
 import org.apache.pekko.actor.typed.scaladsl.Behaviors
 import org.apache.pekko.actor.typed.scaladsl.adapter._
-import org.apache.pekko.japi.Procedure
 import org.apache.pekko.persistence.AbstractPersistentActor
 import org.apache.pekko.persistence.journal.Tagged
 import org.apache.pekko.persistence.typed.{EventAdapter, EventSeq, PersistenceId}
@@ -78,10 +77,10 @@ object Wallet {
 final class Book extends AbstractPersistentActor {
   def persistenceId = "classic"
   def createReceiveRecover(): AbstractActor.Receive = receiveBuilder().build()
-  def createReceive(): AbstractActor.Receive = new AbstractActor.Receive({ case Order(id, _) =>
-    persist(Tagged(Placed(id), Set("tag")), ((_: Tagged) => ()): Procedure[Tagged])
-    defer(Placed("deferred"))(((_: Placed) => done.release()): Procedure[Placed])
-  })
+  def createReceive(): AbstractActor.Receive = receiveBuilder().`match`(classOf[Order], (order: Order) => {
+    persist(Tagged(Placed(order.id), Set("tag")), (_: Tagged) => ())
+    defer(Placed("deferred"))((_: Placed) => done.release())
+  }).build()
 }
 
 object Till {
@@ -96,9 +95,9 @@ object Till {
 }
 
 final class Fragile extends AbstractActor {
-  def createReceive(): AbstractActor.Receive = new AbstractActor.Receive({ case _: Order =>
-    println("THROWN " + Till.here()); Nil.head
-  })
+  def createReceive(): AbstractActor.Receive = receiveBuilder().`match`(classOf[Order], (_: Order) => {
+    println("THROWN " + Till.here()); List.empty[Unit].head
+  }).build()
 
   override def postRestart(reason: Throwable): Unit = done.release()
 }
