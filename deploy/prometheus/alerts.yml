@@ -63,7 +63,7 @@ groups:
           (max by (rule) (causeline_triggers_total) == 0
             or (max by (rule) (changes(causeline_triggers_total[1h])) == 0
               and on (rule) causeline_triggers_total and on (rule) causeline_triggers_total offset 1h))
-            unless on (rule) causeline_rule_says_never
+            unless on (rule) causeline_rule_says_never == 1
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -73,7 +73,7 @@ groups:
         expr: |
           max by (rule) (causeline_rule_unmatched_patterns) > 0
             and on (rule) causeline_verdicts_total{verdict="violated"} > 0
-            unless on (rule) causeline_rule_says_never
+            unless on (rule) causeline_rule_says_never == 1
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} is reported, but a pattern of it has never matched. Is it misspelt? See: causeline status"

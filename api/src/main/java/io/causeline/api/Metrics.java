@@ -34,12 +34,14 @@ final class Metrics {
     Metrics metrics = new Metrics();
     metrics.addCluster(status);
     status.rules().forEach(metrics::addRule);
-    status
-        .neverRules()
-        .forEach(
-            rule ->
-                metrics.gauge(
-                    "rule_says_never", "Healthy with no trigger", 1, Labels.of("rule", rule)));
+    for (Status.Rule rule : status.rules()) {
+      double never = status.neverRules().contains(rule.name()) ? 1 : 0;
+      metrics.gauge(
+          "rule_says_never",
+          "1 if it is healthy with no trigger",
+          never,
+          Labels.of("rule", rule.name()));
+    }
     status.monitors().stream()
         .filter(monitor -> monitor.name().equals(status.monitor()))
         .forEach(metrics::addOwn);
