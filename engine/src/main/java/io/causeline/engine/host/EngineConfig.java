@@ -23,8 +23,11 @@ public final class EngineConfig {
   /** The most records that one search may visit. */
   public int searchBudget = 400_000;
 
-  /** What one clause's reports may hold in the whole cluster. Further violations get a gap. */
-  public int chainEventsPerSecond = 15_000;
+  /**
+   * What one clause's reports may hold in the whole cluster, while monitors have time to spare.
+   * Further violations get a gap.
+   */
+  public int chainEventsPerSecond = 600_000;
 
   /** With so many of a clause's events in one key, triggers are no longer held against each. */
   public int crowd = 64;

@@ -3,6 +3,7 @@ package io.causeline.engine.judge;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.plan.Check;
+import io.causeline.report.Report;
 import io.causeline.wire.Keys;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,6 +12,17 @@ import java.util.concurrent.ConcurrentHashMap;
  * What each clause may say on one monitor. Threads share these, and may overspend them a little.
  */
 public final class Limits {
+  /**
+   * A clause keeps this part of its allowance for chains even while the monitor is short of time.
+   */
+  private static final int ASSURED_PART = 40;
+
+  /** However short its chain, a report costs every monitor and reader as much as so many events. */
+  private static final int EVENTS_CHARGED_MIN = 50;
+
+  /** The heavier a flood, the fewer of its reports are made, so that readers soon reach its gap. */
+  private static final int REFUSAL_CHARGE = 5;
+
   private final int chainEventsPerSecond;
 
   /** As {@link EngineConfig#crowd}. */
@@ -21,18 +33,47 @@ public final class Limits {
   /** Keys that gaps may name. Past it, a gap names only their key ranges. */
   final Budget keys = new Budget(10_000, 15);
 
+  /** How many monitors with as many partitions as this one would hold them all. */
+  private volatile double shares = 1;
+
+  private volatile boolean hasTimeToSpare = true;
+
   /**
    * One clause's allowances.
    *
-   * @param chainEvents a rule that is broken all the time must not crowd out the others
+   * @param reports a rule that is broken all the time must not crowd out the others
    * @param suspects as many again, so that neither crowds out the other
    * @param alikeKeys triggers whose keys are listed although {@link Check#losesAllKeysAlike}
    * @param absences proofs that a loss cannot have held an event
    */
-  record OfClause(Budget chainEvents, Budget suspects, Budget alikeKeys, Budget absences) {}
+  record OfClause(Chains reports, Chains suspects, Budget alikeKeys, Budget absences) {}
 
-  /** How many monitors with as many partitions as this one would hold them all. */
-  private volatile double shares = 1;
+  /** An allowance for chains. Most of it is there only while the monitor has time to spare. */
+  final class Chains {
+    private final Budget assured = new Budget(Math.max(1, chainEventsPerSecond / ASSURED_PART), 3);
+    private final Budget spare = new Budget(chainEventsPerSecond, 3);
+
+    /** Whether a chain may be begun. It is charged at once, since fetching it takes a while. */
+    boolean admit(long now) {
+      Budget budget = current();
+      boolean admitted = !budget.isSpent(now);
+      budget.overspend(charge(admitted ? EVENTS_CHARGED_MIN : REFUSAL_CHARGE), now);
+      return admitted;
+    }
+
+    /** Charges what a chain has beyond the least. */
+    void made(Report report, long now) {
+      current().spend(charge(Math.max(0, report.events().size() - EVENTS_CHARGED_MIN)), now);
+    }
+
+    private Budget current() {
+      return hasTimeToSpare ? spare : assured;
+    }
+
+    private long charge(int events) {
+      return Math.round(events * shares);
+    }
+  }
 
   public Limits(EngineConfig config) {
     crowd = config.crowd;
@@ -44,19 +85,13 @@ public final class Limits {
     shares = (double) Keys.PARTITIONS / Math.max(1, partitions);
   }
 
-  /** What so many events of a chain cost this monitor's share. */
-  long charge(int events) {
-    return Math.round(events * shares);
+  public void hasTimeToSpare(boolean has) {
+    hasTimeToSpare = has;
   }
 
   OfClause of(Check check) {
     return byCheck.computeIfAbsent(
         check.index,
-        unused ->
-            new OfClause(
-                new Budget(chainEventsPerSecond, 3),
-                new Budget(chainEventsPerSecond, 3),
-                new Budget(25, 4),
-                new Budget(500, 10)));
+        unused -> new OfClause(new Chains(), new Chains(), new Budget(25, 4), new Budget(500, 10)));
   }
 }

@@ -20,6 +20,9 @@ public final class Scope {
   /** The id of each suspect that has been shown, by its trigger. Late checking may clear them. */
   public final Long2ObjectLinkedOpenHashMap<String> suspects;
 
+  /** Whether this is a second pass, which has yet to catch up with the first. */
+  public boolean isLate;
+
   private Budget[] workBudgets = new Budget[0];
 
   public Scope(int partition, Coverage coverage, Long2ObjectLinkedOpenHashMap<String> suspects) {

@@ -27,12 +27,6 @@ final class TriggerLifecycle {
   /** In place of a due time: the trigger is done with. */
   static final long DONE = -1;
 
-  /** However short its chain, a report costs every monitor and reader this much. */
-  private static final int EVENTS_CHARGED_MIN = 50;
-
-  /** The heavier a flood, the fewer of its reports are made, so that readers soon reach its gap. */
-  private static final int REFUSAL_CHARGE = 5;
-
   private static final int SUSPECTS_REMEMBERED = 4_096;
 
   final Judge judge;
@@ -229,18 +223,18 @@ final class TriggerLifecycle {
       matches.removeIf(isLate.negate());
     }
     if (said != digest) {
-      Budget budget = limits.of(check).chainEvents();
+      Limits.Chains chains = limits.of(check).reports();
       settledAt = pair ? Math.max(trial.clock, row.clock(partner)) : ruling.settledAt;
-      boolean flood = said == Notes.ABSENT && budget.isSpent(key.moment.frontier());
+      boolean flood = said == Notes.ABSENT && !admits(chains, trial, code);
       Report report = flood ? null : evidence.report(id, trial, ruling, matches, settledAt);
       if (report == null && said == Notes.ABSENT) {
-        budget.overspend(flood ? limits.charge(REFUSAL_CHARGE) : 0, key.moment.frontier());
+
         flag(trial, flood ? Doubt.FLOOD : Doubt.EVIDENCE, null);
         return false;
       }
       row.notes.put(trial.record, code, digest);
       if (report != null) {
-        budget.spend(charge(report), key.moment.frontier());
+        charge(chains, report);
         key.scope.output.reports.add(report);
       }
       if (change(check, trial.use, TriggerState.Change.BROKEN)
@@ -253,22 +247,41 @@ final class TriggerLifecycle {
     return true;
   }
 
-  private long charge(Report report) {
-    return limits.charge(Math.max(EVENTS_CHARGED_MIN, report.events().size()));
+  /**
+   * Whether a chain may be made. Once begun it is finished, however the allowance changes. Late
+   * checking needs none, since it goes on only while there is time to spare.
+   */
+  private boolean admits(Limits.Chains chains, Trial trial, long id) {
+    long code = trial.code(Trial.NoteKind.CHAIN_BEGUN, id);
+    boolean admitted =
+        key.scope.isLate
+            || row.notes.get(code) != Notes.ABSENT
+            || chains.admit(key.moment.frontier());
+    if (admitted) {
+      row.notes.put(trial.record, code, 0);
+    }
+    return admitted;
+  }
+
+  private void charge(Limits.Chains chains, Report report) {
+    if (!key.scope.isLate) {
+      chains.made(report, key.moment.frontier());
+    }
   }
 
   /** The report that a trigger in doubt would get. Null if it was shown, or too many have been. */
   private @Nullable Report suspect(Trial bare) {
     Trial trial = trials.withValues(bare);
-    Budget budget = limits.of(trial.check).suspects();
+    Limits.Chains chains = limits.of(trial.check).suspects();
     // Most triggers around a skip are unchecked, and fetching their chains would add to the load.
-    if (budget.isSpent(key.moment.frontier())
-        || key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())) {
+    if (key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())) {
       return null;
     }
     String id = evidence.reportId(trial, Row.NO_CELL);
     long code = trial.code(Trial.NoteKind.SUSPECT_SHOWN, Keys.code(id));
-    if (row.notes.get(code) != Notes.ABSENT || row.notes.get(Keys.code(id)) != Notes.ABSENT) {
+    if (row.notes.get(code) != Notes.ABSENT
+        || row.notes.get(Keys.code(id)) != Notes.ABSENT
+        || !admits(chains, trial, code)) {
       return null;
     }
     Report suspect =
@@ -277,7 +290,7 @@ final class TriggerLifecycle {
     if (suspect == null) {
       return null;
     }
-    budget.spend(charge(suspect), key.moment.frontier());
+    charge(chains, suspect);
     count(ruling.settledAt, trial.check, Counts.Kind.SUSPECTED);
     key.scope.suspects.put(suspectCode(trial.check, trial.use), id);
     if (key.scope.suspects.size() > SUSPECTS_REMEMBERED) {

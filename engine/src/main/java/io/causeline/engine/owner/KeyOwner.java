@@ -168,6 +168,7 @@ public final class KeyOwner {
     List<Partition> all = List.copyOf(partitions.values());
     if (config.skipsWhenLate) {
       skipWhereLate(all, situation.rosterTime());
+      limits.hasTimeToSpare(!storeIsBehind && Flood.leavesTime(all, situation.rosterTime()));
     }
     jobs.run(dueJobs(all, situation));
     Findings findings = collector.collect(all, situation);

@@ -124,6 +124,7 @@ final class LateChecking {
     }
     copy.lateCounts = new long[0];
     partition.latePass = passes.restoreLate(partition, copy);
+    partition.latePass.scope.isLate = true;
   }
 
   private boolean isGone(int node) {
@@ -136,6 +137,7 @@ final class LateChecking {
     tally.add(copy.surplus, -1);
     tally.add(copy.lateCounts, 1);
     passes.close(partition.pass);
+    late.scope.isLate = false;
     partition.pass = late;
     partition.latePass = null;
     partition.copy = null;
