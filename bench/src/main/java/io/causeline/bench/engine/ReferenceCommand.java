@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -63,6 +64,9 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Option(names = "--old-acks", description = "A third of the acks are so many seconds old.")
   int oldAckSeconds;
 
+  @Option(names = "--flood", description = "Only the main rule, and every flow has this bug.")
+  @Nullable Script flood;
+
   @Option(names = "--tapes", description = "Where recorded runs are kept for the next time.")
   Path tapes = Path.of(System.getProperty("causeline.root", "."), "bench", "target");
 
@@ -74,15 +78,27 @@ public final class ReferenceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, RuleException {
-    RuleSet rules = RuleCompiler.compile("reference.rules", RuleFile.REFERENCE.text());
+    RuleSet rules =
+        RuleCompiler.compile(
+            "reference.rules", (flood == null ? RuleFile.REFERENCE : RuleFile.PAID_RELEASE).text());
     Path file =
         tapes.resolve(
             "%s-%d-%d-%d-%d-%d.tape"
                 .formatted(
-                    awkward ? "awkward" : "reference", rate, nodes, seconds, seed, oldAckSeconds));
+                    flood != null ? flood : awkward ? "awkward" : "reference",
+                    rate,
+                    nodes,
+                    seconds,
+                    seed,
+                    oldAckSeconds));
     if (!Files.exists(file)) {
       Load load =
-          new Load(rate, seconds, Load.REFERENCE_BUG_RATE, List.of(), Load.Burst.NONE)
+          new Load(
+                  rate,
+                  seconds,
+                  flood == null ? Load.REFERENCE_BUG_RATE : 1,
+                  flood == null ? List.of() : List.of(flood),
+                  Load.Burst.NONE)
               .with(new Hardships(awkward, oldAckSeconds));
       Tape.record(file, seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), seconds);
     }

@@ -45,6 +45,7 @@ public final class Search {
   /** After so many rounds with one side, both together end a search sooner. */
   private static final int OLD_ROUNDS_FIRST = 8;
 
+  private static final int FEW_AHEAD = 16;
   private static final int FIRST_LIMIT = 32;
   private static final int LIMIT_MAX = 4096;
   private static final int ROUNDS_MAX = 400;
@@ -328,6 +329,11 @@ public final class Search {
         && askWithoutOldPast(mayGoForward, ahead <= OLD_RECORDS_FIRST + behind / 16)) {
       return;
     }
+    // An event that few have heard of is the commonest violation, and following it settles that.
+    if (!old && mayGoForward && ahead <= FEW_AHEAD && ahead < behind) {
+      ask(true, stops(), List.of());
+      return;
+    }
     oldRecordsAsked += old ? edges.size() + Math.min(limit, elsewhere.size()) : 0;
     ask(
         mayGoForward && (ahead <= 4 * behind + 256 || elsewhere.isEmpty()),
@@ -340,8 +346,7 @@ public final class Search {
    * busy one, which the later event's recent past soon meets. Returns false if neither is left.
    */
   private boolean askWithoutOldPast(boolean mayGoForward, boolean reachedFew) {
-    List<Reached.Visit> stops =
-        edges.stream().filter(edge -> edge.record.kind() == RecordKind.STOP).toList();
+    List<Reached.Visit> stops = stops();
     if (reachedFew && (mayGoForward || !stops.isEmpty())) {
       ask(mayGoForward, stops, List.of());
       return true;
@@ -349,6 +354,10 @@ public final class Search {
     List<Link> recent = elsewhere.stream().filter(link -> !graph.isArchived(link.record)).toList();
     ask(false, List.of(), recent);
     return false;
+  }
+
+  private List<Reached.Visit> stops() {
+    return edges.stream().filter(edge -> edge.record.kind() == RecordKind.STOP).toList();
   }
 
   /** It throws unless only the forward side waits. */
