@@ -27,6 +27,7 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -55,6 +56,7 @@ public final class Engine {
   private Map<String, RuleCounts> counts = Map.of();
   private Set<String> openLosses = Set.of();
   private long time;
+  private final long[] vouchedThrough = new long[Keys.PARTITIONS];
   private long droppedBefore;
   private boolean hasLedger;
   private Network network = (from, to, delivery) -> delivery.run();
@@ -263,6 +265,9 @@ public final class Engine {
       }
     }
     long needed = monitors.stream().mapToLong(monitor -> monitor.keys.needsFrom()).min().orElse(0);
+    // A key that still waits may ask about the time before its own, as on a real monitor.
+    merged.through.forEach((partition, through) -> vouchedThrough[partition] = through);
+    needed = Math.min(needed, Arrays.stream(vouchedThrough).min().orElseThrow());
     long oldest = Slices.of(needed - monitors.get(0).retentionMicros());
     if (oldest > droppedBefore + 10) {
       droppedBefore = oldest;

@@ -1,8 +1,7 @@
 package io.causeline.engine.archive;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -22,7 +21,13 @@ final class Merge {
   /** By input, how many of its postings have been taken. */
   private final long[] taken;
 
-  private final LongArrayList unwritten = new LongArrayList();
+  private long[] gathered = new long[0];
+  private int[] table = new int[0];
+
+  /** It begins with the postings that did not fill a page. */
+  private long[] sorted = new long[0];
+
+  private int unwritten;
   private long low;
   private long address;
 
@@ -38,18 +43,19 @@ final class Merge {
   /** Returns whether that was the last step. */
   boolean step() throws IOException {
     long high = Long.MAX_VALUE - low <= width ? Long.MAX_VALUE : low + width;
-    LongArrayList gathered = new LongArrayList(POSTINGS_PER_STEP * 9 / 8);
+    int count = 0;
     long firstNumber = 0;
     for (int input = 0; input < taken.length; input++) {
-      gather(input, high, firstNumber, gathered);
+      count = gather(input, endOfHash(high), firstNumber, count);
       firstNumber += inputs.get(input).slices.size();
     }
-    long[] sorted = Postings.sorted(gathered.elements(), gathered.size(), low, endOfHash(high));
-    unwritten.addElements(unwritten.size(), sorted);
+    sorted = LongArrays.grow(sorted, unwritten + count);
+    table = Postings.sort(gathered, count, low, endOfHash(high), table, sorted, unwritten);
     boolean last = high == Long.MAX_VALUE;
-    int count = unwritten.size() - (last ? 0 : unwritten.size() % Pages.CONTENT_WORDS);
-    address = pages.append(file, address, Pages.bytesOf(unwritten.elements(), count));
-    unwritten.removeElements(0, count);
+    int all = unwritten + count;
+    unwritten = last ? 0 : all % Pages.CONTENT_WORDS;
+    address = pages.appendWords(file, address, sorted, all - unwritten);
+    System.arraycopy(sorted, all - unwritten, sorted, 0, unwritten);
     low = last ? high : endOfHash(high) + 1;
     return last;
   }
@@ -59,21 +65,24 @@ final class Merge {
     return posting | (1L << Postings.NUMBER_BITS) - 1;
   }
 
-  private void gather(int input, long high, long firstNumber, LongArrayList into)
-      throws IOException {
+  /** Adds an input's postings up to {@code high} after so many, and returns the new count. */
+  private int gather(int input, long high, long firstNumber, int before) throws IOException {
     Postings postings = inputs.get(input).postings;
-    int expected = (int) (postings.count() / (total / POSTINGS_PER_STEP + 1));
+    long expected = postings.count() / (total / POSTINGS_PER_STEP + 1);
+    int count = before;
     for (boolean more = true; more && taken[input] < postings.count(); ) {
-      long[] read = postings.read(pages, taken[input], expected + expected / 8 + 16);
-      int count = read.length;
-      while (count > 0 && read[count - 1] > endOfHash(high)) {
-        count--;
+      int length = (int) Math.min(expected + expected / 8 + 16, postings.count() - taken[input]);
+      gathered = LongArrays.grow(gathered, count + length);
+      pages.readWords(
+          postings.file(), postings.address() + taken[input] * Long.BYTES, gathered, count, length);
+      int first = count;
+      for (; count < first + length && gathered[count] <= high; count++) {
+        gathered[count] += firstNumber;
       }
-      Arrays.setAll(read, at -> read[at] + firstNumber);
-      into.addElements(into.size(), read, 0, count);
-      taken[input] += count;
-      more = count == read.length;
+      taken[input] += count - first;
+      more = count == first + length;
     }
+    return count;
   }
 
   Catalog result() {

@@ -5,6 +5,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
@@ -17,11 +18,12 @@ final class Pages {
   static final int CONTENT_BYTES = 504;
   static final int CONTENT_WORDS = CONTENT_BYTES / Long.BYTES;
   private static final int BYTES = CONTENT_BYTES + Long.BYTES;
-  private static final int PAGES_AT_ONCE = 256;
+  private static final int PAGES_AT_ONCE = 512;
 
   private final ArchiveFiles files;
   private final CRC32C crc = new CRC32C();
   private byte[] buffer = new byte[0];
+  private byte[] wordBytes = new byte[0];
 
   /** Says that a file could not be read. */
   static final class Damage extends IOException {
@@ -83,6 +85,20 @@ final class Pages {
 
   byte[] read(String file, long address, int length) throws IOException {
     byte[] content = new byte[length];
+    read(file, address, content, length);
+    return content;
+  }
+
+  /** Fills a part of an array. */
+  void readWords(String file, long address, long[] into, int from, int count) throws IOException {
+    int length = count * Long.BYTES;
+    wordBytes = wordBytes.length < length ? new byte[length] : wordBytes;
+    read(file, address, wordBytes, length);
+    wrap(wordBytes).asLongBuffer().get(into, from, count);
+    wordBytes = length > PAGES_AT_ONCE * BYTES ? new byte[0] : wordBytes;
+  }
+
+  private void read(String file, long address, byte[] content, int length) throws IOException {
     long page = address / CONTENT_BYTES;
     int skipped = (int) (address % CONTENT_BYTES);
     for (int filled = 0; filled < length; ) {
@@ -103,12 +119,27 @@ final class Pages {
         skipped = 0;
       }
     }
-    return content;
+  }
+
+  /** Appends the first words of an array, which must fill whole pages unless they are the last. */
+  long appendWords(String file, long address, long[] words, int count) throws IOException {
+    long page = address / CONTENT_BYTES;
+    for (int at = 0; at < count; ) {
+      int pages = Math.min(PAGES_AT_ONCE, (count - at + CONTENT_WORDS - 1) / CONTENT_WORDS);
+      ByteBuffer out = bufferFor(pages);
+      LongBuffer outWords = out.asLongBuffer();
+      for (int start = 0; start < pages * BYTES; start += BYTES, at += CONTENT_WORDS) {
+        outWords.put(start / Long.BYTES, words, at, Math.min(CONTENT_WORDS, count - at));
+        out.putLong(start + CONTENT_BYTES, check(start, page++));
+      }
+      files.append(file, buffer, pages * BYTES);
+    }
+    return page * CONTENT_BYTES;
   }
 
   long[] readWords(String file, long address, int count) throws IOException {
     long[] words = new long[count];
-    wrap(read(file, address, count * Long.BYTES)).asLongBuffer().get(words);
+    readWords(file, address, words, 0, count);
     return words;
   }
 

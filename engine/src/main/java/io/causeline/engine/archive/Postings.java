@@ -30,7 +30,9 @@ public record Postings(String file, long address, long count) {
     for (int at = 0; at < count; at++) {
       keys[at] = of(keys[at]);
     }
-    return sorted(keys, count, 0, Long.MAX_VALUE);
+    long[] sorted = new long[count];
+    sort(keys, count, 0, Long.MAX_VALUE, new int[0], sorted, 0);
+    return sorted;
   }
 
   /** Writes one slice's postings as their differences, which take about half the room. */
@@ -49,31 +51,37 @@ public record Postings(String file, long address, long count) {
     return postings;
   }
 
-  /** Sorts the first postings of an array, which are spread evenly over {@code low..high}. */
-  static long[] sorted(long[] postings, int count, long low, long high) {
+  /**
+   * Sorts the first postings of an array, which are spread evenly over {@code low..high}, into a
+   * part of another. It returns the table that it has used, for the next time.
+   */
+  static int[] sort(
+      long[] postings, int count, long low, long high, int[] table, long[] sorted, int from) {
     int bits = Long.SIZE - Long.numberOfLeadingZeros(high - low);
     int shift = Math.max(0, bits - (Integer.SIZE - Integer.numberOfLeadingZeros(count)));
-    int[] starts = new int[(int) ((high - low) >>> shift) + 2];
+    int buckets = (int) ((high - low) >>> shift) + 2;
+    int[] starts = table.length < buckets ? new int[buckets] : table;
+    Arrays.fill(starts, 0, buckets, 0);
+    starts[0] = from;
     for (int at = 0; at < count; at++) {
       starts[(int) ((postings[at] - low) >>> shift) + 1]++;
     }
-    for (int bucket = 1; bucket < starts.length; bucket++) {
+    for (int bucket = 1; bucket < buckets; bucket++) {
       starts[bucket] += starts[bucket - 1];
     }
-    long[] sorted = new long[count];
     for (int at = 0; at < count; at++) {
       sorted[starts[(int) ((postings[at] - low) >>> shift)]++] = postings[at];
     }
     // Only the few postings within a bucket are still out of order.
-    for (int at = 1; at < count; at++) {
+    for (int at = from + 1; at < from + count; at++) {
       long posting = sorted[at];
       int place = at;
-      for (; place > 0 && sorted[place - 1] > posting; place--) {
+      for (; place > from && sorted[place - 1] > posting; place--) {
         sorted[place] = sorted[place - 1];
       }
       sorted[place] = posting;
     }
-    return sorted;
+    return starts;
   }
 
   long[] read(Pages pages, long from, int most) throws IOException {

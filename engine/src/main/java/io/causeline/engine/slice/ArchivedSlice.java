@@ -109,33 +109,14 @@ final class ArchivedSlice implements RecordFinder {
     return content;
   }
 
-  /** What the archives need of a slice that has been linked. */
-  static Unstored describe(
-      Extent extent,
-      IntList lacking,
-      PieceTable table,
-      RecordIndex index,
-      long[] indexKeys,
-      int keyCount) {
-    var head =
-        new Stored.Head(extent.slice(), extent.lastSlice(), extent.latestEarlier(), lacking, false);
-    LongArrayList keys = keys(table, indexKeys, keyCount);
-    return new Unstored(
-        head, extent.runs(), index.entries(), Postings.ofSlice(keys.elements(), keys.size()));
-  }
-
   /**
-   * What the archive must find a slice by: its own records, and those keys of its index that are
-   * none of them. Those are the records of other slices that it follows, and the entities that
-   * start or stop in it.
+   * What the archives need of a slice that has been linked.
+   *
+   * @param keys the records of other slices that it follows, and the entities that start or stop in
+   *     it. The list is overwritten
    */
-  private static LongArrayList keys(PieceTable table, long[] indexKeys, int count) {
-    LongArrayList keys = new LongArrayList(count / 2);
-    for (int at = 0; at < count; at++) {
-      if (table.position(indexKeys[at]) == PieceTable.ELSEWHERE) {
-        keys.add(indexKeys[at]);
-      }
-    }
+  static Unstored describe(
+      Extent extent, IntList lacking, PieceTable table, RecordIndex index, LongArrayList keys) {
     for (int piece = 0; piece < table.pieces.length; piece++) {
       long last = table.id(piece, table.starts[piece + 1] - 1);
       for (long id = table.id(piece, table.starts[piece]) & -RUN_RECORDS;
@@ -144,7 +125,10 @@ final class ArchivedSlice implements RecordFinder {
         keys.add(keyOfHolder(id));
       }
     }
-    return keys;
+    var head =
+        new Stored.Head(extent.slice(), extent.lastSlice(), extent.latestEarlier(), lacking, false);
+    return new Unstored(
+        head, extent.runs(), index.entries(), Postings.ofSlice(keys.elements(), keys.size()));
   }
 
   /** A key of the slice that holds a record. A record's id is positive, so it is no such key. */

@@ -38,10 +38,9 @@ final class Linker {
   private final LongArrayList indexKeys = new LongArrayList();
   private final IntArrayList indexPositions = new IntArrayList();
 
-  /** They come last in the index, since the archives do without them. */
-  private final LongArrayList stepKeys = new LongArrayList();
+  /** The keys of the index that are about other slices: their records, and entities. */
+  private final LongArrayList farKeys = new LongArrayList();
 
-  private final IntArrayList stepPositions = new IntArrayList();
   private final IntArrayList stepped = new IntArrayList();
   private final List<Handling> typesSeen = new ArrayList<>();
 
@@ -53,6 +52,7 @@ final class Linker {
 
   private Remarks remarks = new Remarks();
   private long messages;
+  private boolean archives;
 
   /** If false, only the index of what it gives is of use. That takes half the time. */
   private boolean withCells;
@@ -82,6 +82,9 @@ final class Linker {
       boolean withCells) {
     this.withCells = withCells;
     begin(table, records, plan);
+    // Half leaves room for a report to grow, and for a takeover.
+    archives =
+        withCells && plan.reachMicros() > Math.min(searchMicros, source.retentionMicros()) / 2;
     latestWitness = Slices.lastMicro(sealed.extent().slice()) + Cell.FIRST_RECEIVE_WITHIN / 2;
     IntList lacking = new IntArrayList(sealed.extent().lacking());
     sealed.holes().forEach(remarks::add);
@@ -115,16 +118,7 @@ final class Linker {
     return new Linked(
         records,
         index,
-        // Half leaves room for a report to grow, and for a takeover.
-        withCells && plan.reachMicros() > Math.min(searchMicros, source.retentionMicros()) / 2
-            ? ArchivedSlice.describe(
-                sealed.extent(),
-                lacking,
-                table,
-                index,
-                indexKeys.elements(),
-                indexKeys.size() - stepKeys.size())
-            : null,
+        archives ? ArchivedSlice.describe(sealed.extent(), lacking, table, index, farKeys) : null,
         outline,
         cells.cells(),
         edges,
@@ -149,8 +143,6 @@ final class Linker {
   }
 
   private RecordIndex index(PieceTable table) {
-    indexKeys.addAll(stepKeys);
-    indexPositions.addAll(stepPositions);
     return new RecordIndex(
         indexKeys.elements(), indexPositions.elements(), indexKeys.size(), table.size());
   }
@@ -160,8 +152,7 @@ final class Linker {
     cells.reset(plan, table.size());
     indexKeys.clear();
     indexPositions.clear();
-    stepKeys.clear();
-    stepPositions.clear();
+    farKeys.clear();
     stepped.clear();
     typesSeen.clear();
     lastStepSeen.clear();
@@ -180,9 +171,13 @@ final class Linker {
       long previous = records.previous(position);
       if (Stamp.isRecord(cause) && cause != previous) {
         index(cause, position);
+        if (archives && records.table.position(cause) == PieceTable.ELSEWHERE) {
+          farKeys.add(cause);
+        }
       }
       if (Stamp.isRecord(previous) && previous < firstId) {
         index(previous, position);
+        farKeys.add(previous);
       }
       if (cause == Stamp.UNKNOWN || previous == Stamp.UNKNOWN) {
         remarks.unknownCause(records.clock(position));
@@ -202,6 +197,7 @@ final class Linker {
       } else if (handling.boundsIncarnation) {
         handling.noteClock(records.clock(position));
         index(records.actor(position), position);
+        farKeys.add(records.actor(position));
         cells.addIncarnationEdge(records, position);
       }
       if (withCells && handling.routes.length > 0) {
@@ -243,8 +239,7 @@ final class Linker {
             role.nature() == Role.Nature.ENTITY && kind.equals(role.kind())
                 ? records.actor(position)
                 : RecordType.address(kind, Values.readCode(records.seekActorId(position, in)));
-        stepKeys.add(RecordIndex.stepsKey(address));
-        stepPositions.add(position);
+        index(RecordIndex.stepsKey(address), position);
         stepped.add(Outline.print(address));
       }
     }

@@ -1,7 +1,8 @@
 package io.causeline.monitor.store;
 
-import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.ledger.DiskRoom;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,9 +28,12 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
   /** Each question reads every catalog. */
   private static final int KEPT_OPEN = 160;
 
+  private static final long ROOM_CHECKED_EVERY = 8 << 20;
+
   private final Path folder;
   private final String prefix;
   private final Map<String, FileChannel> open = new LinkedHashMap<>(16, 0.75f, true);
+  private long unchecked = ROOM_CHECKED_EVERY;
 
   public DiskArchive(Path folder, long cluster) {
     this.folder = folder;
@@ -55,22 +60,26 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
   }
 
   @Override
-  public void append(String name, byte[] bytes, int length) throws IOException {
-    // Recent batches and checkpoints stop at the reserve itself, so old slices make way for them.
-    if (folder.toFile().getUsableSpace() < 2 * DiskRoom.bytesToLeave(folder)) {
-      throw new NoRoom("the rest of the disk is kept for reports and recent batches");
-    }
-    try (FileChannel file = FileChannel.open(path(name), CREATE, APPEND)) {
-      for (ByteBuffer left = ByteBuffer.wrap(bytes, 0, length); left.hasRemaining(); ) {
-        file.write(left);
+  public synchronized void append(String name, byte[] bytes, int length) throws IOException {
+    unchecked += length;
+    if (unchecked > ROOM_CHECKED_EVERY) {
+      // Recent batches and checkpoints stop at the reserve itself, so old slices make way for them.
+      if (folder.toFile().getUsableSpace() < 2 * DiskRoom.bytesToLeave(folder)) {
+        throw new NoRoom("the rest of the disk is kept for reports and recent batches");
       }
+      unchecked = 0;
+    }
+    FileChannel file = channel(name, CREATE, READ, WRITE);
+    long end = file.size();
+    for (ByteBuffer left = ByteBuffer.wrap(bytes, 0, length); left.hasRemaining(); ) {
+      file.write(left, end + left.position());
     }
   }
 
   @Override
   public synchronized void read(String name, long offset, byte[] into, int length)
       throws IOException {
-    FileChannel file = reader(name);
+    FileChannel file = channel(name, READ, WRITE);
     for (ByteBuffer left = ByteBuffer.wrap(into, 0, length); left.hasRemaining(); ) {
       if (file.read(left, offset + left.position()) < 0) {
         throw new EOFException(name + " ends too early");
@@ -78,14 +87,14 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
     }
   }
 
-  private FileChannel reader(String name) throws IOException {
+  private FileChannel channel(String name, OpenOption... options) throws IOException {
     FileChannel file = open.get(name);
     if (file == null) {
       if (open.size() == KEPT_OPEN) {
-        closeReader(open.keySet().iterator().next());
+        closeFile(open.keySet().iterator().next());
       }
       try {
-        file = FileChannel.open(path(name));
+        file = FileChannel.open(path(name), options);
       } catch (NoSuchFileException gone) {
         throw new EOFException(name + " is gone");
       }
@@ -96,18 +105,18 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
 
   @Override
   public void delete(String name) throws IOException {
-    closeReader(name);
+    closeFile(name);
     Files.deleteIfExists(path(name));
   }
 
   @Override
   public synchronized void close() throws IOException {
     for (String name : List.copyOf(open.keySet())) {
-      closeReader(name);
+      closeFile(name);
     }
   }
 
-  private synchronized void closeReader(String name) throws IOException {
+  private synchronized void closeFile(String name) throws IOException {
     FileChannel file = open.remove(name);
     if (file != null) {
       file.close();
