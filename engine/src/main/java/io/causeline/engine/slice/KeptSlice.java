@@ -34,6 +34,7 @@ final class KeptSlice {
 
   boolean beingLinked;
   boolean counted;
+  boolean archived;
 
   /** Linking is not tried again before this time. */
   long notBefore;

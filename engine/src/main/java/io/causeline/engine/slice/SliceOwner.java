@@ -369,7 +369,8 @@ public final class SliceOwner {
       return;
     }
     Unstored forArchives = done.linked.forArchives();
-    if (forArchives != null && slice.linkedAt == 0) {
+    if (forArchives != null && !slice.archived) {
+      slice.archived = true;
       old.store(
           forArchives,
           situation.owners().backups(slice.number()).stream()
