@@ -194,20 +194,27 @@ public final class HandOffs {
         && !mayHaveOverlapped(later.actor, from, later.node());
   }
 
-  /** Whether the entity of one of these records may have lived twice at once since. */
-  boolean mayAnyHaveOverlapped(List<Vertex> records) {
-    List<Lookup> asked =
-        records.stream()
-            .map(record -> askOverlap(record.actor, record.clock, record.node()))
-            .toList();
-    return asked.stream().anyMatch(lookup -> lookup.await().partial);
+  /** Whether another incarnation may have started while that of a record went on, up to a time. */
+  boolean mayHaveTwin(Vertex record, long from, long to) {
+    List<Vertex> known = edges(record.actor, from, to);
+    long ended = graph.roster.endedAt(record.node());
+    for (Vertex edge : known == null ? List.<Vertex>of() : known) {
+      ended =
+          edge.kind() == RecordKind.STOP && isAtOrAfter(edge, record)
+              ? Math.min(ended, edge.clock)
+              : ended;
+    }
+    long livedUntil = ended;
+    return known == null
+        || known.stream()
+            .anyMatch(
+                edge ->
+                    edge.node() != record.node()
+                        && edge.clock > record.clock
+                        && edge.clock < livedUntil);
   }
 
   private boolean mayHaveOverlapped(long actor, long since, int laterNode) {
-    return askOverlap(actor, since, laterNode).await().partial;
-  }
-
-  private Lookup askOverlap(long actor, long since, int laterNode) {
     var question =
         new Question(
             Question.Kind.OVERLAP,
@@ -217,7 +224,10 @@ public final class HandOffs {
             since,
             graph.moment.frontier(),
             0);
-    return graph.resume(new Overlap(actor, since, laterNode), () -> graph.ask(question));
+    return graph
+        .resume(new Overlap(actor, since, laterNode), () -> graph.ask(question))
+        .await()
+        .partial;
   }
 
   /**

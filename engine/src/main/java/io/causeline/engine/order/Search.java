@@ -8,8 +8,6 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -291,12 +289,15 @@ public final class Search {
 
   /** A second incarnation beside one that the first event reached leaves no mark on that one. */
   private boolean mayHaveMissedTwin() {
-    LongSet seen = new LongOpenHashSet();
-    return graph.handOffs.mayAnyHaveOverlapped(
+    List<Vertex> ofEntities =
         forward.reached.inOrder.stream()
             .map(visit -> visit.record)
-            .filter(record -> record.type.role.outlivesIncarnations() && seen.add(record.actor))
-            .toList());
+            .filter(record -> record.type.role.outlivesIncarnations())
+            .toList();
+    long until = to.clock + skew;
+    graph.handOffs.want(
+        LongArrayList.toList(ofEntities.stream().mapToLong(record -> record.actor)), since, until);
+    return ofEntities.stream().anyMatch(record -> graph.handOffs.mayHaveTwin(record, since, until));
   }
 
   /** Every record that leads to the later event, and has a later clock than this, is reached. */
