@@ -57,6 +57,10 @@ public final class Engine {
   private Set<String> openLosses = Set.of();
   private long time;
   private final long[] vouchedThrough = new long[Keys.PARTITIONS];
+
+  /** By partition, how far its last checkpoint goes; 0 if it has none. A replay begins there. */
+  private final long[] savedThrough = new long[Keys.PARTITIONS];
+
   private long droppedBefore;
   private boolean hasLedger;
   private Network network = (from, to, delivery) -> delivery.run();
@@ -268,6 +272,7 @@ public final class Engine {
     // A key that still waits may ask about the time before its own, as on a real monitor.
     merged.through.forEach((partition, through) -> vouchedThrough[partition] = through);
     needed = Math.min(needed, Arrays.stream(vouchedThrough).min().orElseThrow());
+    needed = Arrays.stream(savedThrough).filter(saved -> saved > 0).reduce(needed, Math::min);
     long oldest = Slices.of(needed - monitors.get(0).retentionMicros());
     if (oldest > droppedBefore + 10) {
       droppedBefore = oldest;
@@ -278,7 +283,9 @@ public final class Engine {
 
   /** The state of a partition, as {@link KeyOwner#checkpoint} gives it. */
   public Checkpoint checkpoint(int partition, boolean whole) {
-    return ownerOf(partition).keys.checkpoint(partition, whole);
+    Checkpoint checkpoint = ownerOf(partition).keys.checkpoint(partition, whole);
+    savedThrough[partition] = checkpoint.checkedThrough();
+    return checkpoint;
   }
 
   /** Starts a monitor afresh. Its partitions must then be given to it with {@link #adopt}. */

@@ -292,7 +292,7 @@ public final class Search {
     List<Vertex> ofEntities =
         forward.reached.inOrder.stream()
             .map(visit -> visit.record)
-            .filter(record -> record.type.role.outlivesIncarnations())
+            .filter(record -> !record.onStrand && record.type.role.outlivesIncarnations())
             .toList();
     long until = to.clock + skew;
     graph.handOffs.want(
