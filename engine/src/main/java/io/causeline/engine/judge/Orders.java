@@ -3,6 +3,7 @@ package io.causeline.engine.judge;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Causes;
+import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Order;
 import io.causeline.engine.order.Search;
 import io.causeline.engine.order.Through;
@@ -13,8 +14,11 @@ import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,10 @@ final class Orders {
   /** So many of the later event's causes are tried for an actor that the earlier one reached. */
   private static final int CAUSES_TRIED = 1_000;
 
+  /** So many of the earlier event's effects are tried, as far as they follow within this time. */
+  private static final int EFFECTS_TRIED = 12;
+
+  private static final long PROMPT_MICROS = 3 * Slices.MICROS;
   private static final Doubt[] DOUBTS = Doubt.values();
   private static final long NOTED_YES = -1;
   private static final long NOTED_NO = -2;
@@ -58,7 +66,7 @@ final class Orders {
         asker,
         code,
         () ->
-            shown || hasMoved(a, b, through) || (through == null && causesReach(a, b))
+            shown || hasMoved(a, b, through) || (through == null && meetsNearby(a, b))
                 ? Order.YES
                 : search(a, b, through));
   }
@@ -111,11 +119,43 @@ final class Orders {
             through,
             (record, actor) -> {
               Vertex later =
-                  witnesses.isElsewhere(a, record, actor)
+                  witnesses.isElsewhere(a, record, actor, through)
                       ? key.graph().find(record, Walk.CAUSES, key.moment.horizon() + 1)
                       : null;
               return later != null && key.graph().hasMovedSince(row.clock(a), received, later);
             });
+  }
+
+  /** Tries the two cheap ways in which orders are usually found, before a search. */
+  private boolean meetsNearby(int a, int b) {
+    return (row.clock(b) - row.clock(a) > PROMPT_MICROS && effectsReach(a, b)) || causesReach(a, b);
+  }
+
+  /**
+   * Whether word of an event soon came to an actor that leads to the later one. That receive then
+   * takes the place of the event's first, so the key's other clauses need not ask.
+   */
+  private boolean effectsReach(int a, int b) {
+    if (!row.is(a, Cell.HAS_FIRST_RECEIVE) || row.clock(a) <= key.moment.horizon()) {
+      return false;
+    }
+    LongArrayList path =
+        Effects.wayTo(
+                key.graph(),
+                key.vertex(a),
+                row.clock(a) + PROMPT_MICROS,
+                EFFECTS_TRIED,
+                effect -> witnesses.leadsTo(effect, a, b))
+            .path();
+    if (path.isEmpty()) {
+      return false;
+    }
+    Vertex effect = Objects.requireNonNull(key.graph().find(path.topLong(), Walk.CAUSES, 0));
+    int receive = a + Cell.firstReceiveAt(row.words[a]);
+    row.words[receive] = effect.id;
+    row.words[receive + 1] = effect.actor;
+    row.set(a, Cell.RECEIVE_IS_INDIRECT, true);
+    return true;
   }
 
   /** The usual reason for a question is that the later event's causes leave its slice. */
@@ -136,7 +176,7 @@ final class Orders {
         return false;
       } else if (record.cause == row.id(a)
           || (received && record.cause == receive)
-          || witnesses.follows(a, record.onStrand ? 0 : id, record.actor)) {
+          || witnesses.follows(a, record.onStrand ? 0 : id, record.actor, null)) {
         return true;
       }
       id = record.cause;

@@ -2,6 +2,7 @@ package io.causeline.engine.judge;
 
 import io.causeline.engine.order.Through;
 import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.state.Row;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
@@ -45,7 +46,18 @@ final class Witnesses {
 
   /** Whether {@code a} is sure to have happened before {@code b}. */
   boolean showOrder(int a, int b, @Nullable Through through) {
-    return anyLeadsTo(a, b, through, (record, actor) -> follows(a, record, actor));
+    return anyLeadsTo(a, b, through, (record, actor) -> follows(a, record, actor, through));
+  }
+
+  /** Whether a record other than {@code a} is sure to have happened before {@code b}. */
+  boolean leadsTo(Vertex earlier, int a, int b) {
+    return earlier.id != row.id(a)
+        && !earlier.onStrand
+        && anyLeadsTo(
+            a,
+            b,
+            null,
+            (record, actor) -> actor == earlier.actor && isAtOrAfter(record, earlier.id));
   }
 
   /** Whether a record that leads to {@code b} by an allowed path is {@code a}, or passes a test. */
@@ -79,28 +91,33 @@ final class Witnesses {
    * Whether a record in an actor's own order is at or after {@code a}, or its first receive. A
    * record that is not positive is a continuation's, and so in no such order.
    */
-  boolean follows(int a, long record, long actor) {
+  boolean follows(int a, long record, long actor, @Nullable Through through) {
     long head = row.words[a];
     int receive = a + Cell.firstReceiveAt(head);
     return (actor == row.actor(a) && (head & Cell.ON_STRAND) == 0 && isAtOrAfter(record, row.id(a)))
-        || ((head & Cell.HAS_FIRST_RECEIVE) != 0
+        || (hasReceive(head, through)
             && actor == row.words[receive + 1]
             && isAtOrAfter(record, row.words[receive]));
   }
 
   /** Whether a record is of the actor of {@code a}, or of its first receive, on another node. */
-  boolean isElsewhere(int a, long record, long actor) {
+  boolean isElsewhere(int a, long record, long actor, @Nullable Through through) {
     long head = row.words[a];
     int receive = a + Cell.firstReceiveAt(head);
     long earlier =
         actor == row.actor(a) && (head & Cell.ON_STRAND) == 0
             ? row.id(a)
-            : (head & Cell.HAS_FIRST_RECEIVE) != 0 && actor == row.words[receive + 1]
+            : hasReceive(head, through) && actor == row.words[receive + 1]
                 ? row.words[receive]
                 : Stamp.NONE;
     return Stamp.isRecord(record)
         && Stamp.isRecord(earlier)
         && Stamp.node(record) != Stamp.node(earlier);
+  }
+
+  private static boolean hasReceive(long head, @Nullable Through through) {
+    return (head & Cell.HAS_FIRST_RECEIVE) != 0
+        && (through == null || (head & Cell.RECEIVE_IS_INDIRECT) == 0);
   }
 
   private static boolean isAtOrAfter(long record, long other) {

@@ -47,6 +47,9 @@ public final class Cell {
   /** The key's open triggers have not yet been held against it. */
   public static final long NEW = 1L << 53;
 
+  /** A later effect stands in place of the first receive, so other actors may lie between. */
+  public static final long RECEIVE_IS_INDIRECT = 1L << 54;
+
   private static final long TYPE_MASK = (1L << RecordTypes.BITS) - 1;
   private static final int USES_SHIFT = 20;
   private static final int VALUES_SHIFT = 32;
