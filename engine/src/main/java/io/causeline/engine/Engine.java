@@ -311,6 +311,11 @@ public final class Engine {
     return monitors.stream().mapToLong(monitor -> monitor.slices.messages()).sum();
   }
 
+  /** How many questions the keys have asked, which cost far more than witnesses do. */
+  public long questions() {
+    return monitors.stream().mapToLong(monitor -> monitor.keys.questions()).sum();
+  }
+
   /** The bytes that open matches and look-back events take up. */
   public long stateBytes() {
     return monitors.stream().mapToLong(monitor -> monitor.keys.stateBytes()).sum();

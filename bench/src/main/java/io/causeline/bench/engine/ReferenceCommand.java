@@ -113,7 +113,7 @@ public final class ReferenceCommand implements Callable<Integer> {
     }
     System.out.printf(
         "triggers=%d held=%d reports=%d (digest %08x) unplanted=%d incomplete_chains=%d gaps=%d"
-            + " archive_mb=%d%n",
+            + " archive_mb=%d questions=%d%n",
         counts.triggers(),
         counts.held(),
         reportIds.size(),
@@ -121,7 +121,8 @@ public final class ReferenceCommand implements Callable<Integer> {
         unplanted,
         incompleteChains,
         gaps,
-        archives.megabytes());
+        archives.megabytes(),
+        engine.questions());
     return unplanted == 0 && gaps == 0 && !reportIds.isEmpty() ? 0 : 1;
   }
 

@@ -322,6 +322,11 @@ public final class KeyOwner {
         .orElse(0);
   }
 
+  /** How many questions its keys have put to other owners. */
+  public long questions() {
+    return questions.written;
+  }
+
   /** How often it has put time aside. */
   public long skips() {
     return skips;

@@ -73,6 +73,10 @@ final class Questions {
   private final List<ExtentsWanted> extentsWanted = new ArrayList<>();
   private final Long2LongOpenHashMap extentsAskedAt = new Long2LongOpenHashMap();
   private long nextTicket;
+
+  /** How many have been sent, repeats included. */
+  long written;
+
   private long reviewedAt;
 
   Questions(Directory directory, Letters toSlices, Letters toKeys, boolean slicesMove) {
@@ -130,6 +134,7 @@ final class Questions {
   }
 
   private void write(Part part, long ticket) {
+    written++;
     Letters letters = part.question.kind().isForKeyOwner() ? toKeys : toSlices;
     Messages.Part kind =
         part.lookup.ofArchives ? Messages.Part.QUESTION_OF_ARCHIVE : Messages.Part.QUESTION;

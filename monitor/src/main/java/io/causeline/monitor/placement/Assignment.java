@@ -20,6 +20,7 @@ public final class Assignment implements Owners {
   private final List<String> workers;
   private final Set<String> storing;
   private final Set<String> diskFails;
+  private final Set<String> live;
   private final List<String> owners = new ArrayList<>();
   private final List<List<String>> keepers = new ArrayList<>();
 
@@ -34,6 +35,8 @@ public final class Assignment implements Owners {
     this.workers = workers;
     this.storing = storing;
     this.diskFails = diskFails;
+    live = new HashSet<>(workers);
+    live.retainAll(storing);
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       List<String> order = partitions.order(partition);
       String owner = order.stream().filter(workers::contains).findFirst().orElse(order.get(0));
@@ -85,7 +88,7 @@ public final class Assignment implements Owners {
   /** One that was taken out for being slow must not be asked about the slices that it linked. */
   @Override
   public boolean isLive(String monitor) {
-    return storing.contains(monitor) && workers.contains(monitor);
+    return live.contains(monitor);
   }
 
   /** One that was taken out for being slow still has its archive. */
