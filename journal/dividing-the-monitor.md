@@ -62,10 +62,4 @@ A copy now counts as lost only if a later one on its link is confirmed, or the l
 fetched, a link that is backed up carries no fetch or backup, and the engine's messages pass queued pieces. One run each on a throttled loopback did
 not reproduce the collapse on either version. There fetches fell from 2,471 to 1,048, and the unchecked share rose from 31% to 42%, on crowded cores.
 
-## What is left
-
-- Late checking starts from a copy in the owner's memory. If the partition moves or the monitor restarts first, the time stays a gap.
-- A takeover's replay grows with the checkpoint's age, so monitors that are over about half busy may skip after losing two of five.
-- A monitor that returns with an empty disk gets its checkpoints back, but not its old pieces. For two minutes, the loss of two more can
-  leave a search with no copy of a slice. Spools are asked only for the last 20 s. Seed 5371 shows it.
-- After the members change, old slices belong to other monitors, which must fetch and link them before they can answer.
+[Catching up after a failure](catching-up.md) has what this left open: takeovers under load, late checking across moves, and lost disks.

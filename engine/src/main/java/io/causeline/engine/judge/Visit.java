@@ -105,6 +105,17 @@ public final class Visit {
     return waits ? key.graph() : null;
   }
 
+  /** Puts every trigger of a loaded row under a gap, and keeps it. It asks no question. */
+  public void flagAll(Scope scope, Moment moment) {
+    key.begin(scope, moment, null);
+    for (int use = 0; use < row.useCount; use++) {
+      Slot slot = row.slot(use) == 0 ? null : key.slot(use);
+      if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null) {
+        lifecycle.abandon(slot.check, use, Doubt.SLOW);
+      }
+    }
+  }
+
   /** Notes in {@code oldest}, by check, the triggers of a loaded row that have no verdict yet. */
   public void noteOpenTriggers(long[] oldest) {
     row.parse();

@@ -17,7 +17,8 @@ public enum Doubt {
   HISTORY("the trigger lies outside its key's known history"),
   BUDGET("the rule is over its budget"),
   FLOOD("the rule is broken too often for every violation to be reported"),
-  REMOVED("the rule was changed, removed or switched off while the match was open");
+  REMOVED("the rule was changed, removed or switched off while the match was open"),
+  SLOW("a search for this key took too long, so its report may come late");
 
   public final String text;
 

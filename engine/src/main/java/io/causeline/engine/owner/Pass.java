@@ -31,6 +31,7 @@ final class Pass {
   private static final long SWEEP_EVERY = 3 * Timing.RETRY / 2;
 
   private static final int FEW_KEYS = 500;
+  private static final int FEW_WAITING = 100;
 
   /** With more keys waiting it takes no further slice, which bounds their memory. */
   private static final int WAITING_MAX = 4_000;
@@ -105,7 +106,7 @@ final class Pass {
 
   /** Every violation that was settled by this time has been said, or is under a gap. */
   long vouchesThrough() {
-    return Math.max(0, judgedThrough() - vouchingMargin());
+    return Math.max(0, through(true) - vouchingMargin());
   }
 
   /** A trigger waits out the worst error in all the time that it looks back over. */
@@ -115,11 +116,24 @@ final class Pass {
 
   /** Every key has been judged, and held against the losses, through this time. */
   long judgedThrough() {
+    return through(false);
+  }
+
+  private long through(boolean gapsCount) {
     long through = Math.min(moment.frontier(), sweepOwedFrom - 1);
     for (Waiting key : waiting.values()) {
-      through = Math.min(through, Math.min(key.moment.previousFrontier(), key.unsweptFrom - 1));
+      if (!(gapsCount && key.underGap)) {
+        through = Math.min(through, Math.min(key.moment.previousFrontier(), key.unsweptFrom - 1));
+      }
     }
     return through;
+  }
+
+  /** A few slow searches are worth finishing. Many are overload, which they would add to. */
+  boolean mayWaitUnderGap(Waiting key) {
+    return waiting.size() <= FEW_WAITING
+        && !largeRowsWaiting.contains(key.key)
+        && moment.frontier() - key.moment.previousFrontier() < config.searchMicros / 8;
   }
 
   int waitingKeys() {
@@ -166,6 +180,15 @@ final class Pass {
 
   /** Goes on with the keys whose answers have come. */
   void resume(Worker worker) {
+    if (answersOverdueBefore > 0 && waiting.size() <= FEW_WAITING) {
+      for (Waiting key : waiting.values()) {
+        if (key.holdsUp() && mayWaitUnderGap(key)) {
+          key.underGap = true;
+          rows.load(key.key, worker.visit.row);
+          judge(worker, moment, 0);
+        }
+      }
+    }
     List<Waiting> ready = List.copyOf(answered);
     answered.clear();
     for (Waiting key : ready) {
@@ -316,6 +339,9 @@ final class Pass {
     Waiting known = waiting.isEmpty() ? null : waiting.get(visit.row.key);
     if (known != null) {
       known.laterReasons |= reasons;
+      if (known.underGap) {
+        visit.flagAll(scope, at);
+      }
       visit.hasTrigger = true;
       if (visit.row.length > Rows.WORDS_MAX / 3) {
         largeRowsWaiting.add(known.key);

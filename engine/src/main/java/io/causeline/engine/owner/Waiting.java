@@ -27,6 +27,9 @@ final class Waiting {
 
   boolean allAnswered = true;
 
+  /** All its triggers have a gap, so it holds nothing up while it waits on for their verdicts. */
+  boolean underGap;
+
   Waiting(Pass pass, long key, Moment moment, int reasons, Graph graph) {
     this.pass = pass;
     this.key = key;
@@ -35,7 +38,13 @@ final class Waiting {
     this.graph = graph;
   }
 
+  /** Whether it holds its partition up for too long. */
+  boolean holdsUp() {
+    return !underGap && moment.previousFrontier() < pass.answersOverdueBefore;
+  }
+
+  /** Whether it must go without the answers that it still lacks. */
   boolean isOverdue() {
-    return moment.previousFrontier() < pass.answersOverdueBefore;
+    return (underGap || holdsUp()) && !pass.mayWaitUnderGap(this);
   }
 }

@@ -1,0 +1,60 @@
+package io.causeline.engine;
+
+import static io.causeline.engine.Freight.PAID;
+import static io.causeline.engine.Freight.shipments;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.report.Report;
+import io.causeline.rules.RuleException;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+/** A search that takes too long gets a gap for its key alone, and still gives its report. */
+class SlowSearchTest {
+  record Hop() {}
+
+  @Test
+  void aChainThatTakesManyRoundsHoldsNothingUpAndComesWhole() throws RuleException {
+    var config = new EngineConfig(256 << 20);
+    config.skipsWhenLate = true;
+    Scene scene = new Scene(config, PAID);
+    pass(scene, 10);
+    scene.delayMessages(ofMillis(200));
+    Scene.Entity relay = scene.west.start("Relay", 1);
+    Scene.Sent hop = scene.fromOutside(new Hop());
+    for (int hops = 0; hops < 25; hops++) {
+      scene.pass(ofMillis(200));
+      hop = relay.receives(hop).sends(new Hop());
+    }
+    Scene.Entity dock = scene.east.start("Dock", 1);
+    dock.receives(hop).sends(new Release(7));
+    Instant released = scene.now();
+
+    pass(scene, 8);
+    dock.wakes().sends(new Release(7));
+    Instant releasedAgain = scene.now();
+    pass(scene, 1);
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.checkedThrough()).isAfter(released);
+    assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
+    assertThat(scene.isUnderGap("paid", 7, releasedAgain)).isTrue();
+    assertThat(scene.isUnderGap("paid", 8, released)).isFalse();
+
+    pass(scene, 10);
+
+    assertThat(shipments(scene.reports())).containsExactly(7L, 7L);
+    assertThat(scene.reports()).allMatch(Report::complete);
+  }
+
+  /** In short rounds, since each message takes at least one. */
+  private static void pass(Scene scene, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      scene.pass(ofSeconds(1));
+    }
+  }
+}
