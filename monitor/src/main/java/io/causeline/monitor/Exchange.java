@@ -28,7 +28,8 @@ import java.util.Map;
 public final class Exchange {
   public static final long TICK_MICROS = 100_000;
 
-  private static final int TICKS_PER_DETAILS = 10;
+  private static final int TICKS_PER_DETAILS = 9;
+  private static final int TICKS_PER_IDLE_HEARTBEAT = 3;
 
   /** A batch on this disk may be on no other, so after a restart agents go back by so many. */
   private static final int BATCHES_IN_DOUBT = 30;
@@ -188,7 +189,7 @@ public final class Exchange {
 
   private void sendHeartbeats(View view) {
     ticks++;
-    if (ticks % 2 != 0 && Surroundings.isIdle(view) && standing.able()) {
+    if (ticks % TICKS_PER_IDLE_HEARTBEAT != 0 && Surroundings.isIdle(view) && standing.able()) {
       return;
     }
     // A peer that is starting needs every node's mark before it welcomes an agent.

@@ -233,7 +233,11 @@ public final class Stages {
     machine.segmentFiles().cache(view.rosterTime() - judging().skippedAt() > Timing.PROMISE);
     boolean more = store.upkeep(view.clusterId(), view.rosterTime(), needed - searchMicros);
     boolean refilling = refill.tick(view, needed - searchMicros);
-    return more ? 0 : refilling ? STORE_TICK_MICROS / 10 : STORE_TICK_MICROS;
+    return more
+        ? 0
+        : refilling
+            ? STORE_TICK_MICROS / 10
+            : Surroundings.isIdle(view) ? Timing.RETRY : STORE_TICK_MICROS;
   }
 
   private static long earlier(long time, Standing.Judging judging) {

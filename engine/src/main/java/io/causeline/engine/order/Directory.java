@@ -57,6 +57,17 @@ public final class Directory {
         && around.lastSlice >= extent.lastSlice()) {
       return;
     }
+    // An empty run may reach past this one, and what it lacked here has since been read.
+    Entry last = covering(extent.lastSlice());
+    if (last != null
+        && last.latest == 0
+        && last.slice > extent.slice()
+        && last.lastSlice > extent.lastSlice()) {
+      long next = extent.lastSlice() + 1;
+      entries.remove(last.slice);
+      entries.putIfAbsent(
+          next, new Entry(next, last.lastSlice, last.lacking, 0, last.latestEarlier, last.monitor));
+    }
     entries
         .subMap(extent.slice(), false, extent.lastSlice(), true)
         .values()

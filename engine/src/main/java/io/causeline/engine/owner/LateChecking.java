@@ -85,7 +85,8 @@ final class LateChecking {
     return !config.skipsWhenLate
         || all.stream().noneMatch(each -> each.latePass != null)
         || (all.stream().allMatch(each -> present - each.pass.judgedThrough() < 2 * CALM_MICROS)
-            && present - Collections.min(situation.checkedThrough()) < Timing.AGENT_RESENDS);
+            && present - Collections.min(situation.checkedThrough())
+                < Timing.AGENT_RESENDS + Timing.RETRY);
   }
 
   /** A late pass has many slices at hand, and would otherwise ask all their questions at once. */

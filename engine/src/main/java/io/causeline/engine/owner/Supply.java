@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks for the slices that some passes will need next, and holds them until they are taken. */
 final class Supply {
+  /** After so many empty slices the next are likely to be empty too, and come as one run. */
+  private static final int QUIET_SLICES = 5;
+
   private static final class Order {
     final List<Delivery> deliveries = new ArrayList<>();
     long asked;
@@ -28,6 +31,7 @@ final class Supply {
   private final NavigableMap<Long, Order> orders = new TreeMap<>();
   private long withdrawnBefore;
   private int sliceBytes;
+  private boolean quiet;
 
   Supply(Request.Purpose purpose, EngineConfig config) {
     this.purpose = purpose;
@@ -39,6 +43,7 @@ final class Supply {
     if (order != null && (delivery.partitions & ~delivered(order)) != 0) {
       order.deliveries.add(delivery);
       sliceBytes = delivery.bytes();
+      quiet = delivery.outline.extent().lastSlice() - delivery.slice() >= QUIET_SLICES;
     }
   }
 
@@ -55,7 +60,9 @@ final class Supply {
   /** Drops what no pass needs any more, and asks for what is missing or overdue. */
   void request(List<Pass> passes, Situation situation, Letters letters) {
     long ahead =
-        Math.max(1, Math.min(config.slicesAhead, config.sliceBytes / 4 / (sliceBytes + 1)));
+        quiet
+            ? 1
+            : Math.max(1, Math.min(config.slicesAhead, config.sliceBytes / 4 / (sliceBytes + 1)));
     long newest = Slices.of(situation.now()) + Math.min(2, ahead - 1);
     NavigableMap<Long, Long> cursors = new TreeMap<>();
     passes.forEach(
@@ -110,7 +117,9 @@ final class Supply {
     }
     String owner = situation.owners().ofSlice(slice);
     long waited = situation.now() - Math.max(order.askedAt, Slices.lastMicro(slice));
-    long patience = awaited ? Timing.QUICK_RETRY : Math.min(order.attempts, 2) * Timing.RETRY;
+    // No slice is sealed before the ledger has passed its end, which when idle takes a second.
+    boolean due = awaited && Slices.lastMicro(slice) <= situation.rosterTime();
+    long patience = due ? Timing.QUICK_RETRY : Math.min(order.attempts, 2) * Timing.RETRY;
     boolean again = !owner.equals(order.askedOf) || waited >= patience;
     long asking = again ? missing : missing & ~order.asked;
     if (asking != 0) {

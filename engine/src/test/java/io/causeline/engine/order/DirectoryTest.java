@@ -97,4 +97,15 @@ class DirectoryTest {
     assertThat(directory.latestOfUnknown(Stamp.record(1, 0))).isLessThan(Slices.firstMicro(100));
     assertThat(directory.latestOfUnknown(Stamp.record(1, 12))).isEqualTo(Long.MAX_VALUE);
   }
+
+  @Test
+  void aRunThatIsReadAgainIsWholeThoughALackingRunReachesPastIt() {
+    addEmpty(10, 19, false);
+    addEmpty(20, 40, false);
+    addEmpty(10, 30, true);
+
+    assertThat(directory.cover(10, 30, 0, any -> true).whole()).isTrue();
+    assertThat(directory.cover(31, 40, 0, any -> true).whole()).isFalse();
+    assertThat(directory.knows(40)).isTrue();
+  }
 }

@@ -37,7 +37,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
   private static final Set<Twist> HASHED = Set.of(Twist.HASHED_IDS, Twist.HASHED_KEYS);
 
   /** The engine is known to have these. They count only when a twist or a seed is asked for. */
-  private static final List<String> OPEN_FAULTS = List.of("not checked late");
+  private static final List<String> OPEN_FAULTS = List.of();
 
   static volatile boolean showsOpenFaults;
 

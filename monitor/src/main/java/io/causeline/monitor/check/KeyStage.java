@@ -118,7 +118,7 @@ public final class KeyStage {
       engine.storeIsBehind(outbox.isFull());
       outbox.add(engine.tick(situation));
       partitions.checkpoint(engine, now, idle, Surroundings.isLate(view));
-      outbox.checkingIsLate(now - view.overallCheckedThrough() > Timing.NODE_SILENT);
+      outbox.follow(now, view.overallCheckedThrough());
     }
     for (; skipsCounted < engine.skips(); skipsCounted++) {
       skippedAt = now;

@@ -31,6 +31,15 @@ final class Outbox {
 
   private static final long IDLE_PROGRESS_MICROS = 1_500_000;
 
+  /**
+   * Readers get a gap whole each time that it grows. So while gaps name this many keys a second,
+   * all monitors write once a second and together, when the last second's triggers have been
+   * judged.
+   */
+  private static final int KEYS_WORTH_GATHERING = 100;
+
+  private static final long GATHERED_PAST_SECOND_MICROS = 700_000;
+
   private static final int WRITES_MAX = 4;
 
   /** Roughly the heap that a chain's event, a gap and a gap's key take. */
@@ -57,6 +66,10 @@ final class Outbox {
   private long writtenAt = Long.MIN_VALUE / 2;
   private boolean hurried;
   private boolean late;
+  private long second;
+  private int keysNamed;
+  private boolean gathers;
+  private boolean secondBegins;
 
   private record Write(CompletableFuture<Void> done, long startedAt, long bytes) {
     boolean isStored() {
@@ -75,6 +88,7 @@ final class Outbox {
       unsentBytes += bytes(reports.merge(report.id(), report, Report::grownBy));
     }
     for (Gap gap : findings.gaps()) {
+      keysNamed += gap.keys() == null ? 0 : gap.keys().size();
       unsentBytes -= bytes(gaps.get(gap.id()));
       unsentBytes += bytes(gaps.merge(gap.id(), gap, Gap::mergedWith));
     }
@@ -98,9 +112,17 @@ final class Outbox {
     hurried = true;
   }
 
-  /** While checking is late, progress that waits for its turn could cost the leader's gap. */
-  void checkingIsLate(boolean isLate) {
-    late = isLate;
+  /** Takes the cluster's time, and how far all checking has come. */
+  void follow(long time, long checked) {
+    // While checking is late, progress that waits for its turn could cost the leader's gap.
+    late = time - checked > Timing.NODE_SILENT;
+    long current = (time - GATHERED_PAST_SECOND_MICROS) / Timing.RETRY;
+    if (current != second) {
+      second = current;
+      gathers = keysNamed >= KEYS_WORTH_GATHERING;
+      keysNamed = 0;
+      secondBegins = true;
+    }
   }
 
   boolean isFull() {
@@ -120,8 +142,9 @@ final class Outbox {
     }
     boolean urgent = !reports.isEmpty() || !gaps.isEmpty() || late;
     long period = urgent ? FINDINGS_MICROS : idle ? IDLE_PROGRESS_MICROS : PROGRESS_MICROS;
+    boolean gathering = gathers && !secondBegins && !late && unsentBytes < bytesMax / 2;
     if (isEmpty()
-        || (now - writtenAt < period && !hurried)
+        || ((now - writtenAt < period || gathering) && !hurried)
         || writes.size() >= WRITES_MAX
         || writes.stream().anyMatch(write -> write.done().isCompletedExceptionally())) {
       return;
@@ -131,6 +154,7 @@ final class Outbox {
     unsentBytes = 0;
     writtenAt = now;
     hurried = false;
+    secondBegins = false;
   }
 
   private boolean isEmpty() {

@@ -14,7 +14,7 @@ final class Situations {
   /** The longest wait between two turns of the engine. */
   private static final long BUSY_TURN_MICROS = 50_000;
 
-  private static final long IDLE_TURN_MICROS = 250_000;
+  private static final long IDLE_TURN_MICROS = 500_000;
 
   private final Surroundings around;
   private final Rulebook rulebook;

@@ -14,8 +14,14 @@ final class SlowWorkers {
   /** The others must be at most this busy once they have a slow worker's share too. */
   private static final int ROOM_PERCENT = 60;
 
-  /** Up to this load the others are so idle that a saturated worker surely has a fault. */
-  private static final int IDLE_PERCENT = SATURATED_PERCENT / 3;
+  /**
+   * If the others have lately been no busier than this, a saturated worker surely has a fault.
+   * Under load, a collection or a compilation can saturate a healthy one for two seconds.
+   */
+  private static final int IDLE_PERCENT = 10;
+
+  /** Workers that wait for a slow one are about this idle, whatever the load. */
+  private static final int WAITING_PERCENT = SATURATED_PERCENT / 3;
 
   /** A slow monitor stays out for this long, and after a few times twice as long each time. */
   private static final long REST_MICROS = 4_000_000;
@@ -30,6 +36,8 @@ final class SlowWorkers {
   private final Map<String, Long> slowSince = new HashMap<>();
   private final Map<String, Rest> rests = new HashMap<>();
 
+  private long loadedAt = Long.MIN_VALUE / 2;
+
   private record Rest(int times, long micros, long until) {}
 
   /** Takes the slow workers out of {@code fit}. {@code load} is the median worker's. */
@@ -37,11 +45,12 @@ final class SlowWorkers {
     rests.values().removeIf(rest -> now - rest.until > Math.max(60_000_000, rest.micros));
     slowSince.keySet().retainAll(workers);
     long count = fit.size();
-    boolean idle = load <= IDLE_PERCENT;
+    loadedAt = load > IDLE_PERCENT ? now : loadedAt;
+    boolean idle = now - loadedAt > Timing.NODE_SILENT;
     // Workers that wait for a slow one look idle, so two are not trusted to carry all the work.
     boolean othersHaveRoom =
         count >= (strain == Strain.OVERLOADED ? Standing.COPIES : Standing.COPIES + 1)
-            && (idle
+            && (load <= WAITING_PERCENT
                 || (strain != Strain.OVERLOADED && load * count <= ROOM_PERCENT * (count - 1)));
     boolean late = strain != Strain.IDLE && strain != Strain.CURRENT;
     long patience =

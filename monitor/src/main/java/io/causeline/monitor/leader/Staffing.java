@@ -41,6 +41,7 @@ public final class Staffing {
 
   private static final long LATE_MICROS = 2_000_000;
   private static final int BUSY_PERCENT = 75;
+  private static final int STARVED_PERCENT = 90;
 
   private final Pace pace = new Pace();
   private final SlowWorkers slow = new SlowWorkers();
@@ -144,7 +145,8 @@ public final class Staffing {
         (name, since) -> {
           // Under overload a monitor that is not heard is most likely starved, and not dead.
           Standing standing = live.get(name);
-          boolean alive = standing != null || strain == Strain.OVERLOADED;
+          boolean alive =
+              standing != null || strain == Strain.OVERLOADED || load >= STARVED_PERCENT;
           // One that has restarted is cold, and would hold up those that are under way.
           boolean cold = standing != null && standing.judging().held() == 0 && underWay;
           if (patient && alive && !cold && !slow.isSlow(name) && now - since < STUMBLE_MICROS) {

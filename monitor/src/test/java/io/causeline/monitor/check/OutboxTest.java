@@ -62,6 +62,25 @@ class OutboxTest {
     assertThat(outbox.isFull()).isFalse();
   }
 
+  @Test
+  void gapsThatNameManyKeysAreWrittenOnceASecond() {
+    for (int turn = 0; turn < 100; turn++) {
+      int first = 10 * turn;
+      List<Map<String, Object>> keys =
+          IntStream.range(first, first + 10)
+              .mapToObj(key -> Map.<String, Object>of("s", key))
+              .toList();
+      if (turn == 40) {
+        written.clear();
+      }
+      answers.forEach(answer -> answer.complete(null));
+      outbox.follow(now, now);
+      tick(List.of(), List.of(Samples.gap("g", keys)), turn);
+    }
+
+    assertThat(written).hasSize(3);
+  }
+
   private void tick(List<Report> reports, List<Gap> gaps, long checkedThrough) {
     now += 50_000;
     outbox.add(new Findings(reports, gaps, List.of(), Map.of(0, checkedThrough), Map.of()));

@@ -20,7 +20,7 @@ class StaffingTest {
   private long now;
 
   StaffingTest() {
-    ALL.forEach(name -> stands(name, 20));
+    ALL.forEach(name -> stands(name, 5));
   }
 
   @Test
@@ -112,6 +112,15 @@ class StaffingTest {
     stands("c", 0);
     assertThat(after(20)).doesNotContain("c");
     assertThat(after(1)).isEqualTo(ALL);
+  }
+
+  @Test
+  void aHiccupUnderLoadMovesNothingThoughTheOthersWaitIdle() {
+    ALL.forEach(name -> stands(name, 25));
+    after(1);
+    ALL.forEach(name -> stands(name, 5));
+    stands("b", 100);
+    assertThat(after(3)).isEqualTo(ALL);
   }
 
   private void stands(String name, int load, String... unheard) {
