@@ -181,4 +181,21 @@ class SkipTest {
         .singleElement()
         .satisfies(gap -> assertThat(gap.checkedLate()).hasSize(lost ? 0 : Keys.PARTITIONS));
   }
+
+  @Test
+  void aFlowWhoseAckWasPutAsideIsNoSuspectWhileThatWillBeCheckedLate() throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.pass(ofSeconds(1));
+    Sent ack = scene.east.start("Payment", 7).wakes().sends(new Ack(7));
+    scene.skip(ofSeconds(2));
+    // A silent node holds late checking back.
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(15));
+    scene.east.start("Dock", 1).receives(ack).sends(new Release(7));
+    Instant released = scene.now();
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
+    assertThat(scene.suspects()).isEmpty();
+  }
 }

@@ -23,6 +23,9 @@ public final class Scope {
   /** Whether this is a second pass, which has yet to catch up with the first. */
   public boolean isLate;
 
+  /** Whether a second pass will check the time that this one has put aside. */
+  public boolean skipsAreCheckedLate;
+
   private Budget[] workBudgets = new Budget[0];
 
   public Scope(int partition, Coverage coverage, Long2ObjectLinkedOpenHashMap<String> suspects) {

@@ -274,7 +274,10 @@ final class TriggerLifecycle {
     Trial trial = trials.withValues(bare);
     Limits.Chains chains = limits.of(trial.check).suspects();
     // Most triggers around a skip are unchecked, and fetching their chains would add to the load.
-    if (key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())) {
+    // A correct flow whose event was put aside looks like a violation until it is checked late.
+    if (key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())
+        || (key.scope.skipsAreCheckedLate
+            && key.coverage.wasSkipped(bare.from, key.moment.frontier()))) {
       return null;
     }
     String id = evidence.reportId(trial, Row.NO_CELL);

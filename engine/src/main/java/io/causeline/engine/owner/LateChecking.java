@@ -106,6 +106,7 @@ final class LateChecking {
     Copy copy = partition.copy;
     Pass late = partition.latePass;
     long frontier = partition.pass.moment.frontier();
+    partition.pass.scope.skipsAreCheckedLate = copy != null && copy.skipped;
     if (copy == null) {
       return;
     } else if (late != null) {

@@ -45,7 +45,16 @@ final class SlowWorkers {
     rests.values().removeIf(rest -> now - rest.until > Math.max(60_000_000, rest.micros));
     slowSince.keySet().retainAll(workers);
     long count = fit.size();
-    loadedAt = load > IDLE_PERCENT ? now : loadedAt;
+    long loaded =
+        workers.stream()
+            .map(fit::get)
+            .filter(
+                it ->
+                    it != null
+                        && it.loadPercent() > IDLE_PERCENT
+                        && it.loadPercent() < SATURATED_PERCENT)
+            .count();
+    loadedAt = loaded >= Standing.COPIES ? now : loadedAt;
     boolean idle = now - loadedAt > Timing.NODE_SILENT;
     // Workers that wait for a slow one look idle, so two are not trusted to carry all the work.
     boolean othersHaveRoom =
