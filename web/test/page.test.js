@@ -183,7 +183,7 @@ test("the timeline leads to a gap", async () => {
 test("a rule that was off and is on again keeps its past", async () => {
   await cluster.run("on", "rule", "paid-release");
   await tab("Coverage");
-  await page.getByText("open gap").waitFor({ state: "detached" });
+  await page.locator("#health").getByText("open gap").waitFor({ state: "detached" });
   await page.getByRole("link", { name: "the operator switched the rule off" }).last().waitFor();
   const bars = [".timeline rect.checked", ".timeline a[href*=rule-off] rect"];
   const [checked, gap] = await Promise.all(
@@ -258,7 +258,12 @@ test("names stay text, and long numbers keep their digits", async () => {
 test("a report shows what it assumes, and its rule as it was", async () => {
   const report = await latestReport();
   const ruleText = `rule ${report.rule} {\n  # as it was\n  ${report.clauseText}\n}`;
-  const doubts = { assumptions: ["history", "no outside order"], neverMatched: true, matches: [], ruleText };
+  const doubts = {
+    assumptions: ["history", "no outside order"],
+    neverMatched: true,
+    matches: [],
+    ruleText,
+  };
   await showMadeUp("doubts", JSON.stringify({ ...report, ...doubts }));
 
   assert.match(await page.locator("aside").innerText(), /as it was.*history.*no outside order/s);
