@@ -37,6 +37,8 @@ import picocli.CommandLine.Option;
     description = "Run simulated actor nodes against the cluster, and write their ground truth.")
 final class SimCommand implements Callable<Integer> {
   private static final long RATE_PER_THREAD = 250_000;
+  private static final int RULES_TRIES = 20;
+  private static final long STAGGER_MILLIS = 20;
   private static final int ROOMY_NODES_MAX = 50;
 
   @Mixin ClusterOptions cluster;
@@ -195,6 +197,8 @@ final class SimCommand implements Callable<Integer> {
             truth)) {
       peers = member.machines();
       process = peers.indexOf(address.toString());
+      // A thousand first connections at one moment would time out on the monitors.
+      Thread.sleep(process * STAGGER_MILLIS);
       int exit = simulate(ruleText, TruthClock.following(collector.toString()), member);
       member.finish();
       return exit;
@@ -249,7 +253,17 @@ final class SimCommand implements Callable<Integer> {
   private void install(ApiClient client, String ruleText)
       throws InterruptedException, RuleException {
     for (int waited = 0; ; waited++) {
-      String installed = client.rules().text();
+      String installed;
+      try {
+        installed = client.rules().text();
+      } catch (Refusal refusal) {
+        // A machine of a fleet that gave up here would be lost to the run.
+        if (collector == null || !refusal.isUnavailable() || waited >= RULES_TRIES) {
+          throw refusal;
+        }
+        Thread.sleep(1_000);
+        continue;
+      }
       String next = SimRules.next(installed, ruleText);
       if (next.equals(installed)) {
         return;

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -137,13 +138,19 @@ public final class FleetCollector {
   }
 
   private void store(List<String> chosen) {
+    var lost = new AtomicInteger();
     onEach(
         chosen,
         (address, machine) -> storeLogs(machine),
         (address, failure) -> {
+          lost.incrementAndGet();
           lines.accept("Lost " + address + ", and the end of its logs: " + failure);
           machines.values().forEach(other -> tell(other, chosen.indexOf(address)));
         });
+    if (lost.get() > 0) {
+      lines.accept(
+          lost + " of " + chosen.size() + " machines were lost, and their share of the load too");
+    }
     lines.accept("The logs are here, so the simulators' machines are no longer needed");
   }
 

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  */
 final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   private static final Duration GOODBYE_LIMIT = Duration.ofSeconds(20);
-  private static final Duration PLAN_LIMIT = Duration.ofSeconds(60);
+  private static final Duration PLAN_LIMIT = Duration.ofMinutes(3);
 
   /** Longer than any timer of a healthy flow. */
   private static final long QUIET_NANOS = Duration.ofMillis(1_500).toNanos();
@@ -68,7 +68,8 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   private long turns;
   private int processesLost;
 
-  Worker(Settings settings, int self, Simulation.Host host, Siblings all) throws IOException {
+  Worker(Settings settings, int self, Simulation.Host host, Siblings all)
+      throws IOException, InterruptedException {
     process = self / host.workers();
     sibling = self % host.workers();
     siblings = all.new Port(sibling);
@@ -96,12 +97,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
       nodes.add(new Node(number, world, recorder, truth, this, figures));
     }
     inbox = new Inbox(nodes);
-    for (Node node : nodes) {
-      if (!node.recorder().awaitPlan(PLAN_LIMIT)) {
-        sender.close();
-        throw new IOException("no monitor took the simulated nodes in");
-      }
-    }
+    awaitPlans();
     mesh =
         new Mesh(
             settings,
@@ -112,6 +108,18 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
             process,
             nodes.stream().mapToInt(node -> node.recorder().nodeId()).toArray(),
             this);
+  }
+
+  /** A recorder stops waiting when each monitor has failed it once, as a crowd can make them do. */
+  private void awaitPlans() throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + PLAN_LIMIT.toNanos();
+    while (!nodes.stream().allMatch(node -> node.recorder().awaitPlan(Duration.ZERO))) {
+      if (System.nanoTime() - deadline > 0) {
+        sender.close();
+        throw new IOException("no monitor took the simulated nodes in");
+      }
+      Thread.sleep(10);
+    }
   }
 
   /** Runs to the end, and returns its figures with those of its linked workers. */
