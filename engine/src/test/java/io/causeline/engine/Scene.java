@@ -165,7 +165,9 @@ final class Scene {
   }
 
   private void store(Findings findings) {
-    findings.reports().forEach(report -> reports.merge(report.id(), report, Report::grownBy));
+    findings
+        .reports()
+        .forEach(report -> reports.merge(report.id(), report, Report::grownWhileStored));
     findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));
     findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
     cleared.addAll(findings.cleared());

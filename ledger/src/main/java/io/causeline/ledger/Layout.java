@@ -2,7 +2,6 @@ package io.causeline.ledger;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
@@ -47,8 +46,7 @@ final class Layout {
       String group,
       @Nullable Report report,
       @Nullable PackedReport packed,
-      long acknowledgedAt,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int matchesGained) {
+      long acknowledgedAt) {
     Report whole() {
       return packed == null
           ? requireNonNull(report)

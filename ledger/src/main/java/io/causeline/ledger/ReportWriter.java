@@ -23,15 +23,14 @@ final class ReportWriter {
     if (old == null) {
       joinGroup(report);
       head.reports++;
-      store(report.group(), report, head.time, 0);
+      store(report.group(), report, head.time);
       gaps.dropSuspect(report.id());
     } else if (old.packed() == null || !Arrays.equals(old.packed().deflated(), report.deflated())) {
       Report known = old.whole();
-      Report grown = known.grownBy(report.unpack(), old.matchesGained());
+      Report grown = known.grownWhileStored(report.unpack());
       if (!grown.equals(known)) {
         writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
         head.reportBytes -= old.diskBytes();
-        int gained = old.matchesGained() + grown.matches().size() - known.matches().size();
         // A match that turns up late shows which bug this is.
         PackedReport packed = PackedReport.of(grown);
         if (!packed.group().equals(old.group())) {
@@ -39,7 +38,7 @@ final class ReportWriter {
           leaveGroup(old);
           joinGroup(packed);
         }
-        store(packed.group(), packed, old.acknowledgedMicros(), gained);
+        store(packed.group(), packed, old.acknowledgedMicros());
       }
     }
   }
@@ -80,9 +79,8 @@ final class ReportWriter {
         example.rule(), example.clause(), ChainShape.of(example), ChainShape.ofMatches(example), 0);
   }
 
-  private void store(String group, PackedReport report, long acknowledgedAt, int matchesGained) {
-    StoredReport stored =
-        new StoredReport(++head.sequence, group, null, report, acknowledgedAt, matchesGained);
+  private void store(String group, PackedReport report, long acknowledgedAt) {
+    StoredReport stored = new StoredReport(++head.sequence, group, null, report, acknowledgedAt);
     writing.put(Layout.report(report.id()), stored);
     writing.put(Layout.REPORT_CHANGES + Layout.sortable(stored.sequence()), report.id());
     Layout.indexKeys(stored).forEach(writing::mark);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.ledger.RuleSet.Definition;
+import io.causeline.report.Event;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.InstalledClause;
@@ -334,16 +335,23 @@ class LedgerTest {
   }
 
   @Test
-  void aReportGainsThreeMatchesAtMostHoweverManyItsCopiesName() throws Exception {
-    Report chain = Samples.report(0, 12);
-    for (int last = 1; last <= 9; last += 2) {
-      List<String> matches = List.of("0-" + last, "0-" + (last + 1));
-      Report copy = chain.withChain(true, matches, chain.events(), chain.links());
-      ledger.submit(Samples.findings(List.of(copy), List.of())).get();
+  void aReportGainsThreeLateMatchesAtMostHoweverManyItsCopiesName() throws Exception {
+    Report first = Samples.report(0);
+    List<Event> events = new ArrayList<>(first.events());
+    events.addAll(Samples.report(1).events());
+    ledger.submit(Samples.findings(List.of(first), List.of())).get();
+    for (int next = 1; next <= 9; next += 2) {
+      List<String> matches = List.of("0-" + next, "1-" + next, "1-" + (next + 1));
+      ledger
+          .submit(
+              Samples.findings(
+                  List.of(first.withChain(true, matches, events, first.links())), List.of()))
+          .get();
     }
 
     assertThat(ledger.archive().report(Samples.id(0)).orElseThrow().matches())
-        .containsExactly("0-1", "0-2", "0-3", "0-4", "0-5");
+        .hasSize(first.matches().size() + 3)
+        .endsWith("1-1", "1-2", "1-3");
   }
 
   @Test

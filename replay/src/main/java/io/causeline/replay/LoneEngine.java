@@ -100,7 +100,8 @@ final class LoneEngine implements BatchSink {
         growing.put(report.id(), new Growing(report, time));
       } else {
         growing.computeIfPresent(
-            report.id(), (id, old) -> new Growing(old.report().grownBy(report), old.since()));
+            report.id(),
+            (id, old) -> new Growing(old.report().grownWhileStored(report), old.since()));
       }
     }
     findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +62,7 @@ public record Report(
   public static final String SINGLE_INCARNATION = "single incarnation";
 
   /** The most matches that a report gains after it is acknowledged. */
-  public static final int MATCHES_GAINED_MAX = 3;
+  private static final int MATCHES_GAINED_MAX = 3;
 
   public Report {
     // A stored report of release 0.1.0 has only assumes.
@@ -126,22 +127,25 @@ public record Report(
   }
 
   /**
-   * As {@link #grownBy}, for a report that has been acknowledged. It takes new matches only until
-   * it has gained {@link #MATCHES_GAINED_MAX}, and leaves out the others with their causes. A match
-   * from after the verdict counts as gained, though the first copy had it.
+   * As {@link #grownBy}, for a report that has been acknowledged. It gains only matches from after
+   * its verdict, until it has three such. The others are left out with their causes.
    */
-  public Report grownBy(Report later, int gainedSoFar) {
+  public Report grownWhileStored(Report later) {
     List<String> fresh =
         later.matches.stream()
             .filter(match -> !matches.contains(match) && !match.equals(trigger))
             .toList();
-    List<String> first = matches.subList(0, matches.size() - gainedSoFar);
-    long lateAtFirst =
-        events.stream()
-            .filter(event -> event.time().isAfter(settledAt) && first.contains(event.id()))
-            .count();
-    int room = (int) Math.max(0, MATCHES_GAINED_MAX - gainedSoFar - lateAtFirst);
-    return grownBy(fresh.size() <= room ? later : later.leadingTo(fresh.subList(0, room)));
+    long room = Math.max(0, MATCHES_GAINED_MAX - matchesAfter(settledAt).count());
+    List<String> gained =
+        later.matchesAfter(settledAt).filter(fresh::contains).limit(room).toList();
+    return grownBy(gained.size() == fresh.size() ? later : later.leadingTo(gained));
+  }
+
+  private Stream<String> matchesAfter(Instant time) {
+    return events.stream()
+        .filter(event -> event.time().isAfter(time))
+        .map(Event::id)
+        .filter(matches::contains);
   }
 
   /**

@@ -31,7 +31,7 @@ final class Ledger {
   final List<Sighting> sightings = new ArrayList<>();
   final long[] checkedThrough = new long[Keys.PARTITIONS];
   final Map<String, RuleCounts> counts = new HashMap<>();
-  private final Map<String, Integer> firstMatches = new HashMap<>();
+
   private OpenSince openSince = OpenSince.UNKNOWN;
 
   /** Tells the engine what has been stored. */
@@ -60,12 +60,7 @@ final class Ledger {
             "checkedThrough ran ahead: to %s, of report %s at %s"
                 .formatted(Times.instant(allCheckedThrough()), report.id(), Times.instant(now)));
       }
-      int first = firstMatches.computeIfAbsent(report.id(), id -> report.matches().size());
-      Report stored =
-          reports.merge(
-              report.id(),
-              report,
-              (old, later) -> old.grownBy(later, old.matches().size() - first));
+      Report stored = reports.merge(report.id(), report, Report::grownWhileStored);
       sightings.add(Sighting.of(now, stored));
     }
     findings.gaps().forEach(gap -> store(gap, now));
