@@ -456,7 +456,8 @@ class ApiTest {
   @Test
   void aReportMovesToTheGroupThatItsLateMatchShowsAndASearchCountsOnlyWhatFits() {
     Search all = new Search("grouped", null, null, null, null, null);
-    List<Report> whole = Samples.reports(9000, 3, "grouped");
+    // These are settled before their ack, so a stored one may gain it.
+    List<Report> whole = Samples.reports(-9002, 3, "grouped");
     monitor.store(
         whole.stream()
             .map(
@@ -471,12 +472,12 @@ class ApiTest {
         .containsExactly(
             "2 [Shipment sends CaptureAck to Ledger, unordered since Shipment sends Request]",
             "1 []");
-    assertThat(client.groupsOf(new Search("grouped", "9001", null, null, null, null)))
+    assertThat(client.groupsOf(new Search("grouped", "-9001", null, null, null, null)))
         .singleElement()
         .satisfies(
             group -> {
               assertThat(group.count()).isEqualTo(1);
-              assertThat(group.example()).isEqualTo(Samples.id(9001));
+              assertThat(group.example()).isEqualTo(Samples.id(-9001));
             });
     assertThat(client.deleteReports(whole.stream().map(Report::id).toList())).isEqualTo(3);
     assertThat(client.groupsOf(all)).isEmpty();
