@@ -51,7 +51,7 @@ final class Judge {
     Check check = trial.check;
     boolean negated = check.clause.negated();
     ruling.reset();
-    if (check.clause.isNever()) {
+    if (check.isNever) {
       ruling.verdict = Ruling.Verdict.VIOLATED;
       ruling.closed = true;
       ruling.settledAt = trial.clock;

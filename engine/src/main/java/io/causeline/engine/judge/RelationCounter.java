@@ -97,7 +97,7 @@ final class RelationCounter {
     Clause clause = trial.check.clause;
     // Too few can settle nothing, but a report on them must say which did count.
     boolean mayBeReported =
-        clause.needsMatch() && (trial.check.hasSteps || key.moment.frontier() >= trial.to);
+        trial.check.needsMatch && (trial.check.hasSteps || key.moment.frontier() >= trial.to);
     if (candidates.isEmpty() || (candidates.size() < clause.count() && !mayBeReported)) {
       ruling.unmatched = candidates.isEmpty();
       return false;
@@ -117,7 +117,7 @@ final class RelationCounter {
       isRelated = false;
       Answer answer = counts(trial, use);
       if (isRelated
-          && clause.needsMatch()
+          && trial.check.needsMatch
           && clause.relation().backward()
           && !trial.check.isHeldByOneEvent) {
         ruling.related.add(row.cellOf(use));

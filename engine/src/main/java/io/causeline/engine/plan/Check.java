@@ -55,6 +55,8 @@ public final class Check {
 
   public final boolean hasTime;
   public final boolean hasSteps;
+  public final boolean isNever;
+  public final boolean needsMatch;
 
   /** Whether any one related event that matches in time makes the clause hold. */
   public final boolean isHeldByOneEvent;
@@ -91,6 +93,8 @@ public final class Check {
     trigger = when.get(when.size() - 1);
     hasTime = clause.withinMicros() != Clause.NONE;
     hasSteps = clause.withinSteps() != Clause.NONE;
+    isNever = clause.isNever();
+    needsMatch = clause.needsMatch();
     reachMicros = hasTime && earlier.isEmpty() ? clause.withinMicros() : Clause.FOREVER;
     asksAgainLater =
         relation.forward()

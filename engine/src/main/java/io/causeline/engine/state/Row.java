@@ -88,6 +88,9 @@ public final class Row {
 
   /** Leaves out the uses that were dropped, the cells that have none left, and their notes. */
   public void compact() {
+    if (notes.words() == 0 && isEveryUseKept()) {
+      return;
+    }
     int room = length + notes.words();
     packed = packed.length < room ? new long[2 * room] : packed;
     int end = 0;
@@ -114,6 +117,15 @@ public final class Row {
     long[] old = words;
     words = packed;
     packed = old;
+  }
+
+  private boolean isEveryUseKept() {
+    for (int use = 0; use < useCount; use++) {
+      if (slot(use) == 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public int cellAt(int number) {
