@@ -2,6 +2,7 @@ package io.causeline.bench;
 
 import io.causeline.bench.agent.CostCommand;
 import io.causeline.bench.agent.TrafficCommand;
+import io.causeline.bench.engine.ArchiveCommand;
 import io.causeline.bench.engine.MatcherCommand;
 import io.causeline.bench.engine.OpenMatchesCommand;
 import io.causeline.bench.engine.ReferenceCommand;
@@ -22,7 +23,8 @@ import picocli.CommandLine.ScopeType;
       MatcherCommand.class,
       OpenMatchesCommand.class,
       ReferenceCommand.class,
-      SteadyCommand.class
+      SteadyCommand.class,
+      ArchiveCommand.class
     })
 public final class Benchmarks {
   private Benchmarks() {}

@@ -49,8 +49,7 @@ public record MonitorConfig(
   private static final long DISK_BYTES_MIN = 16 << 20;
   private static final int DEFAULT_THREADS_MAX = 8;
 
-  /** A day of its slices takes about 50 MB of the heap. */
-  private static final int ARCHIVE_DAYS_MAX = 14;
+  private static final int ARCHIVE_DAYS_MAX = 365;
 
   public MonitorConfig {
     members = List.copyOf(members);

@@ -30,10 +30,12 @@ public final class Archive {
   private static final long VOLUME_BYTES_MAX = 256 << 20;
   private static final int VOLUME_SLICES_MAX = 1024;
   private static final int VOLUMES_MIN = 16;
+  private static final int HEAP_BYTES_PER_SLICE = 90;
 
   private final ArchiveFiles files;
   private final Pages pages;
   private final long bytesMax;
+  private final long slicesMax;
 
   /** The last slice of each volume, by the serial of its first. */
   private final NavigableMap<Long, Long> volumes = new TreeMap<>();
@@ -48,7 +50,8 @@ public final class Archive {
   private long address;
 
   /** Takes up what an earlier run has left, as far as that is intact. */
-  public Archive(ArchiveFiles files, long bytesMax) throws IOException {
+  public Archive(ArchiveFiles files, long bytesMax, long heapBytesMax) throws IOException {
+    slicesMax = heapBytesMax / HEAP_BYTES_PER_SLICE;
     this.files = files;
     this.bytesMax = bytesMax;
     pages = new Pages(files);
@@ -108,6 +111,13 @@ public final class Archive {
     nextSerial = Math.max(nextSerial, Math.max(serial, volume + 1));
   }
 
+  /** How near it is to the nearer of its limits on the disk and on the heap, from 0 to 1. */
+  public double fullness() {
+    long slices = volumes.isEmpty() ? 0 : nextSerial - volumes.firstKey();
+    return Math.max(
+        (double) bytes / Math.max(1, bytesMax), (double) slices / Math.max(1, slicesMax));
+  }
+
   public long bytes() {
     return bytes;
   }
@@ -141,7 +151,7 @@ public final class Archive {
     resize(Volumes.name(volume), Pages.fileBytes(address));
     catalogs.add(placed.catalog());
     noteInVolume(placed.catalog().slices.get(0));
-    while (bytes > bytesMax && !volumes.isEmpty()) {
+    while (!volumes.isEmpty() && fullness() > 1) {
       dropOldest();
     }
     merge(2 * postings.length / Merge.POSTINGS_PER_STEP + 1);

@@ -29,6 +29,7 @@ final class ArchiveRepair {
   /** A message has a limit, so a larger slice is left out. */
   private static final long SLICE_BYTES_MAX = 48 << 20;
 
+  private static final double FULLNESS_MAX = 0.9;
   private static final int BATCH_SLICES = 1_024;
   private static final long BATCH_EVERY = 2 * Slices.MICROS;
 
@@ -68,7 +69,7 @@ final class ArchiveRepair {
       count(now, live);
     }
     sources.retainAll(live);
-    if (archive.bytes() > config.archiveBytes / 10 * 9) {
+    if (archive.fullness() > FULLNESS_MAX) {
       sources.clear();
     }
     if (!sources.isEmpty()) {

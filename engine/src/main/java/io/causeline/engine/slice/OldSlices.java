@@ -184,7 +184,7 @@ public final class OldSlices {
   }
 
   private Opened open() throws IOException {
-    Archive archive = new Archive(files.get(), config.archiveBytes);
+    Archive archive = new Archive(files.get(), config.archiveBytes, config.sliceBytes / 4);
     return new Opened(
         archive,
         new ArchiveAnswerer(archive, config.sliceBytes / 16),

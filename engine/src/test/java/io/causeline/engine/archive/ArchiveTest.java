@@ -36,7 +36,7 @@ class ArchiveTest {
   }
 
   private Archive filled(long bytesMax, long last) throws IOException {
-    Archive archive = new Archive(files, bytesMax);
+    Archive archive = new Archive(files, bytesMax, ROOMY);
     add(archive, 1, last, IntList.of());
     return archive;
   }
@@ -77,11 +77,11 @@ class ArchiveTest {
   void everyKeyIsFoundThroughMergesAndRestarts() throws IOException {
     // The catalog of the first 1,024 slices is half made at this restart.
     assertHolds(filled(ROOMY, 1_026), 1, 1_026);
-    Archive archive = new Archive(files, ROOMY);
+    Archive archive = new Archive(files, ROOMY, ROOMY);
     add(archive, 1_020, 2_200, IntList.of());
 
     assertHolds(archive, 1, 2_200);
-    assertHolds(new Archive(files, ROOMY), 1, 2_200);
+    assertHolds(new Archive(files, ROOMY, ROOMY), 1, 2_200);
     assertThat(files.list().keySet()).hasSizeLessThan(12);
     assertThat(archive.firstReaching(Slices.firstMicro(77) + 5)).isEqualTo(77);
   }
@@ -96,7 +96,15 @@ class ArchiveTest {
 
     archive.dropBefore(1_900);
     assertThat(archive.firstSlice()).isBetween(1_850L, 1_900L);
-    assertHolds(new Archive(files, 1 << 20), archive.firstSlice(), 2_000);
+    assertHolds(new Archive(files, 1 << 20, ROOMY), archive.firstSlice(), 2_000);
+  }
+
+  @Test
+  void aSmallHeapLimitsTheSlicesToo() throws IOException {
+    Archive archive = new Archive(files, ROOMY, 200_000);
+    add(archive, 1, 4_000, IntList.of());
+
+    assertThat(archive.firstSlice()).isBetween(1_700L, 2_900L);
   }
 
   @Test
@@ -104,11 +112,11 @@ class ArchiveTest {
     filled(ROOMY, 40);
     byte[] volume = take("0.slices");
     files.append("0.slices", volume, volume.length - 700);
-    Archive archive = new Archive(files, ROOMY);
+    Archive archive = new Archive(files, ROOMY, ROOMY);
     assertHolds(archive, 1, 39);
 
     add(archive, 40, 70, IntList.of());
-    assertHolds(new Archive(files, ROOMY), 1, 70);
+    assertHolds(new Archive(files, ROOMY, ROOMY), 1, 70);
   }
 
   @Test
