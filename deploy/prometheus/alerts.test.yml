@@ -191,7 +191,7 @@ tests:
         alertname: CauselineWebhookGaveUp
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "A webhook's receiver refused a report or gap for good. The leader's log has its id."}
+            exp_annotations: {summary: "A webhook missed a report or gap. It was deleted first, or refused for good; the leader's log has a refused one's id."}
 
   - name: a filling disk and expiring certificates warn
     interval: 1m

@@ -1,6 +1,7 @@
 package io.causeline.api;
 
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.View;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,8 @@ final class Backlog {
   /** With these a call stays under 1 MB, which is a common limit. */
   private static final int GAPS_PER_CALL = 400;
 
+  private static final String GAPS = "-gaps";
+
   private final Ledger ledger;
   private final Feed feed;
   private final String reportCursor;
@@ -35,10 +38,16 @@ final class Backlog {
     this.ledger = ledger;
     this.feed = new Feed(ledger);
     reportCursor = cursor;
-    gapCursor = cursor + "-gaps";
+    gapCursor = cursor + GAPS;
     Map<String, Long> cursors = ledger.view().cursors();
     reportsPosted = cursors.getOrDefault(reportCursor, 0L);
     read = cursors.getOrDefault(gapCursor, reportsPosted);
+  }
+
+  /** How many reports and gaps were deleted before the receiver with this cursor had taken them. */
+  static long missed(Ledger ledger, String cursor) {
+    View.Storage storage = ledger.view().storage();
+    return storage.missedBy(cursor).reports() + storage.missedBy(cursor + GAPS).gaps();
   }
 
   /** The next things to post, at most {@code limit}. They stay here until they are removed. */
@@ -89,7 +98,7 @@ final class Backlog {
 
   private void advance(String cursor, long position)
       throws InterruptedException, ExecutionException, TimeoutException {
-    if (position > ledger.view().cursors().getOrDefault(cursor, 0L)) {
+    if (position > ledger.view().cursors().getOrDefault(cursor, -1L)) {
       ledger.advanceCursor(cursor, position).get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
   }

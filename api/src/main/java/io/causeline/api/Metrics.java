@@ -48,7 +48,7 @@ final class Metrics {
     metrics.gauge("webhook_failing", "Webhooks whose latest call failed", webhooks.failing());
     metrics.counter(
         "webhook_given_up",
-        "Reports and gaps refused for good",
+        "Reports and gaps refused for good, or deleted first",
         (double) webhooks.givenUp(),
         Labels.EMPTY);
     metrics.addOpenMatches(status, backend.ledger().view().openSince());

@@ -60,7 +60,7 @@ final class Webhook implements Runnable {
   }
 
   long givenUp() {
-    return givenUp.get();
+    return givenUp.get() + Backlog.missed(backend.ledger(), receiver.cursor());
   }
 
   @Override
@@ -72,6 +72,8 @@ final class Webhook implements Runnable {
       } else if (nanos.getAsLong() - resumeAt >= 0) {
         if (backlog == null) {
           backlog = new Backlog(backend.ledger(), receiver.cursor());
+          // The ledger counts what a receiver misses only if it has that receiver's cursors.
+          backlog.storeCursors();
         }
         deliver(backlog);
         backlog.storeCursors();

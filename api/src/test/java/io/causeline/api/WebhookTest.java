@@ -129,6 +129,19 @@ class WebhookTest {
     assertThat(webhook.isFailing()).isFalse();
   }
 
+  @Test
+  void whatIsDeletedBeforeItWasTakenCountsAsGivenUp() {
+    monitor.store(Samples.reports(77_000, 2, "taken"));
+    run(1);
+    status = body -> 503;
+    monitor.store(Samples.reports(77_002, 3, "missed"));
+    run(1);
+    monitor.ledger().deleteReports(List.of(Samples.id(77_001), Samples.id(77_002))).join();
+
+    assertThat(webhook.givenUp()).isEqualTo(1);
+    assertThat(newLeader("").givenUp()).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {400, 404, 503})
   void aReceiverThatRefusesEverythingIsAskedLessOftenAndLosesNothing(int refusal) {

@@ -72,7 +72,7 @@ final class GapWriter {
     old.keyLists().forEach(list -> writing.delete(Layout.keysOf(id) + list));
     writing.delete(Layout.GAP_CHANGES + Layout.sortable(old.sequence()));
     writing.delete(Layout.gap(id));
-    head.deletedThrough = Math.max(head.deletedThrough, Times.micros(old.gap().to()));
+    head.deleted(Times.micros(old.gap().to()), old.sequence(), new View.Missed(0, 1));
     incidents.remove(old.gap());
   }
 

@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import io.causeline.report.OpenSince;
 import io.causeline.report.RuleCounts;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ final class Head implements Cloneable {
   OpenSince openSince = OpenSince.UNKNOWN;
   Map<String, RuleCounts> counts = Map.of();
   Map<String, Long> cursors = Map.of();
+  Map<String, View.Missed> missed = Map.of();
   Membership membership = Membership.NONE;
   List<String> workers = List.of();
 
@@ -64,6 +66,19 @@ final class Head implements Cloneable {
     }
   }
 
+  /** Notes that the report or gap of this time and this latest change has been deleted. */
+  void deleted(long itsTime, long change, View.Missed one) {
+    deletedThrough = Math.max(deletedThrough, itsTime);
+    Map<String, View.Missed> now = new HashMap<>(missed);
+    cursors.forEach(
+        (consumer, read) -> {
+          if (read < change) {
+            now.merge(consumer, one, View.Missed::plus);
+          }
+        });
+    missed = Map.copyOf(now);
+  }
+
   View.Storage storage() {
     Set<String> voters = Membership.names(membership.voters());
     List<String> low = lowSince.keySet().stream().filter(membership::admits).sorted().toList();
@@ -75,6 +90,6 @@ final class Head implements Cloneable {
             .skip(Math.max(0, voters.size() - 1) / 2)
             .findFirst()
             .orElse(0L);
-    return new View.Storage(low, fullSince, reportBytes, retention, deletedThrough);
+    return new View.Storage(low, fullSince, reportBytes, retention, deletedThrough, missed);
   }
 }

@@ -52,7 +52,7 @@ final class ReportWriter {
     writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
     Layout.indexKeys(old).forEach(writing::delete);
     leaveGroup(old);
-    head.deletedThrough = Math.max(head.deletedThrough, old.settledMicros());
+    head.deleted(old.settledMicros(), old.sequence(), new View.Missed(1, 0));
     head.reports--;
     head.reportBytes -= old.diskBytes();
     return true;

@@ -73,14 +73,27 @@ public record View(
    * @param fullSince since when no majority has had room, so that new reports become a gap; else 0
    * @param reportBytes about how much of each voter's disk the reports take
    * @param deletedThrough the latest time of any report or gap that has been deleted; else 0
+   * @param missed by consumer, what was deleted before its cursor had passed it
    */
   public record Storage(
       List<String> lowMonitors,
       long fullSince,
       long reportBytes,
       Retention retention,
-      long deletedThrough) {
-    public static final Storage ROOMY = new Storage(List.of(), 0, 0, Retention.EVERYTHING, 0);
+      long deletedThrough,
+      Map<String, Missed> missed) {
+    public static final Storage ROOMY =
+        new Storage(List.of(), 0, 0, Retention.EVERYTHING, 0, Map.of());
+
+    public Missed missedBy(String consumer) {
+      return missed.getOrDefault(consumer, new Missed(0, 0));
+    }
+  }
+
+  public record Missed(long reports, long gaps) {
+    Missed plus(Missed more) {
+      return new Missed(reports + more.reports, gaps + more.gaps);
+    }
   }
 
   /**

@@ -218,7 +218,7 @@ public final class Coverage {
     return known.skipped.overlaps(from, to);
   }
 
-  /** Whether the partition never took some of this time, or has known.forgotten it. */
+  /** Whether the partition never took some of this time, or has forgotten it. */
   public boolean lacksState(long from, long to) {
     return known.skipped.overlaps(from, to) || known.forgotten.overlaps(from, to);
   }

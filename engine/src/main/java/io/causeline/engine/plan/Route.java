@@ -114,10 +114,6 @@ public final class Route {
     return bindings;
   }
 
-  public boolean needsActorId() {
-    return pattern.actor().id() != null;
-  }
-
   /**
    * Matches an event and gives values to its unbound variables. The condition is left for later if
    * it reads a variable that is still unbound. Unknown means that a value is unreadable.
