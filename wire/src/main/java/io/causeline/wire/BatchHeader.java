@@ -15,7 +15,7 @@ import java.util.List;
  * @param abandonsEntities the node has exited with entities that never stopped
  * @param since no record of this batch, or of a later one, has an earlier clock
  * @param watermark no later batch has a record with this clock or an earlier one
- * @param latestEarlier the latest clock of any earlier batch's records, or 0
+ * @param latestEarlier the latest clock of any earlier batch's records and losses, or 0
  * @param latest the latest clock of this batch's records, or 0
  * @param planVersion every event since the last batch was read under this version or a later one
  */

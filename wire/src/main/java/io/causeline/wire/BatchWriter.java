@@ -163,6 +163,12 @@ public final class BatchWriter {
         .write(whole);
     byte[] batch = whole.raw(body).toArray();
     body.clear();
+    // If this batch never arrives, the next must show how far its losses reached.
+    for (Notice notice : notices) {
+      if (notice instanceof Notice.Loss loss && loss.scope() != Notice.Scope.PEER) {
+        latestEarlier = Math.max(latestEarlier, loss.to());
+      }
+    }
     notices.clear();
     roles.clear();
     rolesInOrder.clear();

@@ -43,6 +43,14 @@ class BatchTest {
   }
 
   @Test
+  void aBatchShowsHowFarTheLossesOfEarlierOnesReached() {
+    secondBatch();
+
+    assertThat(BatchHeader.read(writer.finish(299_999, 0, 3, false)).latestEarlier())
+        .isEqualTo(160_000);
+  }
+
+  @Test
   void aBatchIsReadWithoutTheOneBefore() {
     byte[] batch = HexFormat.of().parseHex(FORMAT_2);
     BatchReader reader = new BatchReader();

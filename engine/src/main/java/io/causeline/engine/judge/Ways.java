@@ -53,10 +53,12 @@ final class Ways {
     if (count != null) {
       long from = trial.clock - key.skewSince(trial.clock);
       boolean known = count.doubt() == null;
-      steps =
-          known
-              ? Steps.upTo(key.graph(), count.last(), from, count.steps()).steps()
-              : possibleSteps(trial, from, ruling.closesAt);
+      if (known) {
+        steps = Steps.upTo(key.graph(), count.last(), from, count.steps()).steps();
+      } else if (ruling.verdict == Ruling.Verdict.VIOLATED) {
+        // Suspects go without: they come in floods, and a loss makes each step cost a search.
+        steps = possibleSteps(trial, from, ruling.closesAt);
+      }
       // Where the count is in doubt, the first steps may not be after the trigger at all.
       LongArrayList path = new LongArrayList();
       for (int at = 0;

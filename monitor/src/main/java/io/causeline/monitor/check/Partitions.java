@@ -23,7 +23,7 @@ final class Partitions {
   private static final long LARGE_CHECKPOINT_MICROS = Timing.PROMISE * 3 / 10;
 
   /** While checking is late, catching up comes before a large checkpoint for up to this long. */
-  private static final long PUT_OFF_MICROS_MAX = 3 * Timing.PROMISE / 2;
+  private static final long PUT_OFF_MICROS_MAX = LARGE_CHECKPOINT_MICROS;
 
   private static final long LARGE_BYTES = 256 << 10;
   private static final long IDLE_CHECKPOINT_MICROS = 60_000_000;
