@@ -89,4 +89,5 @@ Bucketing the trickle by 10 s was weighed and not built. It covers a hot key for
 merging grows with the square of a gap's size.
 
 `must be caused by` could ignore a loss when all the trigger's causes are in the log. That would turn 15 suspects of this
-run into reports. It was not built, because a node that says it cannot be recorded exactly may also write wrong causes.
+run into reports. It was not built at first, because a node that says it cannot be recorded exactly may also write wrong causes.
+[Losses by node](losses-by-node.md) does it, for causes on nodes that declared no fault.
