@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.Search;
+import io.causeline.report.Event;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
@@ -456,8 +458,8 @@ class ApiTest {
   @Test
   void aReportMovesToTheGroupThatItsLateMatchShowsAndASearchCountsOnlyWhatFits() {
     Search all = new Search("grouped", null, null, null, null, null);
-    // These are settled before their ack, so a stored one may gain it.
-    List<Report> whole = Samples.reports(-9002, 3, "grouped");
+    List<Report> whole =
+        Samples.reports(9000, 3, "grouped").stream().map(ApiTest::withLateMatch).toList();
     monitor.store(
         whole.stream()
             .map(
@@ -472,12 +474,12 @@ class ApiTest {
         .containsExactly(
             "2 [Shipment sends CaptureAck to Ledger, unordered since Shipment sends Request]",
             "1 []");
-    assertThat(client.groupsOf(new Search("grouped", "-9001", null, null, null, null)))
+    assertThat(client.groupsOf(new Search("grouped", "9001", null, null, null, null)))
         .singleElement()
         .satisfies(
             group -> {
               assertThat(group.count()).isEqualTo(1);
-              assertThat(group.example()).isEqualTo(Samples.id(-9001));
+              assertThat(group.example()).isEqualTo(Samples.id(9001));
             });
     assertThat(client.deleteReports(whole.stream().map(Report::id).toList())).isEqualTo(3);
     assertThat(client.groupsOf(all)).isEmpty();
@@ -499,5 +501,13 @@ class ApiTest {
     monitor.ledger().addToCatalog(List.of(seen)).join();
 
     assertThat(client.catalog()).containsExactly(seen);
+  }
+
+  private static Report withLateMatch(Report report) {
+    List<Event> events = new ArrayList<>(report.events());
+    ObjectNode match = Json.MAPPER.valueToTree(events.get(3));
+    match.put("time", report.settledAt().plusMillis(1).toString());
+    events.set(3, Json.MAPPER.convertValue(match, Event.class));
+    return report.withChain(true, report.matches(), events, report.links());
   }
 }
