@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.Vertex;
@@ -331,7 +332,9 @@ public final class Search {
       return;
     }
     // An event that few have heard of is the commonest violation, and following it settles that.
-    if (!old && mayGoForward && ahead <= FEW_AHEAD && ahead < behind) {
+    // Every slice in between is asked, so over a long time the other side may well be cheaper.
+    boolean near = to.clock - from.clock <= Timing.NODE_SILENT;
+    if (near && !old && mayGoForward && ahead <= FEW_AHEAD && ahead < behind) {
       ask(true, stops(), List.of());
       return;
     }

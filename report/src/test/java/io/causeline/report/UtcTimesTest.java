@@ -1,0 +1,31 @@
+package io.causeline.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Instant;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UtcTimesTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2028-02-29T23:59:58.000001Z",
+        "2016-12-31T23:59:60.000001Z",
+        "2027-01-05T10:00:00.120Z",
+        "2027-01-05T10:00:00+02:00"
+      })
+  void itReadsWhatTheGeneralParserDoes(String time) throws IOException {
+    assertThat(Json.MAPPER.readValue('"' + time + '"', Instant.class))
+        .isEqualTo(Instant.parse(time));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2027-02-29T10:00:00.000001Z", "2027-01-05T10:00:00.-00001Z"})
+  void itRefusesWhatThatDoes(String time) {
+    assertThatThrownBy(() -> Json.MAPPER.readValue('"' + time + '"', Instant.class))
+        .isInstanceOf(IOException.class);
+  }
+}
