@@ -35,7 +35,6 @@ public final class Campaign {
   private Campaign() {}
 
   public static void main(String[] args) throws IOException {
-    Case.showsOpenFaults = args.length > 2 || (args.length > 0 && args[0].equals("seed"));
     if (args.length > 1 && args[0].equals("seed")) {
       boolean allPass = true;
       for (int i = 1; i < args.length; i++) {
@@ -49,10 +48,7 @@ public final class Campaign {
         run(
             LongStream.iterate(firstSeed, seed -> seed + 1)
                 .filter(
-                    seed ->
-                        args.length < 3
-                            || args[2].equals("ANY")
-                            || Case.twistsOf(seed).contains(Twist.valueOf(args[2])))
+                    seed -> args.length < 3 || Case.twistsOf(seed).contains(Twist.valueOf(args[2])))
                 .limit(count));
     System.out.println(campaign.summary());
     System.exit(campaign.failures.isEmpty() ? 0 : 1);

@@ -36,11 +36,6 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
   private static final Duration SHRINKING_MAX = Duration.ofSeconds(25);
   private static final Set<Twist> HASHED = Set.of(Twist.HASHED_IDS, Twist.HASHED_KEYS);
 
-  /** The engine is known to have these. They count only when a twist or a seed is asked for. */
-  private static final List<String> OPEN_FAULTS = List.of();
-
-  static volatile boolean showsOpenFaults;
-
   /** {@code outcome} is null if the engine threw or hung. No faults means that the case passed. */
   record Result(@Nullable Outcome outcome, List<String> faults, Claims claims) {
     static Result broken(String fault) {
@@ -124,10 +119,6 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
         .filter(gap -> isNeedless(gap, ruleSet))
         .limit(1)
         .forEach(gap -> faults.add("needless gap: " + gap.withSuspects(List.of())));
-    if (!showsOpenFaults) {
-      faults.removeIf(fault -> twists.contains(Twist.OLD_EVENTS) && fault.matches("needless.*"));
-      faults.removeIf(fault -> OPEN_FAULTS.stream().anyMatch(fault::contains));
-    }
     return new Result(outcome, faults, claims);
   }
 
@@ -165,6 +156,10 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
           && ruleSet.rules().stream()
               .anyMatch(rule -> gap.rules().contains(rule.name()) && isKeyedThroughout(rule));
     }
+    // The contract lets a search run over its budget, as one through hours of archives can.
+    if (twists.contains(Twist.OLD_EVENTS) && gap.reason().contains("ran over its budget")) {
+      return false;
+    }
     return harmful.isEmpty() || (HASHED.containsAll(harmful) && !meetsHashedId());
   }
 
@@ -176,7 +171,8 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
 
   private static boolean isKeyedThroughout(Rule rule) {
     int key = rule.variables().indexOf("x");
-    return rule.patterns().stream().allMatch(pattern -> pattern.bound().contains(key));
+    return rule.patterns().stream()
+        .allMatch(pattern -> pattern.bound().contains(key) && pattern.text().contains("k: x"));
   }
 
   /** The claims as a client would read them. */

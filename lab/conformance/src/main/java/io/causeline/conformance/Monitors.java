@@ -64,6 +64,11 @@ final class Monitors {
 
   private long stalledUntil;
 
+  /** How far checking has come since the run ended, and when it got there. */
+  private long reached;
+
+  private long reachedAt;
+
   Monitors(
       RuleSet ruleSet, Agents agents, int nodes, Set<Twist> twists, Dice dice, long tickMicros) {
     this.agents = agents;
@@ -147,7 +152,7 @@ final class Monitors {
       }
     }
     long until = Math.max(now, agents.end + longestWindow) + RUN_OUT_MICROS;
-    for (; now < until; now = nextIdleTurn()) {
+    for (; now < until || isStillCatchingUp(until); now = nextIdleTurn()) {
       for (NodeState node : roster) {
         if (node.status() == Status.SILENT && now > agents.end && dice.percent(20)) {
           setStatus(node.id(), Status.GONE, now);
@@ -165,6 +170,21 @@ final class Monitors {
         ledger.sightings,
         cut,
         installedAt);
+  }
+
+  /**
+   * A real monitor that is far behind puts time aside. These never do, so on a slow network they
+   * may work on after the run for as long as they get further. Nothing may be missed in the end.
+   */
+  private boolean isStillCatchingUp(long until) {
+    long through = ledger.allCheckedThrough();
+    if (through > reached) {
+      reached = through;
+      reachedAt = now;
+    }
+    return !Collections.disjoint(twists, MAY_RUN_LATE)
+        && through < until - BACK_WITHIN_MICROS
+        && now < reachedAt + RUN_OUT_MICROS;
   }
 
   /**

@@ -72,6 +72,7 @@ final class RandomRun {
   private long now = START_MICROS;
   private int events;
   private int longPauses;
+  private boolean ended;
   private long keys;
   private long serial;
 
@@ -119,6 +120,7 @@ final class RandomRun {
     }
     try {
       run.now += AFTERMATH_MICROS;
+      run.ended = true;
       for (TruthLog log : run.logs) {
         log.close();
       }
@@ -129,6 +131,10 @@ final class RandomRun {
   }
 
   private long tick() {
+    // A pause while the logs close would bring deadlines into them that the monitors never reach.
+    if (ended) {
+      return now;
+    }
     events++;
     boolean tied = twists.contains(Twist.TIED_CLOCKS) && dice.percent(70);
     now += tied ? 0 : tickMicros * dice.pick(1, 1, 1, 2, 5);
