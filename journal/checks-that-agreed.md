@@ -31,10 +31,8 @@ The first 200,000 cases on the divided engine found these, among smaller ones. M
 | An unread piece's notice of lost records was not covered, nor its records if the node's next hole began later in the slice | Two silent misses |
 | An `unless` condition took the match's unreadable value for an unbound variable | A false report |
 
-A report that late checking made may stop growing if its monitor then dies (seed 14889). That was left.
-
-Trigger counts are exact unless a takeover comes within about 300 ms of a checkpoint. The checkpoint holds the triggers' states but
-not the counts that are yet to be stored. That was left, and the test does not ask for exact counts after a takeover.
+Two faults were left at the time: a report that late checking made could stop growing, and counts could be wrong after a takeover.
+[Both are mended](wrong-answers-in-the-divided-engine.md).
 
 ## Chains through a stream
 
@@ -63,7 +61,7 @@ remain showed a second fault: a root with a cause was not taken for a root, so n
   search that began from a send whose stated time is that of an earlier record. It now searches from receives first, keeps two ids
   from taking one event, and prefers the twin that is a cause.
 - **Three added matches at most** was tried as a check. 33 of 12,000 cases failed, since the engine may add up to three that are
-  nearer and three that are later. It is not enforced.
+  nearer and three that are later. [It is enforced now](wrong-answers-in-the-divided-engine.md#a-reports-growth).
 
 ## A dead node
 

@@ -32,3 +32,17 @@ earlier slice that does not answer. The key owner keeps one time, after which no
 The first version still hung at an error of 50 ms. It took a new or restored pass for one that may have had a fall, and a tenth of a second of
 widened searches was enough. So that time is now in the checkpoint. And where only a fall could order two events, a search gets
 a 256th of its budget. A fast hand-off can therefore cost a busy actor's windows a short gap.
+
+## Falls that were only feared
+
+Healthy runs still had gaps for searches over their budget. These causes were found by reading, and each but the last has a test.
+None was reproduced on a cluster.
+
+| Cause | Change |
+|---|---|
+| A slice allowed for half as much again as its own error, and the key owner went by the worst error of the last second | A slice allows at least 50 ms |
+| A cold monitor took over 500 ms to link a slice, so the next slice gave up asking it | The owner asks for more time while it is linking, up to 3 s. Slices are taken in order, so that wait costs nothing |
+| One large error counted against every slice of the next second | It counts only against the slices that it can reach |
+
+An exit was sought only among pieces with records, and is now sought in all. That gave no wrong verdict that could be shown, since an exit
+that abandons entities is also a hidden hand-off in the coverage. An exit in an earlier slice needs nothing: that slice itself says that a clock may have fallen.
