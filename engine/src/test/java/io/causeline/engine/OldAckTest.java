@@ -217,6 +217,20 @@ class OldAckTest {
     assertUnchecked();
   }
 
+  @Test
+  void heardAcksLeaveRoomForOneThatNobodyHeard() throws RuleException {
+    Scene crowded = new Scene(PAID);
+    for (int other = 100; other < 120; other++) {
+      Sent heard = crowded.east.start("Payment", other).wakes().sends(new Ack(other));
+      crowded.west.start("Shipment", other).receives(heard);
+    }
+    crowded.pass(ofSeconds(10));
+    pay(crowded);
+    scene.pass(ofMinutes(10));
+    release();
+    assertReported();
+  }
+
   @ParameterizedTest(name = "it is delivered: {0}")
   @ValueSource(booleans = {false, true})
   void anAckFromBeforeTheArchivesAgeLeavesTheTriggerUnchecked(boolean delivered)

@@ -14,6 +14,9 @@ class LatenessTest {
   private static final long START = 1_000_000_000;
   private static final long TURN = 100_000;
 
+  /** A skip keeps half of the lag that is allowed, and goes on from a multiple of 2 s. */
+  private static final long KEPT_MAX = Timing.OVERLOADED / 2 + 2 * Timing.RETRY;
+
   private final Lateness lateness = new Lateness();
   private long present = START;
   private long frontier = START;
@@ -28,7 +31,7 @@ class LatenessTest {
       frontier = Math.min(present, frontier + (long) (pace * TURN));
       long slice = lateness.review(present, frontier, frontier);
       if (slice != 0) {
-        assertThat(Slices.firstMicro(slice)).isBetween(present - Timing.OVERLOADED, present);
+        assertThat(Slices.firstMicro(slice)).isBetween(present - KEPT_MAX, present);
         wentOnFrom = Slices.firstMicro(slice);
         return present - frontier;
       }
@@ -64,7 +67,7 @@ class LatenessTest {
       slice = lateness.review(present, frontier, frontier);
     }
 
-    assertThat(slice).isBetween(Slices.of(end - Timing.OVERLOADED), Slices.of(end));
+    assertThat(slice).isBetween(Slices.of(present - KEPT_MAX), Slices.of(end));
     assertThat(present - end).isLessThan(Timing.NODE_SILENT);
   }
 
