@@ -96,7 +96,8 @@ final class TriggerLifecycle {
     if (mayHaveMore != null) {
       flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), mayHaveMore, null);
     }
-    row.setUseFlag(use, Use.UNMATCHED, unmatched);
+    // Values that are found only in a later visit have been held against no event yet.
+    row.setUseFlag(use, Use.UNMATCHED, unmatched && mayHaveMore == null);
     row.setUseFlag(use, Use.WATCHING, watches);
     if (trials.work + counter.work > workBefore + 8) {
       budget.spend(trials.work + counter.work - workBefore, frontier);
