@@ -18,7 +18,7 @@ final class Pages {
   static final int CONTENT_BYTES = 504;
   static final int CONTENT_WORDS = CONTENT_BYTES / Long.BYTES;
   private static final int BYTES = CONTENT_BYTES + Long.BYTES;
-  private static final int PAGES_AT_ONCE = 512;
+  private static final int PAGES_AT_ONCE = 2048;
 
   private final ArchiveFiles files;
   private final CRC32C crc = new CRC32C();

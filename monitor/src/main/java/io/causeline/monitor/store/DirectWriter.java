@@ -16,13 +16,33 @@ final class DirectWriter {
   private final ByteBuffer aligned =
       ByteBuffer.allocateDirect(CHUNK_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
 
-  /** How many bytes lie between an offset and the start of a block. */
-  static int bytesToBlock(long offset) {
-    return Math.floorMod(-offset, BLOCK_BYTES);
+  /**
+   * Writes all the bytes at an offset. Those before and after the whole blocks go to the open file.
+   */
+  void write(Path path, FileChannel file, long offset, ByteBuffer bytes) throws IOException {
+    long origin = offset - bytes.position();
+    int head = Math.min(bytes.remaining(), Math.floorMod(-offset, BLOCK_BYTES));
+    writeUpTo(bytes.position() + head, bytes, file, origin);
+    writeBlocks(path, origin + bytes.position(), bytes);
+    writeUpTo(bytes.limit(), bytes, file, origin);
+  }
+
+  /** Writes all the bytes at an offset, through the cache. */
+  static void writeCached(FileChannel file, long offset, ByteBuffer bytes) throws IOException {
+    writeUpTo(bytes.limit(), bytes, file, offset - bytes.position());
+  }
+
+  /** {@code origin} is the place in the file of the buffer's position 0. */
+  private static void writeUpTo(int end, ByteBuffer bytes, FileChannel file, long origin)
+      throws IOException {
+    while (bytes.position() < end) {
+      int at = bytes.position();
+      bytes.position(at + file.write(bytes.slice(at, end - at), origin + at));
+    }
   }
 
   /** Writes what it can, from the start of a block, and leaves the rest in {@code bytes}. */
-  void write(Path path, long offset, ByteBuffer bytes) {
+  private void writeBlocks(Path path, long offset, ByteBuffer bytes) {
     if (bytes.remaining() < BLOCK_BYTES) {
       return;
     }

@@ -30,6 +30,9 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
 
   private static final long ROOM_CHECKED_EVERY = 8 << 20;
 
+  private static final int DIRECT_BYTES_MIN = 128 << 10;
+
+  private final DirectWriter direct = new DirectWriter();
   private final Path folder;
   private final String prefix;
   private final Map<String, FileChannel> open = new LinkedHashMap<>(16, 0.75f, true);
@@ -70,9 +73,12 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
       unchecked = 0;
     }
     FileChannel file = channel(name, CREATE, READ, WRITE);
-    long end = file.size();
-    for (ByteBuffer left = ByteBuffer.wrap(bytes, 0, length); left.hasRemaining(); ) {
-      file.write(left, end + left.position());
+    ByteBuffer content = ByteBuffer.wrap(bytes, 0, length);
+    // Most of a slice is never read, and filling the file cache with it costs processor time.
+    if (length >= DIRECT_BYTES_MIN && name.endsWith(".slices")) {
+      direct.write(path(name), file, file.size(), content);
+    } else {
+      DirectWriter.writeCached(file, file.size(), content);
     }
   }
 

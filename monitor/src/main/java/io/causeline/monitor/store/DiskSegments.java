@@ -58,13 +58,11 @@ public final class DiskSegments implements SegmentFiles {
       throw new IOException("the rest of the disk is kept for reports");
     }
     try (FileChannel file = FileChannel.open(path(segment), CREATE, WRITE)) {
-      long origin = (long) offset - bytes.position();
-      if (!cached) {
-        int head = Math.min(bytes.remaining(), DirectWriter.bytesToBlock(offset));
-        writeUpTo(bytes.position() + head, bytes, file, origin);
-        direct.write(path(segment), origin + bytes.position(), bytes);
+      if (cached) {
+        DirectWriter.writeCached(file, offset, bytes);
+      } else {
+        direct.write(path(segment), file, offset, bytes);
       }
-      writeUpTo(bytes.limit(), bytes, file, origin);
     }
     unsynced.add(segment);
     if (unsynced.first() < segment && System.nanoTime() - restsUntil >= 0) {
@@ -87,15 +85,6 @@ public final class DiskSegments implements SegmentFiles {
   public void delete(long segment) throws IOException {
     unsynced.remove(segment);
     Files.deleteIfExists(path(segment));
-  }
-
-  /** {@code origin} is the place in the file of the buffer's position 0. */
-  private static void writeUpTo(int end, ByteBuffer bytes, FileChannel file, long origin)
-      throws IOException {
-    while (bytes.position() < end) {
-      int at = bytes.position();
-      bytes.position(at + file.write(bytes.slice(at, end - at), origin + at));
-    }
   }
 
   private void sync(long segment) throws IOException {
