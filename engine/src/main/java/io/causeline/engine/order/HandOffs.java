@@ -245,10 +245,14 @@ public final class HandOffs {
     return one.node() == other.node() && one.id >= other.id;
   }
 
-  private static boolean overlap(List<Vertex> known) {
+  /** A stop comes before every later start, and a search that met twins would follow only one. */
+  private boolean overlap(List<Vertex> known) {
     for (int at = 1; at < known.size(); at++) {
-      if (known.get(at).kind() == RecordKind.STOP
-          && known.get(at).node() != known.get(at - 1).node()) {
+      Vertex edge = known.get(at);
+      Vertex before = known.get(at - 1);
+      boolean mayBeAlive =
+          before.kind() == RecordKind.START && graph.roster.endedAt(before.node()) >= edge.clock;
+      if (edge.node() != before.node() && (edge.kind() == RecordKind.STOP || mayBeAlive)) {
         return true;
       }
     }
