@@ -17,10 +17,19 @@ rate on four cores. Profiles and timelines of tighter runs showed these instead.
 | A busy survivor was once late with a heartbeat or a write | Three workers became two. Its partitions were replayed by the others, and then by itself | A running worker gets 5 s if the others are busy or few |
 | Survivors waited for the busiest of them, and so looked idle | It was taken out as too slow | Two are never trusted with all the work, short of overload |
 | Each survivor became a backup of 24 more partitions, and pulled their chains at once | 100 to 200 MB a second received, where checking needed 75 | New copies wait while checking is 3 s late, and then get 8 MB a second |
-| Large partitions had the longest period between checkpoints, 8 s, to save bytes | They are the ones with no time to replay | 3 s, and put off while checking is late |
+| Large partitions had the longest period between checkpoints, 8 s, to save bytes | They are the ones with no time to replay | 3 s, or 6 s while checking is late. Putting them off by 15 s made a takeover among slow monitors hopeless |
 | Decoded records were dropped after 3 s | A replay's slices found no witnesses before them, and its questions decoded pieces again | They stay for 7.5 s if there is room. That halved the pieces decoded in health too |
 | One violation's search went forward through a minute of slices, two in five of them linked by the dead | Linking was 43% of a survivor's time, and one key held `checkedThrough` for 8 s | A question builds only the index |
 | A monitor that returned or was added asked itself about slices that others had linked | It linked them all again. Seed 52 of the backlog scenario | It first asks who has them |
+
+On separate machines, at the full rate, one run of each version gave this.
+
+| Version | Unchecked | Reported | Why |
+|---|---|---|---|
+| Before | 75% | | |
+| With the first six rows | 11% | 3,366 of 3,366 | One survivor was dropped, and one key held the rest up |
+| With all rows | 27% | 3,312 of 3,320 | Healthy survivors were taken for slow after hiccups of 2 s |
+| With 5 s of patience for those, if the others have been busy | None | 3,350 of 3,350, the latest after 6.8 s | |
 
 ## One deadline
 
@@ -57,6 +66,14 @@ also dropped a match that had long been under a gap and only now closed as a sus
 
 For 10 s after a skip, gaps named key ranges and not keys, to save work. That covered new keys too. Only triggers up to a second after the skip go unnamed now.
 
+## Suspects after a skip
+
+A skip hides the answer to thousands of correct flows, and each closed as a suspect with a chain. They filled the feed, which then gave
+about 25 changes a second, so real reports reached the watcher late. Time that a late pass will go over now gives no suspects.
+
+The dearest part of a suspect was the list of steps that may follow its trigger: one search for each step of the actor, all failing
+because of the loss. It was 88% of a key thread in `all-killed`, half a minute after the skip. Only reports list those steps now.
+
 ## A key that is slow
 
 A key whose search held its partition up for 7 s went without its answers. That stored reports with short chains, which can never be completed,
@@ -78,6 +95,11 @@ So only the gap that names the cause is marked, by the partitions themselves, an
 A monitor that returned with an empty disk got its checkpoints back but not its pieces, so the loss of two more within two minutes could leave a search
 with no copy (seed 5371). It now fetches its share, newest first, through the fetcher that slices use. It does not know whether its disk was lost, so it
 asks after every start. The others send only what it lacks.
+
+## A loss within a loss
+
+A node declared a loss that reached past its batch's slice, and that batch never arrived. The next batch told how far the earlier
+*records* reached, but not the losses, so one trigger had no gap for 11 s (case 620376621). It now tells both.
 
 ## Not built
 
