@@ -42,16 +42,26 @@ public final class Limits {
    * One clause's allowances.
    *
    * @param reports a rule that is broken all the time must not crowd out the others
-   * @param suspects as many again, so that neither crowds out the other
+   * @param suspects these get no spare time, since a loss makes suspects of many correct flows
    * @param alikeKeys triggers whose keys are listed although {@link Check#losesAllKeysAlike}
    * @param absences proofs that a loss cannot have held an event
    */
   record OfClause(Chains reports, Chains suspects, Budget alikeKeys, Budget absences) {}
 
-  /** An allowance for chains. Most of it is there only while the monitor has time to spare. */
+  /** An allowance for chains. That for reports is far larger while there is time to spare. */
   final class Chains {
     private final Budget assured = new Budget(Math.max(1, chainEventsPerSecond / ASSURED_PART), 3);
     private final Budget spare = new Budget(chainEventsPerSecond, 3);
+    private final boolean usesSpareTime;
+
+    Chains(boolean usesSpareTime) {
+      this.usesSpareTime = usesSpareTime;
+    }
+
+    /** A late pass goes on only while there is time to spare, so its reports need no limit. */
+    boolean limits(Scope scope) {
+      return !(usesSpareTime && scope.isLate);
+    }
 
     /** Whether a chain may be begun. It is charged at once, since fetching it takes a while. */
     boolean admit(long now) {
@@ -67,7 +77,7 @@ public final class Limits {
     }
 
     private Budget current() {
-      return hasTimeToSpare ? spare : assured;
+      return usesSpareTime && hasTimeToSpare ? spare : assured;
     }
 
     private long charge(int events) {
@@ -92,6 +102,8 @@ public final class Limits {
   OfClause of(Check check) {
     return byCheck.computeIfAbsent(
         check.index,
-        unused -> new OfClause(new Chains(), new Chains(), new Budget(25, 4), new Budget(500, 10)));
+        unused ->
+            new OfClause(
+                new Chains(true), new Chains(false), new Budget(25, 4), new Budget(500, 10)));
   }
 }

@@ -248,14 +248,11 @@ final class TriggerLifecycle {
     return true;
   }
 
-  /**
-   * Whether a chain may be made. Once begun it is finished, however the allowance changes. Late
-   * checking needs none, since it goes on only while there is time to spare.
-   */
+  /** Whether a chain may be made. Once begun it is finished, however the allowance changes. */
   private boolean admits(Limits.Chains chains, Trial trial, long id) {
     long code = trial.code(Trial.NoteKind.CHAIN_BEGUN, id);
     boolean admitted =
-        key.scope.isLate
+        !chains.limits(key.scope)
             || row.notes.get(code) != Notes.ABSENT
             || chains.admit(key.moment.frontier());
     if (admitted) {
@@ -265,7 +262,7 @@ final class TriggerLifecycle {
   }
 
   private void charge(Limits.Chains chains, Report report) {
-    if (!key.scope.isLate) {
+    if (chains.limits(key.scope)) {
       chains.made(report, key.moment.frontier());
     }
   }
