@@ -13,6 +13,7 @@ import io.causeline.report.Report;
 import io.opentelemetry.proto.trace.v1.Span;
 import io.opentelemetry.proto.trace.v1.TracesData;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -68,6 +69,13 @@ class ExportTest {
     assertThat(dock.get(1).getStatus().getMessage()).isEqualTo("released early");
     assertThat(HexFormat.of().formatHex(dock.get(1).getTraceId().toByteArray()))
         .isEqualTo(Samples.id(7));
+  }
+
+  @Test
+  void aLongIdThatEndsInZeroKeepsItsDigits() {
+    String id = "123456789012345678901234567890";
+
+    assertThat(Chain.values(Map.of("id", new BigDecimal(id)))).isEqualTo("id: " + id);
   }
 
   @Test
