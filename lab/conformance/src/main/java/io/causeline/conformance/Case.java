@@ -51,6 +51,9 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Set<Twist> twists = Twist.drawOfFaults(seed, dice);
     twists.addAll(Twist.drawOfApplication(seed));
     Twist.addSituation(seed, twists);
+    if (new Dice(seed, "crowd").percent(40)) {
+      twists.add(Twist.CROWDED);
+    }
     return twists;
   }
 
@@ -63,6 +66,12 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     List<String> rules = RandomRules.draw(seed, twists, tickMicros);
     int events = twists.contains(Twist.HOT_KEY) ? 1_000 : dice.pick(40, 100, 200, 300);
     return new Case(seed, twists, tickMicros, events, rules);
+  }
+
+  Case without(Twist twist) {
+    Set<Twist> fewer = EnumSet.noneOf(Twist.class);
+    twists.stream().filter(each -> each != twist).forEach(fewer::add);
+    return new Case(seed, fewer, tickMicros, events, rules);
   }
 
   Truth truth() {
@@ -219,11 +228,9 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
   private Stream<Case> simpler() {
     List<Case> cases = new ArrayList<>();
     for (Twist twist : twists) {
-      Set<Twist> fewer = EnumSet.copyOf(twists);
-      fewer.remove(twist);
       // Without it, a node that dies is rightly taken to be tied to every other.
       if (twist != Twist.TIES) {
-        cases.add(new Case(seed, fewer, tickMicros, events, rules));
+        cases.add(without(twist));
       }
     }
     for (String rule : rules) {

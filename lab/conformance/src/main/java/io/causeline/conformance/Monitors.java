@@ -111,11 +111,9 @@ final class Monitors {
     var config = new EngineConfig(twists.contains(Twist.EXPIRED_IDS) ? 1 << 10 : 64 << 20);
     config.slicesAhead = 1 + dice.below(4);
     config.witnessesWorthAsking = config.slicesAhead % 2 == 0 ? 1 : config.witnessesWorthAsking;
-    // Half of the cases take the path for hot keys. This draws nothing, so rare seeds keep their
-    // faults.
-    config.crowd =
-        List.of(config.crowd, 1, config.crowd, 2, config.crowd, 8)
-            .get((config.slicesAhead + monitors) % 6);
+    if (twists.contains(Twist.CROWDED)) {
+      config.crowd = List.of(1, 2, 8).get((config.slicesAhead + monitors) % 3);
+    }
     // A flood of reports is overload, which only a twist may bring.
     config.chainEventsPerSecond = Integer.MAX_VALUE;
     if (twists.contains(Twist.SMALL_BUDGET)) {

@@ -91,7 +91,9 @@ enum Twist {
   /** Entities keep to shards, which move now and then, and nodes say which they host. */
   SHARDS(false),
   /** Every rule is about one entity's own events. */
-  ENTITY_RULES(false);
+  ENTITY_RULES(false),
+  /** A key with only a few events is already judged as a hot one. */
+  CROWDED(false);
 
   /** With only these, the engine must still decide every trigger. */
   static final Set<Twist> HARMLESS =
@@ -106,7 +108,8 @@ enum Twist {
           HOT_KEY,
           NOTES,
           SHARDS,
-          ENTITY_RULES);
+          ENTITY_RULES,
+          CROWDED);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
   static final Set<Twist> DELAYS = EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, SHEDDING);

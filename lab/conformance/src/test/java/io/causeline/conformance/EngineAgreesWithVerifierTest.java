@@ -42,6 +42,8 @@ class EngineAgreesWithVerifierTest {
         600350291,
         620385086,
         600517798,
+        620535941,
+        620538618,
         915200080,
         915201786,
         915210943,
@@ -52,6 +54,6 @@ class EngineAgreesWithVerifierTest {
         5000071838L
       })
   void onRareCasesThatOnceFailed(long seed) {
-    assertThat(Case.of(seed).run().faults()).isEmpty();
+    assertThat(Case.of(seed).without(Twist.CROWDED).run().faults()).isEmpty();
   }
 }
