@@ -27,6 +27,9 @@ Each of these first read as a fault of the engine.
 - Shrinking removed the twist by which nodes state their ties, and so made every case of an unrelated death fail.
 - A split brain put two incarnations on one node, which no framework does.
 - The verifier ordered an incarnation only after the latest one to start. With a third one inside the life of the first, it called a true link false.
+- It also ordered an incarnation that was merely idle before a later one. Only a stop, or the end of its node, orders the two.
+- A pause could fall while the logs closed, which put deadlines into them that the monitors never reached.
+- On a slow network a keyless clause could take longer than the test ran on. A real monitor would put time aside. The test now waits while `checkedThrough` moves.
 - Two equal sends of one step differ only in their recipients. Placing them by time alone gave 34 false links in one run on separate machines.
 - A loss that lasts two hours is taken slice by slice. A pause passes in one leap of simulated time, so such cases seemed to stall. They now pause for 200 s.
 
@@ -36,6 +39,8 @@ Each of these first read as a fault of the engine.
 - The fork was not the latest event when clocks were tied, and a match that was gained later lacked the link from its fork.
 - An unrelated node's death still touched keys that the node had shared.
 - A step count that went on in a later slice added the steps of a split brain's other incarnation, which was a false report.
+- Two more false reports in 240,000 cases: a stop that two incarnations followed was joined to only one, and a shortcut passed over values of a sequence that a later visit found.
+  The second vanished when the test began to treat some keys as crowded, though nothing had mended it. Rare seeds now run without that twist.
 
 ## A clause with no key
 

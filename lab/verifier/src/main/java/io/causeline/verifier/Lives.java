@@ -4,7 +4,10 @@ import io.causeline.truth.EventKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** Finds actors by id, and completes the run's order with the hand-overs between incarnations. */
 final class Lives {
@@ -12,6 +15,7 @@ final class Lives {
 
   private final Run run;
   private final KeyIndex starts;
+  private final Map<Integer, Long> lastEventTimes = new ConcurrentHashMap<>();
 
   Lives(Run run) {
     this.run = run;
@@ -46,6 +50,20 @@ final class Lives {
     return lives;
   }
 
+  /** An incarnation that never stops lives for as long as its node does anything. */
+  long livesUntil(int life) {
+    int last = run.laneEnd(life) - 1;
+    return run.kind(last) == EventKind.STOP
+        ? run.time(last)
+        : lastEventTimes.computeIfAbsent(
+            run.node(last),
+            node ->
+                IntStream.range(run.nodeFirst[node], run.nodeFirst[node + 1])
+                    .mapToLong(run::time)
+                    .max()
+                    .orElseThrow());
+  }
+
   private LongArrayList startEntries(int fromLane, int toLane) {
     var entries = new LongArrayList();
     for (int lane = fromLane; lane < toLane; lane++) {
@@ -75,7 +93,7 @@ final class Lives {
           if (++covered > COVERED_LOOKED_PAST) {
             break;
           }
-        } else if (run.time(last) <= run.time(start) + 2 * run.clockErrorMicros) {
+        } else if (livesUntil(earlier) <= run.time(start) + 2 * run.clockErrorMicros) {
           edges.add(Pairs.pack(last, start));
           coveredThrough = Math.max(coveredThrough, run.time(starts.event(j)));
         }

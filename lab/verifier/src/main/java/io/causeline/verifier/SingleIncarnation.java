@@ -1,8 +1,6 @@
 package io.causeline.verifier;
 
-import io.causeline.truth.EventKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.stream.IntStream;
 
 /**
  * A report of a missing event may assume that an entity did not live on a lost node while it lived
@@ -33,16 +31,8 @@ final class SingleIncarnation {
             other -> outlivesStartOf(desk, life, other) && outlivesStartOf(desk, other, life));
   }
 
-  /** An incarnation that never stops lives for as long as its node does anything. */
   private static boolean outlivesStartOf(Desk desk, int life, int other) {
     Run run = desk.run();
-    long start = run.time(run.laneFirst[other]) - desk.tolerance();
-    int last = run.laneEnd(life) - 1;
-    if (run.time(last) >= start || run.kind(last) == EventKind.STOP) {
-      return run.time(last) >= start;
-    }
-    int node = run.node(last);
-    return IntStream.range(run.nodeFirst[node], run.nodeFirst[node + 1])
-        .anyMatch(event -> run.time(event) >= start);
+    return desk.lives().livesUntil(life) >= run.time(run.laneFirst[other]) - desk.tolerance();
   }
 }
