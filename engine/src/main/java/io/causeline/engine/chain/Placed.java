@@ -2,6 +2,7 @@ package io.causeline.engine.chain;
 
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
+import io.causeline.wire.RecordKind;
 import java.util.Comparator;
 
 /**
@@ -21,9 +22,14 @@ record Placed(Event event, Vertex record, int index) {
   boolean precedesOnActor(Placed later) {
     Vertex other = later.record;
     return record.node() == other.node()
-        && record.id < other.id
+        && (record.id < other.id || sharesAsideWithLater(later))
         && record.actor == other.actor
         && !record.onStrand
         && !other.onStrand;
+  }
+
+  /** Two sends of one step part at its receive. An aside is no event, so they part at the first. */
+  private boolean sharesAsideWithLater(Placed later) {
+    return record.id == later.record.id && record.kind() == RecordKind.ASIDE && index < later.index;
   }
 }
