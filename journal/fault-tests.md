@@ -116,6 +116,10 @@ Each was read against its earlier self and the contract, and where it looked loo
 | The property test's stand-in for the leader's gap | It excuses lateness under a slow network, lost messages or lost batches | **Looser** for lost batches, which had no excuse before, and that is restored. The other two faults are new, and the real leader does flag them. With no excuse at all, 3 cases were late in three runs of 3,000, each with lost batches and a bad network together |
 | `ChainDuties` | It asks for the three nearest matches where it asked for all, and lets a grown report stay complete | The contract changed in the same way, but the check went further in three places. Matches that counted towards `N of` excused a missing unordered one. Any three matches excused one that came after the verdict. And the trigger itself could be marked as cut short. The verifier's author was asked to close these |
 
+Three later changes to the property test were read in the same way, and lie within the contract. On a slow network a case runs on for as long as
+`checkedThrough` moves, and misses are judged at the true end. A search through hours of old records may run over its budget. And the check
+for needless gaps from one unreadable key applies only where every pattern reads that key from the spoilt field.
+
 The build also runs fewer cases than it did, 600 for 3,000 and 60 seeds for 200, to stay within its time. Large runs make up for that only
 when someone starts them.
 
