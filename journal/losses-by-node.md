@@ -81,7 +81,8 @@ The five of the other two rules name an entity, so real shards would decide thos
 One stored gap with a list for each rule would be 2.5 MB, read again at each change, and a client of 0.1.0 would misread what it covers. So the parts stay, and each names its incident.
 The engine knows which loss touched a trigger. For other faults each monitor states its own part, so the ledger joins them by their reason.
 
-Suspects were rationed to 2 a second and 20 a gap. They now have the allowance of reports, travel compressed as those do, and overflow into further parts.
+Suspects were rationed to 2 a second and 20 a gap. They now travel compressed as reports do, and overflow into further parts. They first got the whole allowance of reports.
+After a loss they then took 88% of a key thread, so they keep only the 300 a second that reports are assured of, and get no spare time.
 They stay off around a skip, where nearly every trigger looks broken and each chain would add to the overload.
 
 ## Not done
