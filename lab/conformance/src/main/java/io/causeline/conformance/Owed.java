@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * so only this shows a gap that was needless. It speaks only of cases with one kind of fault.
  */
 final class Owed {
+  /** The monitors keep the time of an incarnation's start only so exactly. */
+  private static final long START_KNOWN_TO_MICROS = 10_000;
+
   private static final long BATCH_MICROS_MAX = 1_100_000;
 
   private final Set<Twist> harmful;
@@ -165,7 +168,7 @@ final class Owed {
                 !event.node().equals(trigger.node())
                     || event.kind() == EventKind.STOP
                     || (event.kind() == EventKind.START
-                        && event.micros() >= Math.min(from, lostFrom))
+                        && event.micros() >= Math.min(from, lostFrom) - START_KNOWN_TO_MICROS)
                     || (event.message() != null && event.message().simpleName().equals("B")));
   }
 
