@@ -198,4 +198,22 @@ class SkipTest {
     assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
     assertThat(scene.suspects()).isEmpty();
   }
+
+  @Test
+  void aFlowWhoseAckFellInASilenceIsNoSuspectOnceItsNodeIsBack() throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.pass(ofSeconds(1));
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(3));
+    Sent ack = scene.west.start("Payment", 7).wakes().sends(new Ack(7));
+    scene.pass(ofSeconds(3));
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(1).dividedBy(4));
+    scene.east.start("Dock", 1).receives(ack).sends(new Release(7));
+    Instant released = scene.now();
+    scene.pass(ofSeconds(1).dividedBy(2));
+
+    assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
+    assertThat(scene.suspects()).isEmpty();
+  }
 }

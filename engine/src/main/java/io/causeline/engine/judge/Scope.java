@@ -6,6 +6,7 @@ import io.causeline.engine.plan.Check;
 import io.causeline.engine.state.Watches;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /** The partition whose keys are judged, and where what is found goes. */
 public final class Scope {
@@ -25,6 +26,9 @@ public final class Scope {
 
   /** Whether a second pass will check the time that this one has put aside. */
   public boolean skipsAreCheckedLate;
+
+  /** Whether a node is back from a silence, which a second pass will check. */
+  public IntPredicate silenceIsCheckedLate = node -> false;
 
   private Budget[] workBudgets = new Budget[0];
 

@@ -4,6 +4,7 @@ import io.causeline.engine.gap.Budget;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.loss.Loss;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Notes;
@@ -154,7 +155,7 @@ final class TriggerLifecycle {
           : DONE;
     } else if (ruling.verdict == Ruling.Verdict.IN_DOUBT && doubt != null) {
       boolean suspect = ruling.closed && !check.clause.negated() && !ruling.looksMatched;
-      flag(trial, doubt, suspect ? suspect(trial) : null);
+      flag(trial, doubt, suspect && !awaitsLateCheck(trial, doubt) ? suspect(trial) : null);
     }
     if (ruling.closed || !check.hasSteps) {
       return ruling.closed ? DONE : ruling.closesAt;
@@ -267,15 +268,20 @@ final class TriggerLifecycle {
     }
   }
 
+  /** A correct flow whose event has not been read looks like a violation until then. */
+  private boolean awaitsLateCheck(Trial trial, Doubt doubt) {
+    Loss culprit = key.culprit(trial, doubt);
+    return (culprit != null && key.scope.silenceIsCheckedLate.test(culprit.node()))
+        || (key.scope.skipsAreCheckedLate
+            && key.coverage.wasSkipped(trial.from, key.moment.frontier()));
+  }
+
   /** The report that a trigger in doubt would get. Null if it was shown, or too many have been. */
   private @Nullable Report suspect(Trial bare) {
     Trial trial = trials.withValues(bare);
     Limits.Chains chains = limits.of(trial.check).suspects();
     // Most triggers around a skip are unchecked, and fetching their chains would add to the load.
-    // A correct flow whose event was put aside looks like a violation until it is checked late.
-    if (key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())
-        || (key.scope.skipsAreCheckedLate
-            && key.coverage.wasSkipped(bare.from, key.moment.frontier()))) {
+    if (key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())) {
       return null;
     }
     String id = evidence.reportId(trial, Row.NO_CELL);

@@ -30,6 +30,9 @@ final class Copy {
 
   boolean skipped;
 
+  /** Those of the nodes that were declared silent. Checkpoints leave it out. */
+  final IntSet silent = new IntOpenHashSet();
+
   final LackGaps gaps = new LackGaps();
 
   /** The frontier at which the pass last went without some. */

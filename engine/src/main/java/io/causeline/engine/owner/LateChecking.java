@@ -43,6 +43,9 @@ final class LateChecking {
         Copy copy = lack(partition, Slices.lastMicro(outline.extent().lastSlice()), all);
         if (copy != null) {
           copy.nodes.add(remark.node());
+          if (hasStatus(remark.node(), NodeState.Status.SILENT)) {
+            copy.silent.add(remark.node());
+          }
         }
       }
     }
@@ -107,6 +110,9 @@ final class LateChecking {
     Pass late = partition.latePass;
     long frontier = partition.pass.moment.frontier();
     partition.pass.scope.skipsAreCheckedLate = copy != null && copy.skipped;
+    partition.pass.scope.silenceIsCheckedLate =
+        node ->
+            copy != null && copy.silent.contains(node) && hasStatus(node, NodeState.Status.LIVE);
     if (copy == null) {
       return;
     } else if (late != null) {
@@ -127,6 +133,11 @@ final class LateChecking {
     copy.lateCounts = new long[0];
     partition.latePass = passes.restoreLate(partition, copy);
     partition.latePass.scope.isLate = true;
+  }
+
+  private boolean hasStatus(int node, NodeState.Status status) {
+    NodeState state = roster.get(node);
+    return state != null && state.status() == status;
   }
 
   private boolean isGone(int node) {
