@@ -36,8 +36,8 @@ final class LateChecking {
   /** Call it before a partition's pass takes a slice. */
   void beforeTaking(Partition partition, Outline outline, List<Partition> all) {
     for (Remark remark : outline.remarks()) {
-      if (remark.kind() == Remark.Kind.MISSING_PIECES
-          && roster.endedAt(remark.node()) == Long.MAX_VALUE) {
+      // A node may have sent its backlog and exited since the slice was sealed.
+      if (remark.kind() == Remark.Kind.MISSING_PIECES && !isGone(remark.node())) {
         // A late pass would go without these pieces too, so it starts again once they have come.
         stop(partition);
         Copy copy = lack(partition, Slices.lastMicro(outline.extent().lastSlice()), all);
