@@ -27,6 +27,9 @@ final class Trials {
   private Set<List<Object>> tried = new HashSet<>();
   private long workLimit;
 
+  /** Why the last unknown order between the events of a sequence is so. */
+  private Doubt sequenceDoubt = Doubt.UNREADABLE;
+
   /** Why there may be more values than were found. */
   @Nullable Doubt doubt;
 
@@ -50,6 +53,7 @@ final class Trials {
     int cell = row.cellOf(use);
     boolean simple = check.earlier.isEmpty() && check.trigger.selector.alternatives().size() == 1;
     seen.clear();
+    sequenceDoubt = Doubt.UNREADABLE;
     tried = tried.isEmpty() ? tried : new HashSet<>();
     workLimit = work + EVENTS_MAX;
     List<@Nullable Object[]> ways = own(check, cell);
@@ -142,7 +146,6 @@ final class Trials {
         Arrays.asList(bindings).subList(0, bare.check.rule.whenVariableCount());
     work += seen.size() / 8;
     if (!seen.contains(values)) {
-      orders.doubt = Doubt.UNREADABLE;
       Answer answer =
           sure.and(
               follows(
@@ -153,13 +156,16 @@ final class Trials {
         seen.add(values);
         found.add(new Trial(row, bare.check, bare.use, bindings, List.copyOf(earlier)));
       } else if (answer == Answer.UNKNOWN && doubt == null) {
-        doubt = orders.doubt;
+        doubt = sequenceDoubt;
       }
     }
   }
 
   private Answer follows(Trial asker, int earlier, int later) {
-    return earlier == Row.NO_CELL ? Answer.YES : orders.before(asker, earlier, later, null);
+    Answer answer =
+        earlier == Row.NO_CELL ? Answer.YES : orders.before(asker, earlier, later, null);
+    sequenceDoubt = answer == Answer.UNKNOWN ? orders.doubt : sequenceDoubt;
+    return answer;
   }
 
   private void doubtUnseenBeginnings(Check check, int cell) {
