@@ -76,7 +76,7 @@ since it hardly gained at all. At half the rate there was no gap.
 
 **Ageing became about a hundred times dearer.** Records do not point forward, so an excerpt's first effects are sought in every slice since: 800 of them.
 Looking only at the first two seconds was not enough, since the steps that a chain shows are sought in the same way. `bench/run steady` showed it, and
-we ran that last.
+we ran that last. [An archive](old-events.md) has since replaced ageing.
 
 **The limit on reports was raised too far.** At 2,000 a second, one broken rule left 99% of all rules unchecked. At 300 only its own rule is, but
 a late pass then loses reports to it too.

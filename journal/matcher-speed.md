@@ -29,3 +29,21 @@ had kept their largest size after their records expired.
 That 94 left out 12 bytes of state that was reserved and not yet used, and the heap later crept from 54 to 63. Counted in full, the
 target of 100 was missed. State now grows by an eighth and not by doubling, which gave 104. A heap dump then showed the timers' cache of
 recent lists holding on to lists that had gone off. Freeing them gave 92.
+
+## After the monitor was divided
+
+The figures above are from before slices and keys had separate owners. Afterwards we ran both programs in turn on the same two cores, three times each.
+Causeline gave 786,000 to 830,000 and Flink 1,987,000 to 2,282,000, which is 0.36 to 0.40 times. The target is still missed by a factor of five.
+
+| Part of the process's CPU, one profile | Share |
+|---|---|
+| Keys: judging 20%, rows 16%, and the rest | 43% |
+| Slices: decoding, linking and making cells | 23% |
+| The JIT compiler, in a run of under 30 s | 23% |
+| The generator | 7% |
+
+Twice Flink's speed leaves about 230 ns an event. Slices alone take more than that, and Flink's function has no such work, since it trusts timestamps.
+So no change to the matcher proper could meet the target.
+
+We tried a key table with its fields side by side and read ahead, a faster hash of definitions, and touching the rows that witnesses are about to reach.
+Together they gave 871,000 to 888,000 against 849,000 to 894,000 without, in three runs each. That is within the noise, so they were not kept.

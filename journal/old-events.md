@@ -2,66 +2,59 @@
 
 ## The problem
 
-Payments are captured hours before their release, and a search goes back two minutes. An excerpt of an event's first 14 effects could say
-"yes" if the trigger's recent past met one of their actors. It could never say "no", and it lost a correct flow whose request waited five
-minutes at the dock. Three rule tests showed it, and all ended unchecked: an ack that nobody heard, one that only a ledger heard, and that wait.
+Payments are captured hours before their release, and the slices in a monitor's memory go back two minutes. Something must say whether an
+ack of yesterday led to a release of today. Nearly all acks are correct, so one that never becomes a suspect should cost nothing.
 
-## Options
+Taking the ack's cone once and trusting it is unsound: any actor in it may send again, and a message in it may arrive hours later. We built two other ways.
 
-| Option | Cost at 1.5 million messages a second | Verdict |
+- **Trails.** At 80 s a key copied its event's first effects into its row. Every 80 s it then asked what had followed, up to 48 records. [The code](../experiments/trails/) is kept.
+- **An archive.** Nothing happens as an event ages. Each linked slice goes to disk with a catalog, and is read again only when a question reaches it.
+
+## The measurements
+
+The first three rows are the load of `lab/check old-acks`: five monitors, 50,000 messages a second for 8 minutes, and acks that are 5 minutes old.
+A third of the trucks wait that long, but the run's end cuts waits short, so 14.6% of the releases had an old ack. Each figure is from one run on a busy machine.
+
+| | Trails | Archive |
 |---|---|---|
-| Take the cone once, at second 80, and trust it | None | Unsound. Any actor in it may send again, and a message in it may be delivered hours later |
-| Search old slices on disk when a trigger needs them | The reference tape is 4.27 GB for 130 s, so a day is 2.8 TB, and 8.5 TB with three holders. A forward search over a day links 864,000 slices again | Not built. Monitors keep 10 minutes or 8 GB, which at this rate is about 7 minutes on each of five |
-| Follow every old event's cone for as long as it is held | A million keys, 6 records each, 10 slices a second: 60 million look-ups a second | Not built as such |
-| **Follow small cones, within an allowance** | At most about 200,000 look-ups a second for each monitor's keys | Chosen |
+| Violations reported | 2,982 of 3,132 | 3,153 of 3,153 |
+| Triggers unchecked, of 5.9 million | 336 | 0 |
+| Delay of a report, 99th percentile | 3.6 s | 0.9 s |
+| `bench/run steady` | Slower than real time | 17 to 20 s of CPU a minute, level for 30 minutes |
+| `bench/run open-matches`, 10 million | Fills a heap of 10 GB | Ends, with 266 bytes a match |
+| Disk | None | 88 bytes a message, with three copies |
 
-The figures in this table are arithmetic, not runs.
+Trails left under 0.01% of the triggers unchecked, which looks good, but those held one violation in twenty. Their allowance was about 1,500 keys
+a monitor. Records do not point forward, so each key also had to ask 800 slices for its first effects, whether or not anyone would need them.
 
-## How it works
+We chose the archive. Its price is disk: 11.4 TB a day at 1.5 million messages a second, or 2.3 TB on each of five monitors. Writing it is 11% of the
+engine thread's samples in `bench/run reference`. We did not compare real monitors with and without it.
 
-An excerpt may have a **trail**: all the records that follow its event, up to a time. Every 80 s, before those slices expire, the key asks them
-what follows any record of the trail, and which of its stopped entities have started again. A search from the event then begins at the trail's
-time, with the trail already reached, so the usual two proofs of "no" apply. "No" also needs that nothing was lost since the event, and that no
-entity on the trail ever lived twice at once.
+## Why it is cheap enough
 
-Past 48 records the trail narrows to the event's own actors: its sender, and those whose id is one of its values. Each record of another
-actor that they lead to is a **loose end**. That keeps "yes" for a shipment that also talks to a busy ledger. It keeps "no" under a `through`
-that admits no loose end. Past 48 records again, the trail ends. Twelve rounds of questions count as too many also, since a key that
-waits holds back `checkedThrough`.
+**Correct flows read no old slice.** A key's row already holds the ack's witness, which names the actor that first received it. If that actor or the sender
+later led to the trigger, its own order settles the rest.
 
-There are two allowances of 10,000 records a monitor. One is for events that a positive backward clause waits for, and whose first effects reach
-none of their own actors, since the violations are among those. A trail that has begun is never refused its next round: if renewals
-competed with newcomers, a day's 1,080 rounds would leave none alive.
+**A search skips the slices in which its cone did nothing.** The catalog maps an actor or a message to the slices that name it, in sorted runs that are merged
+32 at a time. So a day is a few hundred files and not 864,000 questions. `bench/run archive` holds a day of 518,000 slices, with only 100 keys in each.
+A look-up takes 330 µs with the files in the page cache, and opening takes 0.2 s and 46 MB of heap.
 
-## What failed
+**A slice that is gone is a loss.** Each archive answers with the slices that it holds, and "no" needs all of them to be accounted for.
 
-The property test passed 2,500 ordinary cases at once, but few of those have short searches. With a short search in every case
-(`lab/conformance/run 5000 915200000`), 4 of the first 4,000 failed, and a later run found a miss and a false report. There were three causes.
+## Wrong guesses
 
-| Seed | Fault |
-|---|---|
-| 915201786 | A slice can hold records that are later than itself. The walk back to such a slice stopped at one that the directory had dropped, so a receive was never asked for. It now asks for that slice's extent first |
-| 915200080, 915211521 | A trail did not store a hand-off that the graph already knew from another event's trail, and was broken when it was next read alone |
-| 915210943 | A step count walked back through a trail to an entity's start, found no earlier stop in the slices that were left, and took that for none |
-
-## Cost
-
-`bench/run reference --seconds 130`, with a heap of 12 GB since 6 GB runs out at second 90 with or without trails. Both ran at once on a busy
-machine, one core each, and the cores differ by about 14%. So only the change in their ratio says anything.
-
-| Thread nanoseconds a message, one run | Without trails | With trails | Ratio |
-|---|---|---|---|
-| Seconds 10 to 80, before any event is old | 729 | 628 | 0.86 |
-| Seconds 80 to 120 | 716 | 638 | 0.89 |
-
-Both gave the same 5,942 reports and 296 MB of state. So few events of this load grow old, and the run ends before any trail's second round.
-What a full allowance costs is not measured.
+| We thought | What happened | Now |
+|---|---|---|
+| One copy is enough, since a lost slice only costs a gap | 40 of 200 simulation seeds failed: one dead monitor takes a fifth of the slices, and every "no" needs them all | Three copies |
+| Three copies need no repair | Disks that were wiped in turn lost slices for good | A monitor refills its archive when it starts |
+| The owner can send its index to the other two | 28 bytes a message on the network | It sends only the catalog's keys, 3 to 4 bytes by arithmetic. A spare copy is indexed when it is searched |
+| A witness always has the first receive | On a quiet cluster the receive is often in a later slice | It is filled in for up to 10 s |
+| A search may go on until it ends | On a slow network one key held back `checkedThrough` | 80 rounds a key, and then a gap |
 
 ## What is left
 
-- **Capacity.** The allowance holds about 1,500 ordinary keys a monitor, and the reference load has a million. The rest keep only their first
-  effects, as before. Slice owners could publish the few links that reach back over a minute, and key owners match them against a table. That
-  would cost one look-up for each such link, and none for an idle trail.
-- **An ack to a busy actor** under plain `preceded by` stays unchecked. It is then nearly always ordered by accident, but no path is kept.
-- **Any loss in the fleet** since the event, or one record with an unknown cause, rules out "no". Over a day that is likely.
-- No run has had hours-old acks at the reference rate, so the share of such triggers that are decided is not measured.
+- No run has had a real day of records, or an archive larger than memory. A cold look-up costs some disk reads, which we have not timed.
+- The default size of 8 GB reaches back 5 minutes at the reference rate.
+- An ack to an actor that is active all day uses up its 80 rounds. Without `through`, its violation stays unchecked.
+- On one cluster of virtual machines at the reference rate, searches took too long from about second 105. We could not repeat that locally. We suspected
+  the writing back of dirty pages, and the archive now writes directly, but that cause is not confirmed.
