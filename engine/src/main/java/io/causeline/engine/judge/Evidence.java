@@ -86,6 +86,7 @@ final class Evidence {
     if (!trial.check.clause.needsMatch()) {
       return shown;
     }
+    ruling.mayCount.intStream().limit(trial.check.clause.count()).forEach(shown::add);
     Crowd crowd = key.crowd(trial.check);
     if (crowd != null) {
       // In a crowd they are mostly other requests' events, so only the very nearest are shown.

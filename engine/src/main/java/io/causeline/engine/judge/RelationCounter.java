@@ -114,6 +114,7 @@ final class RelationCounter {
     for (int at = 0; at < candidates.size(); at++) {
       int use = nearestFrom(at, trial);
       int valuesBefore = sureValues.size();
+      int possibleBefore = possibleValues.size();
       isRelated = false;
       Answer answer = counts(trial, use);
       if (isRelated
@@ -121,6 +122,9 @@ final class RelationCounter {
           && clause.relation().backward()
           && !trial.check.isHeldByOneEvent) {
         ruling.related.add(row.cellOf(use));
+        if (answer == Answer.UNKNOWN && (!distinct || possibleValues.size() > possibleBefore)) {
+          ruling.mayCount.add(row.cellOf(use));
+        }
       }
       possible += answer == Answer.NO ? 0 : 1;
       if (answer == Answer.YES && (!distinct || sureValues.size() > valuesBefore)) {

@@ -43,6 +43,9 @@ final class Ruling {
    */
   final IntSet related = new IntOpenHashSet(0);
 
+  /** Those of them that may count, such as one within the clocks' error of the window's start. */
+  final IntArrayList mayCount = new IntArrayList(0);
+
   /** Null if the clause counts no steps, or it is too early to. */
   StepWindow.@Nullable Count steps;
 
@@ -64,6 +67,7 @@ final class Ruling {
     closesAt = Rows.NEVER;
     counted.clear();
     related.clear();
+    mayCount.clear();
     countedWith.clear();
     steps = null;
     unmatched = false;
