@@ -243,8 +243,10 @@ public final class SliceOwner {
     }
     Reply reply = new Reply();
     reply.partial = left > 0;
-    for (KeptSlice slice : slices) {
-      answerer.answer(asked.question, slice, slice.index, reply);
+    // Tidying may take the index from a slice whose turn has not come.
+    var indexes = slices.stream().map(slice -> slice.index).toList();
+    for (int at = 0; at < slices.size(); at++) {
+      answerer.answer(asked.question, slices.get(at), indexes.get(at), reply);
       // One turn's questions can decode more than the heap holds.
       kept.tidy(situation.now());
     }
