@@ -114,3 +114,9 @@ follows the last. A callback that returns a `flatMap` made elsewhere breaks that
 kept eight earlier callbacks: keeping all would let an endless loop fill the heap, and calling the rest unknown would make every
 such loop a gap. But that still lost an order at ten nestings. Now the callback that finds the list full receives all of it, so its one
 send stands for them. The price is nine joins in every ninth round of a loop.
+
+## A hang that did not come back
+
+`RollingIT` once waited for ever, on Pekko 1.7.0 with JDK 25, and left no record of where. It did not recur in 189 runs of that build: 86 on busy cores, 55 with
+a dozen more spinning threads on four cores, and 48 with gossip every 30 ms to 2 s. The last tested our guess that a lap was written to a dead member's half-closed connection.
+Pekko's own tests have stalled on JDK 25 too (apache/pekko#2889), but nothing ties that to this. The cause is unknown. A test that gets no answer now names its command and dumps the application's threads.

@@ -83,4 +83,4 @@ A fourth core for each node did not bring the burst to half idle. Pekko used it:
 ## What is left
 
 In old sharded JVMs p99 rises about as much as p50, which is 5%. So what is left there is probably the work on each message, and no longer compilation.
-The local case hardly compiles at all, yet its p99 rises twice as much as its p50. We have not found why.
+The local case hardly compiles at all, yet its p99 rose twice as much as its p50. The cause was the agent's process: see [giving-way.md](giving-way.md).

@@ -7,7 +7,7 @@ which is far more common.
 
 ## On a saturated machine
 
-We hoped for a ratio of 1, and did not get it. The figures are in [agent-cost.md](../docs/agent-cost.md#races-in-a-burst).
+We hoped for a ratio of 1, and did not get it. That agent's ratios were 1.14 and 1.22 on an idle machine, and 1.15 to 1.81 on a crowded one. Today's are in [agent-cost.md](../docs/agent-cost.md#races-in-a-burst).
 
 Alternating runs came first. The counts followed the machine's other load: without the agent, early trucks ranged from 32 to
 1,192 a run. We suspected the monitors, which share the machine and are idle in the runs with no agent. So we also ran both

@@ -33,3 +33,18 @@ The price: an entity that passivates across a change of `hash actor` leaves a ga
 - We first told entities with no id apart by their first record, as plain actors are. The format sends none for entities, so they were one actor again.
   The test caught it.
 - The report that ended "because there were 0 Confirm events" had the same root: the match's record was there and its actor's id was not.
+
+## Ids whose kind is not known yet
+
+Two names still left in the clear under `hash actor`, and `FootprintIT` showed both: a child that another node deployed, whose parent's kind this node cannot see,
+and a typed actor that sends, or spawns, before its set-up makes the behavior that names its kind.
+
+| Option | Verdict |
+|---|---|
+| Tell users to declare such kinds by name or path | The first answer. It leaves a default that leaks |
+| Hold the records until the set-up ends | The ring has one order, and a set-up may block |
+| Send the parent's kind with the deployment | It needs a new entry in Artery's frames, and a peer with no agent sends none |
+| Withhold the id while the kind is in doubt, if any kind is hashed | Built. A rule that binds such an id gets a gap |
+
+A kind is now final when the set-up ends. An actor with a stash could change it during its first step, after its id had left.
+One incarnation of a persistent actor may now be withheld and the next not, so every identity is keyed while any kind is hashed. Otherwise they would be two actors.
