@@ -101,6 +101,14 @@ asks after every start. The others send only what it lacks.
 A node declared a loss that reached past its batch's slice, and that batch never arrived. The next batch told how far the earlier
 *records* reached, but not the losses, so one trigger had no gap for 11 s (case 620376621). It now tells both.
 
+## Still open: a late pass that crawls
+
+In three of six runs of `all-killed`, late checking was still under way long after the load had ended, and some 40% of the violations had only their gap.
+In the others it took 20 to 35 s. The profile of one slow run shows plain searches for order, on both the key and the slice threads, and no suspects.
+
+Our guess, not tested: correct flows need no search only while their witnesses are found in the decoded slices before them. Those are kept for 7.5 s,
+so a pass that has once become slow may lose its witnesses, and stay slow.
+
 ## Not built
 
 | Option | Why not |
