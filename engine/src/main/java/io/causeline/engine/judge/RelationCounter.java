@@ -32,6 +32,10 @@ final class RelationCounter {
   private boolean doubtsOnlyUnseen;
   private boolean anyValuePossible;
   private boolean isRelated;
+
+  /** An event that is unreadable may count too, but a report must not name it as a match. */
+  private boolean surelyMatches;
+
   private @Nullable Object[] countedWith = Trial.NO_VALUES;
 
   /** How many events have been looked at. */
@@ -116,13 +120,16 @@ final class RelationCounter {
       int valuesBefore = sureValues.size();
       int possibleBefore = possibleValues.size();
       isRelated = false;
+      surelyMatches = false;
       Answer answer = counts(trial, use);
       if (isRelated
           && trial.check.needsMatch
           && clause.relation().backward()
           && !trial.check.isHeldByOneEvent) {
         ruling.related.add(row.cellOf(use));
-        if (answer == Answer.UNKNOWN && (!distinct || possibleValues.size() > possibleBefore)) {
+        if (answer == Answer.UNKNOWN
+            && surelyMatches
+            && (!distinct || possibleValues.size() > possibleBefore)) {
           ruling.mayCount.add(row.cellOf(use));
         }
       }
@@ -200,6 +207,7 @@ final class RelationCounter {
     if (!trial.check.needsValues) {
       countedWith = Trial.NO_VALUES;
       Answer matches = key.matches(trial.check, use, trial.bindings);
+      surelyMatches = matches == Answer.YES;
       Answer relates = matches == Answer.NO ? matches : relates(trial, use, Trial.NO_VALUES);
       return relates == Answer.NO ? relates : relates.and(unsure(matches, Doubt.UNREADABLE));
     }
@@ -213,6 +221,7 @@ final class RelationCounter {
       }
       @Nullable Object[] bindings = trial.bindings.clone();
       Answer matches = route.bind(values, bindings);
+      surelyMatches |= matches == Answer.YES;
       Answer answer = matches == Answer.NO ? matches : relates(trial, use, bindings);
       answer =
           answer == Answer.NO
