@@ -66,6 +66,16 @@ The simulator has no shards.
 The first row has little room, and depends on the loss's length. Three quarters of it are four `must not` rules, for which any trigger near the loss is truly in doubt.
 The killed job's case went from 6 of 60 reports to 60 of 60, with both the JVM and its agent's process killed.
 
+The audit ran both of its scenarios at 0727cba5 on a virtual machine of 8 cores, and both failed. The simulator fell 5.6 s and 9.6 s behind, and keys'
+searches were slow from the load's first seconds, before any kill. So these runs, too, show counts and no timings.
+
+| Scenario | Kept | Broken |
+|---|---|---|
+| `node-killed` | 1,899 other triggers unchecked; 4 of 4 in flight; 292 of 436 reported | 129 of 137 after the removal. The reader saw 3 gaps |
+| `unrelated-killed` | 382 of 388 reported. The other 6 are of the two rules that `until` closes | 9 reports late by the verifier's measure, at up to 10.3 s. 328 gaps of other triggers, and the reader saw 12 |
+
+Under a light load `unrelated-killed` passed every check. It has not been seen to pass at 150,000 messages a second.
+
 On `bench/run reference --seconds 40` the first commit took 595 ns a message and its parent 642, with the same reports. That is one run each on crowded cores, and shows only no large cost.
 
 ## The eight that are left
