@@ -56,5 +56,6 @@ A look-up takes 330 µs with the files in the page cache, and opening takes 0.2 
 - No run has had a real day of records, or an archive larger than memory. A cold look-up costs some disk reads, which we have not timed.
 - The default size of 8 GB reaches back 5 minutes at the reference rate.
 - An ack to an actor that is active all day uses up its 80 rounds. Without `through`, its violation stays unchecked.
+- In simulation seed 77004 of `RESTART`, all monitors restart with one wiped and one slow, and one search of the archives ends in a needless gap. We have not found why.
 - On one cluster of virtual machines at the reference rate, searches took too long from about second 105. We could not repeat that locally. We suspected
   the writing back of dirty pages, and the archive now writes directly, but that cause is not confirmed.
