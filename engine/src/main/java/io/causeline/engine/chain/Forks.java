@@ -2,8 +2,10 @@ package io.causeline.engine.chain;
 
 import io.causeline.report.Event;
 import io.causeline.report.Link;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -41,20 +43,47 @@ final class Forks {
   /**
    * Returns the fork. If it is only on an actor that both chains pass through, it gets its link.
    */
-  @Nullable Event link(List<Placed> triggersCauses, Set<Link> links) {
-    Set<String> shared = triggersCauses.stream().map(Placed::id).collect(Collectors.toSet());
-    for (Placed fork : latestFirst) {
-      if (shared.contains(fork.id())) {
-        return fork.event();
+  @Nullable Event link(
+      List<Placed> triggersCauses, Collection<Link> triggersLinks, Set<Link> links) {
+    Map<String, List<Link>> outOf =
+        triggersLinks.stream().collect(Collectors.groupingBy(Link::from));
+    Map<String, Placed> shared =
+        triggersCauses.stream().collect(Collectors.toMap(Placed::id, cause -> cause));
+    Placed fork = null;
+    Placed entry = null;
+    Set<String> after = Set.of();
+    for (Placed next : latestFirst) {
+      // With tied clocks, only the trigger's chain may show that a shared event is later still.
+      if (fork != null && !after.contains(next.id())) {
+        continue;
       }
-      for (Placed step : triggersCauses) {
-        if (fork.precedesOnActor(step)) {
-          links.add(new Link(fork.id(), step.id(), Link.Kind.SAME_ACTOR));
-          return fork.event();
+      Placed step =
+          shared.containsKey(next.id())
+              ? next
+              : triggersCauses.stream().filter(next::precedesOnActor).findFirst().orElse(null);
+      if (step != null) {
+        fork = next;
+        entry = step;
+        after = reachedFrom(step.id(), outOf);
+      }
+    }
+    if (fork != null && entry != null && !shared.containsKey(fork.id())) {
+      links.add(new Link(fork.id(), entry.id(), Link.Kind.SAME_ACTOR));
+    }
+    return fork == null ? null : fork.event();
+  }
+
+  static Set<String> reachedFrom(String id, Map<String, List<Link>> outOf) {
+    Set<String> reached = new HashSet<>();
+    ArrayDeque<String> next = new ArrayDeque<>(List.of(id));
+    while (!next.isEmpty()) {
+      for (Link link : outOf.getOrDefault(next.remove(), List.of())) {
+        if (reached.add(link.to())) {
+          next.add(link.to());
         }
       }
     }
-    return null;
+    return reached;
   }
 
   /** The trigger's own actor may have gone on to cause the match. */

@@ -22,14 +22,20 @@ record Placed(Event event, Vertex record, int index) {
   boolean precedesOnActor(Placed later) {
     Vertex other = later.record;
     return record.node() == other.node()
-        && (record.id < other.id || sharesAsideWithLater(later))
+        && (record.id < other.id || sharesRecordWithLater(later))
         && record.actor == other.actor
         && !record.onStrand
         && !other.onStrand;
   }
 
-  /** Two sends of one step part at its receive. An aside is no event, so they part at the first. */
-  private boolean sharesAsideWithLater(Placed later) {
-    return record.id == later.record.id && record.kind() == RecordKind.ASIDE && index < later.index;
+  /**
+   * Two sends of one step part at its receive. Sends that are numbered after an aside, a wait or
+   * another send may have no such event in common, so they part at the first.
+   */
+  private boolean sharesRecordWithLater(Placed later) {
+    RecordKind kind = record.kind();
+    return record.id == later.record.id
+        && index < later.index
+        && (kind == RecordKind.ASIDE || kind == RecordKind.WAIT || kind == RecordKind.SEND);
   }
 }

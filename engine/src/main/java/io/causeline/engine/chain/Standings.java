@@ -6,13 +6,10 @@ import io.causeline.report.Standing;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -72,16 +69,7 @@ public final class Standings {
   }
 
   private static boolean leads(Event from, Event to, Map<String, List<Link>> outOf) {
-    Set<String> reached = new HashSet<>();
-    ArrayDeque<String> next = new ArrayDeque<>(List.of(from.id()));
-    while (!next.isEmpty()) {
-      for (Link link : outOf.getOrDefault(next.remove(), List.of())) {
-        if (reached.add(link.to())) {
-          next.add(link.to());
-        }
-      }
-    }
-    return reached.contains(to.id());
+    return Forks.reachedFrom(from.id(), outOf).contains(to.id());
   }
 
   private String inWords(Standing.Order order, String match, String triggers, long apart) {
