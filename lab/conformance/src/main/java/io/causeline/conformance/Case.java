@@ -145,8 +145,11 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     for (int i = 0; i < ruleSet.rules().size(); i++) {
       Rule rule = ruleSet.rules().get(i);
       long real = outcome.rules().get(i).triggers();
-      long counted = ledger.counts.getOrDefault(rule.name(), RuleCounts.NONE).triggers();
-      if (counted > real || (counted < real && rule.when().size() == 1)) {
+      RuleCounts counts = ledger.counts.getOrDefault(rule.name(), RuleCounts.NONE);
+      long counted = counts.triggers();
+      // A sequence whose order a search could not find counts, though it may be no trigger.
+      long possible = real + (rule.when().size() == 1 ? 0 : counts.unchecked());
+      if (counted > possible || (counted < real && rule.when().size() == 1)) {
         faults.add("miscounted: %s has %d triggers, not %d".formatted(rule.name(), real, counted));
       }
     }
