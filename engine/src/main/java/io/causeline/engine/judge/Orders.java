@@ -118,11 +118,13 @@ final class Orders {
             b,
             through,
             (record, actor) -> {
+              long earlier = witnesses.earlierElsewhere(a, record, actor, through);
               Vertex later =
-                  witnesses.isElsewhere(a, record, actor, through)
+                  earlier != Stamp.NONE
                       ? key.graph().find(record, Walk.CAUSES, key.moment.horizon() + 1)
                       : null;
-              return later != null && key.graph().hasMovedSince(row.clock(a), received, later);
+              return later != null
+                  && key.graph().hasMovedSince(Stamp.node(earlier), row.clock(a), received, later);
             });
   }
 

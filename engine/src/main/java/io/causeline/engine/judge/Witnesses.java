@@ -100,8 +100,11 @@ final class Witnesses {
             && isAtOrAfter(record, row.words[receive]));
   }
 
-  /** Whether a record is of the actor of {@code a}, or of its first receive, on another node. */
-  boolean isElsewhere(int a, long record, long actor, @Nullable Through through) {
+  /**
+   * If a record is of the actor of {@code a}, or of its first receive, on another node, returns
+   * that earlier record. Otherwise returns {@link Stamp#NONE}.
+   */
+  long earlierElsewhere(int a, long record, long actor, @Nullable Through through) {
     long head = row.words[a];
     int receive = a + Cell.firstReceiveAt(head);
     long earlier =
@@ -110,9 +113,11 @@ final class Witnesses {
             : hasReceive(head, through) && actor == row.words[receive + 1]
                 ? row.words[receive]
                 : Stamp.NONE;
-    return Stamp.isRecord(record)
-        && Stamp.isRecord(earlier)
-        && Stamp.node(record) != Stamp.node(earlier);
+    boolean elsewhere =
+        Stamp.isRecord(record)
+            && Stamp.isRecord(earlier)
+            && Stamp.node(record) != Stamp.node(earlier);
+    return elsewhere ? earlier : Stamp.NONE;
   }
 
   private static boolean hasReceive(long head, @Nullable Through through) {

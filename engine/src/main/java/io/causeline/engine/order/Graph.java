@@ -160,8 +160,8 @@ public final class Graph {
   }
 
   /** As {@link HandOffs#hasMovedSince}. */
-  public boolean hasMovedSince(long from, long to, Vertex later) {
-    return handOffs.hasMovedSince(from, to, later);
+  public boolean hasMovedSince(int node, long from, long to, Vertex later) {
+    return handOffs.hasMovedSince(node, from, to, later);
   }
 
   public int size() {

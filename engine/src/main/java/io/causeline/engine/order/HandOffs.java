@@ -32,7 +32,7 @@ public final class HandOffs {
     }
   }
 
-  private record Overlap(long actor, long since, int laterNode) {}
+  private record Overlap(long actor, long since, int earlierNode, int laterNode) {}
 
   private final Graph graph;
   private final Long2ObjectMap<List<Asked>> byActor = new Long2ObjectOpenHashMap<>(0);
@@ -178,20 +178,20 @@ public final class HandOffs {
     boolean expired = graph.isOld(earlier.clock) && !endSeen && !overlap(known);
     return expired
             && earlier.clock < (began != 0 ? began : later.clock) - skew
-            && !mayHaveOverlapped(earlier.actor, earlier.clock, later.node())
+            && !mayHaveOverlapped(earlier.actor, earlier.clock, earlier.node(), later.node())
         ? Answer.YES
         : Answer.UNKNOWN;
   }
 
   /**
-   * Whether an entity's record is after all that it did on other nodes in an old time. It reads no
+   * Whether an entity's record is after all that it did on another node in an old time. It reads no
    * old slice, since after a deploy this is asked of every correct flow.
    */
-  public boolean hasMovedSince(long from, long to, Vertex later) {
+  public boolean hasMovedSince(int node, long from, long to, Vertex later) {
     return graph.isOld(to)
         && later.type.role.outlivesIncarnations()
         && to < later.clock - graph.skewSince(from)
-        && !mayHaveOverlapped(later.actor, from, later.node());
+        && !mayHaveOverlapped(later.actor, from, node, later.node());
   }
 
   /** Whether another incarnation may have started while that of a record went on, up to a time. */
@@ -214,18 +214,18 @@ public final class HandOffs {
                         && edge.clock < livedUntil);
   }
 
-  private boolean mayHaveOverlapped(long actor, long since, int laterNode) {
+  private boolean mayHaveOverlapped(long actor, long since, int earlierNode, int laterNode) {
     var question =
         new Question(
             Question.Kind.OVERLAP,
             Walk.OWN,
             new long[0],
-            new long[] {actor, laterNode},
+            new long[] {actor, laterNode, earlierNode},
             since,
             graph.moment.frontier(),
             0);
     return graph
-        .resume(new Overlap(actor, since, laterNode), () -> graph.ask(question))
+        .resume(new Overlap(actor, since, earlierNode, laterNode), () -> graph.ask(question))
         .await()
         .partial;
   }

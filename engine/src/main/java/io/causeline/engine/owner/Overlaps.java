@@ -55,13 +55,16 @@ final class Overlaps {
 
   /**
    * A lost stop shows as an overlap once the next start is seen, but a lost start shows nothing.
+   * That of the earlier incarnation may lie at any time before the question's.
    */
   private static boolean mayHaveOverlapped(Pass pass, Question question) {
     long actor = question.subjects()[0];
     int node = (int) question.subjects()[1];
+    int earlierNode = (int) question.subjects()[2];
     Coverage coverage = pass.scope.coverage.seenFrom(node);
     return pass.residences.hasOverlapped(actor)
-        || coverage.lacksState(question.from(), question.to())
+        || coverage.hasLost(earlierNode, 0, question.from())
+        || coverage.lacksState(0, question.to())
         || (coverage.lacksRecords(question.from(), question.to())
             && !pass.residences.livesOn(actor, node));
   }
