@@ -44,7 +44,7 @@ the takeover put time aside 7 s after it began. The late reports that we looked 
 
 A message cost 4.5 times what it does at 400 nodes on three fast simulators. We took no profile, so the cause is inferred. Three quarters of the reports are of
 one rule with a deadline, so hops were slow. Slow hops also trebled the cost in the saturated rehearsal, since [step windows then ask
-questions](cost-of-a-message.md#what-is-left). The small batches of 1,000 agents come on top. The next step is to separate the two, with 1,000 nodes on a few fast machines.
+questions](cost-of-a-message.md#what-is-left). The small batches of 1,000 agents explain little: the same 1,000 nodes on three fast machines cost five monitors 7.7 cores, where 400 cost 5.8.
 
 Each monitor then kept about two cores busy for the five minutes that we watched, presumably with late checking.
 
