@@ -142,6 +142,11 @@ public final class Directory {
     return entry == null ? 0 : entry.latest;
   }
 
+  /** No record of a slice that has been forgotten has a later clock. */
+  long latestForgotten() {
+    return Slices.firstMicro(droppedBefore) - 1;
+  }
+
   /** A clock that neither a record nor any earlier one of its node is later than. */
   public long latestUpTo(long record) {
     Entry entry = entries.get(sliceOf(record));

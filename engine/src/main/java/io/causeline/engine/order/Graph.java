@@ -231,7 +231,9 @@ public final class Graph {
     }
     long slice = directory.sliceOf(id);
     long latest = slice == 0 ? directory.latestOfUnknown(id) : directory.latestIn(slice);
-    if (Math.max(latest, slice != 0 && latest == 0 ? moment.horizon() : 0) < notBefore) {
+    // While a key waits, the directory may forget slices that are later than the key's horizon.
+    long forgotten = Math.max(moment.horizon(), directory.latestForgotten());
+    if ((slice != 0 && latest == 0 ? forgotten : latest) < notBefore) {
       return Place.EARLIER;
     }
     if (slice == 0 && latest > moment.horizon()) {
