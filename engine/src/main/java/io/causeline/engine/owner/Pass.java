@@ -248,7 +248,7 @@ final class Pass {
     worker.group(in, delivery.legend());
     addNews(worker, woken);
     int edgeWords = worker.read(in);
-    residences.add(worker.words, edgeWords, roster::endedAt, scope.coverage::lacksRecords);
+    residences.add(worker.words, edgeWords, end, roster::endedAt, scope.coverage::lacksRecords);
     sweep(worker, woken);
     visitAll(worker, woken.toLongArray(), Visit.STEPS, false);
     for (LongArrayList due = rows.pollDue(); due != null; due = rows.pollDue()) {

@@ -11,6 +11,8 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Residences {
   private static final long OVERLAPPED = -1;
+
+  /** Marks a home that has been left, and so holds the time of the stop. */
+  private static final long LEFT = Long.MIN_VALUE;
+
   private static final int EDGE_WORDS = 3;
 
   private static final int TIME_SHIFT = Long.numberOfTrailingZeros(Question.STAY_GRAIN);
@@ -40,6 +46,12 @@ public final class Residences {
   /** The latest stays that have ended after lasting into a loss. No checkpoint keeps them. */
   private final Long2ObjectLinkedOpenHashMap<Stay> ended = new Long2ObjectLinkedOpenHashMap<>(0);
 
+  /**
+   * The entities whose stop has a clock past the slices taken, since a stamp pushed it ahead. A
+   * later slice may yet bring a twin's start from before that stop.
+   */
+  private final LongSet leftAhead = new LongOpenHashSet(0);
+
   private final LongArrayList changed = new LongArrayList();
   private boolean tracksChanges;
 
@@ -47,7 +59,7 @@ public final class Residences {
   long warmth;
 
   /** Takes a slice's starts and stops: for each an actor, its record and its tick. */
-  public void add(long[] edges, int end, IntToLongFunction endedAt, Losses losses) {
+  public void add(long[] edges, int end, long sliceEnd, IntToLongFunction endedAt, Losses losses) {
     for (int at = 0; at < end; at += EDGE_WORDS) {
       warmth += homes.get(edges[at]);
     }
@@ -56,15 +68,22 @@ public final class Residences {
       int node = Stamp.node(edges[at + 1]);
       long clock = Stamp.clock(edges[at + 2]);
       boolean starts = Stamp.index(edges[at + 2]) == RecordKind.START.ordinal();
-      long known =
-          starts
-              ? homes.put(actor, ((clock >> TIME_SHIFT) + 1) << NODE_BITS | node)
-              : homes.remove(actor);
+      long home = ((clock >> TIME_SHIFT) + 1) << NODE_BITS | node;
+      long known = starts ? homes.put(actor, home) : homes.remove(actor);
+      if (!starts && clock > sliceEnd) {
+        homes.put(actor, home | LEFT);
+        leftAhead.add(actor);
+      }
       if (known == OVERLAPPED
-          || (known != 0 && nodeOf(known) != node && endedAt.applyAsLong(nodeOf(known)) > clock)) {
+          || (known != 0
+              && nodeOf(known) != node
+              && (isLeft(known) ? timeOf(known) : endedAt.applyAsLong(nodeOf(known))) > clock)) {
         homes.put(actor, OVERLAPPED);
-      } else if (!starts && nodeOf(known) == node && losses.overlap(startOf(known), clock)) {
-        ended.putAndMoveToLast(actor, new Stay(node, startOf(known), clock));
+      } else if (!starts
+          && !isLeft(known)
+          && nodeOf(known) == node
+          && losses.overlap(timeOf(known), clock)) {
+        ended.putAndMoveToLast(actor, new Stay(node, timeOf(known), clock));
         if (ended.size() > ENDED_MAX) {
           ended.removeFirst();
         }
@@ -73,7 +92,22 @@ public final class Residences {
         changed.add(actor);
       }
     }
+    if (!leftAhead.isEmpty()) {
+      leftAhead.removeIf((long actor) -> dropIfPassed(actor, sliceEnd));
+    }
     tracksChanges &= changed.size() < 4L * homes.size() + 100_000;
+  }
+
+  /** Returns false while an entity's stop is still ahead of the slices. */
+  private boolean dropIfPassed(long actor, long sliceEnd) {
+    long home = homes.get(actor);
+    if (isLeft(home) && timeOf(home) <= sliceEnd) {
+      homes.remove(actor);
+      if (tracksChanges) {
+        changed.add(actor);
+      }
+    }
+    return !isLeft(homes.get(actor));
   }
 
   /** Only one entity's edges must be in order, and few have two, so the rest are not sorted. */
@@ -104,7 +138,8 @@ public final class Residences {
   }
 
   public boolean livesOn(long actor, int node) {
-    return !hasOverlapped(actor) && nodeOf(homes.get(actor)) == node;
+    long home = homes.get(actor);
+    return home != OVERLAPPED && !isLeft(home) && nodeOf(home) == node;
   }
 
   /** The one incarnation that lived through all of a time, or null if none is known. */
@@ -114,8 +149,8 @@ public final class Residences {
       return null;
     }
     Stay stay =
-        home != 0 && startOf(home) <= from
-            ? new Stay(nodeOf(home), startOf(home), Long.MAX_VALUE)
+        home != 0 && !isLeft(home) && timeOf(home) <= from
+            ? new Stay(nodeOf(home), timeOf(home), Long.MAX_VALUE)
             : ended.get(actor);
     return stay != null && stay.from <= from && stay.to >= to ? stay : null;
   }
@@ -124,8 +159,12 @@ public final class Residences {
     return (int) home & (1 << NODE_BITS) - 1;
   }
 
-  private static long startOf(long home) {
-    return home >>> NODE_BITS << TIME_SHIFT;
+  private static boolean isLeft(long home) {
+    return home != OVERLAPPED && (home & LEFT) != 0;
+  }
+
+  private static long timeOf(long home) {
+    return (home & ~LEFT) >>> NODE_BITS << TIME_SHIFT;
   }
 
   public boolean tracksChanges() {
@@ -155,6 +194,9 @@ public final class Residences {
         homes.remove(actor);
       } else {
         homes.put(actor, home);
+      }
+      if (isLeft(home)) {
+        leftAhead.add(actor);
       }
     }
   }
