@@ -26,6 +26,10 @@ replay's frontiers differ. A checkpoint also had the triggers' states without th
 The property test then demanded exact counts of triggers after a hand-over, and 4,000 cases passed. A trigger that the first owner left unchecked
 and its successor decides can still be counted under both.
 
+That test stores findings at once, and a real write takes time. The first owner's last write can land after its successor has read the ledger, and both then count
+that stretch. The successor now follows the ledger until it has passed it, and the ledger ignores the numbers of a write that moves none of its partitions.
+Two writes that are in flight together can still overlap, by half a second of the moved keys. Closing that needs counts for each partition in every entry, as above.
+
 ## A report's growth
 
 Copies of one report come from replays and late passes, and each names the matches that it knows.

@@ -228,6 +228,11 @@ public final class Engine {
     hasLedger = true;
   }
 
+  /** Takes how far the ledger has a partition, which an earlier owner may still move. */
+  public void stored(int partition, long through) {
+    checkedThrough.set(partition, through);
+  }
+
   /** Takes batches of nodes in the roster, in any order. */
   public void ingest(List<byte[]> batches) {
     batches.forEach(batch -> pieces.add(new InMemory(batch)));
@@ -295,7 +300,7 @@ public final class Engine {
 
   /** As {@link KeyOwner#adopt}, with the time through which the ledger has the partition. */
   public boolean adopt(int partition, List<byte[]> checkpoints, long storedThrough) {
-    checkedThrough.set(partition, storedThrough);
+    stored(partition, storedThrough);
     return ownerOf(partition).keys.adopt(partition, checkpoints, situation());
   }
 

@@ -13,8 +13,11 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -90,6 +93,21 @@ class TakeoverTest {
         .extracting(RuleCounts::triggers, RuleCounts::held, RuleCounts::violated)
         .containsExactly(2L, 1L, 1L);
     assertThat(scene.gaps()).isEmpty();
+  }
+
+  @Test
+  void whatTheFirstOwnerStoresAfterTheTakeoverIsNotCountedAgain() {
+    int partition = Keys.partition("confirmed", List.of(7L));
+    long beforeItsLastWrite = Times.micros(scene.checkedThrough());
+    byte[] checkpoint = scene.engine.checkpoint(partition, true).bytes();
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.pass(ofSeconds(3));
+
+    scene.engine.adopt(partition, List.of(checkpoint), beforeItsLastWrite);
+    scene.engine.stored(partition, Times.micros(scene.checkedThrough()));
+    scene.pass(ofSeconds(3));
+
+    assertThat(scene.counts("confirmed").triggers()).isEqualTo(1);
   }
 
   @ParameterizedTest

@@ -20,7 +20,12 @@ final class FindingsWriter {
     findings.cleared().forEach(gaps::clear);
     if (!findings.counts().isEmpty()) {
       Map<String, RuleCounts> counts = new HashMap<>(head.counts);
-      findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
+      boolean counted = isOvertaken(findings.checkedThrough(), head);
+      findings
+          .counts()
+          .forEach(
+              (rule, more) ->
+                  counts.merge(rule, counted ? more.withoutNumbers() : more, RuleCounts::plus));
       counts.keySet().removeIf(rule -> rules.find(rule).isEmpty());
       head.counts = Map.copyOf(counts);
     }
@@ -35,5 +40,12 @@ final class FindingsWriter {
     if (!through.equals(head.checkedThrough)) {
       head.checkedThrough = List.copyOf(through);
     }
+  }
+
+  /** A monitor that was paused or cut off may write what its successor has since counted. */
+  private static boolean isOvertaken(Map<Integer, Long> progress, Head head) {
+    return !progress.isEmpty()
+        && progress.entrySet().stream()
+            .allMatch(part -> part.getValue() <= head.checkedThrough.get(part.getKey()));
   }
 }

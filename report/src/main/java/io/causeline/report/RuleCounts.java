@@ -37,6 +37,10 @@ public record RuleCounts(
     return triggers - held - violated - unchecked;
   }
 
+  public RuleCounts withoutNumbers() {
+    return new RuleCounts(0, 0, 0, 0, matched, errors);
+  }
+
   public RuleCounts plus(RuleCounts more) {
     return new RuleCounts(
         triggers + more.triggers,

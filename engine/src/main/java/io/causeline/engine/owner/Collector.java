@@ -57,6 +57,7 @@ final class Collector {
       long through = partition.pass.vouchesThrough();
       Copy copy = partition.copy;
       // Counts go with the time that they are for, so that a replay knows which have been stored.
+      partition.followLedger(situation.checkedThrough().get(partition.number));
       Counts counts = partition.pass.scope.output.counts;
       long[] stored = counts.take(0, Math.min(partition.countedThrough, through));
       long[] counted = counts.take(0, through);

@@ -38,7 +38,9 @@ final class Partition {
   long covered;
 
   /** An earlier owner has counted the verdicts up to this time. */
-  final long countedThrough;
+  long countedThrough;
+
+  private final long adoptedThrough;
 
   /** Its rules' endings up to this time have their gaps. */
   private long endingsThrough;
@@ -54,6 +56,14 @@ final class Partition {
     suspects = pass.scope.suspects;
     covered = checkedThrough;
     countedThrough = checkedThrough;
+    adoptedThrough = checkedThrough;
+  }
+
+  /** The earlier owner's last write may reach the ledger after the partition was adopted. */
+  void followLedger(long checkedThrough) {
+    if (checkedThrough > covered) {
+      countedThrough = checkedThrough;
+    }
   }
 
   /** How far its first pass has come, with what that has just put aside. */
@@ -79,7 +89,7 @@ final class Partition {
         endingsThrough = Math.max(endingsThrough, rule.endedAt());
       }
     }
-    judgedRules = pass.moment.frontier() < countedThrough ? RuleEdition.NONE : rules;
+    judgedRules = pass.moment.frontier() < adoptedThrough ? RuleEdition.NONE : rules;
   }
 
   /** Finds, now and then, the oldest open match of each rule that has no time window. */
