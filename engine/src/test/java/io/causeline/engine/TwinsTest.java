@@ -1,13 +1,18 @@
 package io.causeline.engine;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.rules.RuleException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An entity that lives on two nodes at once. */
 class TwinsTest {
@@ -35,5 +40,38 @@ class TwinsTest {
 
     assertThat(scene.reports()).isEmpty();
     assertThat(scene.counts("r").open()).isZero();
+  }
+
+  @ParameterizedTest(name = "monitor {0} lags")
+  @ValueSource(ints = {0, 1})
+  void aNewTwinIsNotTakenForAMoveWhileItsPartitionLags(int lagging) throws RuleException {
+    Scene scene = new Scene(Freight.PAID);
+    Scene.Entity dock = scene.east.start("Dock", 1);
+    int shipments = 8;
+    for (int id = 0; id < shipments; id++) {
+      Scene.Sent ack = scene.east.start("Payment", id).wakes().sends(new Ack(id));
+      scene.west.start("Shipment", id).receives(ack);
+    }
+    scene.pass(ofMinutes(5));
+    scene.pass(ofSeconds(1));
+    List<Runnable> held = new ArrayList<>();
+    scene.engine.useNetwork(
+        (from, to, delivery) -> {
+          if (from == lagging && to == lagging) {
+            held.add(delivery);
+          } else {
+            delivery.run();
+          }
+        });
+    scene.pass(ofMillis(300));
+    for (int id = 0; id < shipments; id++) {
+      dock.receives(scene.east.start("Shipment", id).wakes().sends("go")).sends(new Release(id));
+    }
+    scene.pass(ofMillis(400));
+    scene.engine.useNetwork((from, to, delivery) -> delivery.run());
+    held.forEach(Runnable::run);
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.counts("paid").unchecked()).isEqualTo(shipments);
   }
 }

@@ -8,6 +8,7 @@ import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.state.Residences;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Slices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +41,7 @@ final class Overlaps {
     long actor = question.question.subjects()[0];
     Partition partition = partitions.get(Keys.partition(actor));
     boolean isStay = question.question.kind() == Question.Kind.STAY;
-    long needed = question.question.to() - (isStay ? 0 : Timing.CLOCK_ERROR_MAX * 2);
-    if (partition == null || partition.pass.moment.frontier() < needed) {
+    if (partition == null || seenThrough(partition.pass, isStay) < question.question.to()) {
       return false;
     }
     Reply reply = new Reply();
@@ -51,6 +51,11 @@ final class Overlaps {
             : mayHaveOverlapped(partition.pass, question.question);
     toKeys.reply(question.by, question.ticket, reply);
     return true;
+  }
+
+  /** A twin's start lies in a slice that the asker has taken, however far the frontiers trail. */
+  private static long seenThrough(Pass pass, boolean isStay) {
+    return isStay ? pass.moment.frontier() : Slices.lastMicro(pass.moment.lastSlice());
   }
 
   /**

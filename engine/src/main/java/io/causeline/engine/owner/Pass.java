@@ -248,7 +248,9 @@ final class Pass {
     worker.group(in, delivery.legend());
     addNews(worker, woken);
     int edgeWords = worker.read(in);
-    residences.add(worker.words, edgeWords, end, roster::endedAt, scope.coverage::lacksRecords);
+    long skew = scope.coverage.clocks.skewSince(moment.previousFrontier());
+    residences.add(
+        worker.words, edgeWords, end, skew, roster::endedAt, scope.coverage::lacksRecords);
     sweep(worker, woken);
     visitAll(worker, woken.toLongArray(), Visit.STEPS, false);
     for (LongArrayList due = rows.pollDue(); due != null; due = rows.pollDue()) {

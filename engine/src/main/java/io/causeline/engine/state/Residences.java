@@ -8,22 +8,22 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The node on which each entity of a partition lives, and since when. It finds the entities that
- * ever lived twice at once, for which a hand-off that has expired cannot be taken on trust.
+ * may ever have lived twice at once, for which a hand-off that has expired cannot be taken on
+ * trust.
  */
 public final class Residences {
   private static final long OVERLAPPED = -1;
 
-  /** Marks a home that has been left, and so holds the time of the stop. */
+  /** Marks a home that has been left, and so holds the low bits of the stop's clock. */
   private static final long LEFT = Long.MIN_VALUE;
 
   private static final int EDGE_WORDS = 3;
@@ -46,11 +46,8 @@ public final class Residences {
   /** The latest stays that have ended after lasting into a loss. No checkpoint keeps them. */
   private final Long2ObjectLinkedOpenHashMap<Stay> ended = new Long2ObjectLinkedOpenHashMap<>(0);
 
-  /**
-   * The entities whose stop has a clock past the slices taken, since a stamp pushed it ahead. A
-   * later slice may yet bring a twin's start from before that stop.
-   */
-  private final LongSet leftAhead = new LongOpenHashSet(0);
+  /** The entities that stopped so lately that a start in a later slice may not be after it. */
+  private final LongArrayList justLeft = new LongArrayList();
 
   private final LongArrayList changed = new LongArrayList();
   private boolean tracksChanges;
@@ -59,7 +56,8 @@ public final class Residences {
   long warmth;
 
   /** Takes a slice's starts and stops: for each an actor, its record and its tick. */
-  public void add(long[] edges, int end, long sliceEnd, IntToLongFunction endedAt, Losses losses) {
+  public void add(
+      long[] edges, int end, long sliceEnd, long skew, IntToLongFunction endedAt, Losses losses) {
     for (int at = 0; at < end; at += EDGE_WORDS) {
       warmth += homes.get(edges[at]);
     }
@@ -68,22 +66,19 @@ public final class Residences {
       int node = Stamp.node(edges[at + 1]);
       long clock = Stamp.clock(edges[at + 2]);
       boolean starts = Stamp.index(edges[at + 2]) == RecordKind.START.ordinal();
-      long home = ((clock >> TIME_SHIFT) + 1) << NODE_BITS | node;
-      long known = starts ? homes.put(actor, home) : homes.remove(actor);
-      if (!starts && clock > sliceEnd) {
-        homes.put(actor, home | LEFT);
-        leftAhead.add(actor);
+      long time = starts ? (clock >> TIME_SHIFT) + 1 : clock;
+      long known = homes.put(actor, time << NODE_BITS | node | (starts ? 0 : LEFT));
+      if (!starts) {
+        justLeft.add(actor);
       }
       if (known == OVERLAPPED
-          || (known != 0
-              && nodeOf(known) != node
-              && (isLeft(known) ? timeOf(known) : endedAt.applyAsLong(nodeOf(known))) > clock)) {
+          || (known != 0 && nodeOf(known) != node && mayLiveAt(known, clock - skew, endedAt))) {
         homes.put(actor, OVERLAPPED);
       } else if (!starts
           && !isLeft(known)
           && nodeOf(known) == node
-          && losses.overlap(timeOf(known), clock)) {
-        ended.putAndMoveToLast(actor, new Stay(node, timeOf(known), clock));
+          && losses.overlap(startOf(known), clock)) {
+        ended.putAndMoveToLast(actor, new Stay(node, startOf(known), clock));
         if (ended.size() > ENDED_MAX) {
           ended.removeFirst();
         }
@@ -92,22 +87,22 @@ public final class Residences {
         changed.add(actor);
       }
     }
-    if (!leftAhead.isEmpty()) {
-      leftAhead.removeIf((long actor) -> dropIfPassed(actor, sliceEnd));
-    }
+    justLeft.removeIf((long actor) -> dropIfPassed(actor, sliceEnd - skew));
     tracksChanges &= changed.size() < 4L * homes.size() + 100_000;
   }
 
-  /** Returns false while an entity's stop is still ahead of the slices. */
-  private boolean dropIfPassed(long actor, long sliceEnd) {
+  private static boolean mayLiveAt(long home, long clock, IntToLongFunction endedAt) {
+    return isLeft(home) ? sinceStop(home, clock) <= 0 : endedAt.applyAsLong(nodeOf(home)) > clock;
+  }
+
+  /** Returns false while a stop must be kept. A checkpoint's is dropped again after a restore. */
+  private boolean dropIfPassed(long actor, long clock) {
     long home = homes.get(actor);
-    if (isLeft(home) && timeOf(home) <= sliceEnd) {
+    boolean isKept = isLeft(home) && sinceStop(home, clock) < 0;
+    if (isLeft(home) && !isKept) {
       homes.remove(actor);
-      if (tracksChanges) {
-        changed.add(actor);
-      }
     }
-    return !isLeft(homes.get(actor));
+    return !isKept;
   }
 
   /** Only one entity's edges must be in order, and few have two, so the rest are not sorted. */
@@ -122,15 +117,31 @@ public final class Residences {
     for (int at = 0, shared = order.length; at < end; at += EDGE_WORDS) {
       order[seen[(int) edges[at] & seen.length - 1] == 1 ? alone++ : --shared] = at;
     }
+    if (alone < order.length) {
+      sortByClock(edges, order, alone);
+    }
+    return order;
+  }
+
+  /** A stamp can push a stop's clock past a restart's, so on one node the records' order counts. */
+  private static void sortByClock(long[] edges, int[] order, int from) {
+    IntComparator byRecord = IntComparator.comparingLong(at -> edges[at + 1]);
     IntArrays.unstableSort(
         order,
-        alone,
+        from,
         order.length,
-        (one, other) ->
-            Stamp.clock(edges[one + 2]) != Stamp.clock(edges[other + 2])
-                ? Long.compare(edges[one + 2], edges[other + 2])
-                : Long.compare(edges[one + 1], edges[other + 1]));
-    return order;
+        IntComparator.comparingLong(at -> edges[at]).thenComparing(byRecord));
+    long[] clocks = new long[order.length];
+    for (int place = from; place < order.length; place++) {
+      int at = order[place];
+      int before = order[Math.max(from, place - 1)];
+      boolean follows =
+          edges[before] == edges[at] && Stamp.node(edges[before + 1]) == Stamp.node(edges[at + 1]);
+      clocks[at / EDGE_WORDS] =
+          Math.max(Stamp.clock(edges[at + 2]), follows ? clocks[before / EDGE_WORDS] : 0);
+    }
+    IntArrays.stableSort(
+        order, from, order.length, IntComparator.comparingLong(at -> clocks[at / EDGE_WORDS]));
   }
 
   public boolean hasOverlapped(long actor) {
@@ -149,8 +160,8 @@ public final class Residences {
       return null;
     }
     Stay stay =
-        home != 0 && !isLeft(home) && timeOf(home) <= from
-            ? new Stay(nodeOf(home), timeOf(home), Long.MAX_VALUE)
+        home != 0 && !isLeft(home) && startOf(home) <= from
+            ? new Stay(nodeOf(home), startOf(home), Long.MAX_VALUE)
             : ended.get(actor);
     return stay != null && stay.from <= from && stay.to >= to ? stay : null;
   }
@@ -163,8 +174,13 @@ public final class Residences {
     return home != OVERLAPPED && (home & LEFT) != 0;
   }
 
-  private static long timeOf(long home) {
-    return (home & ~LEFT) >>> NODE_BITS << TIME_SHIFT;
+  private static long startOf(long home) {
+    return home >>> NODE_BITS << TIME_SHIFT;
+  }
+
+  /** It is exact for three days either way, and a stop is kept for a second at most. */
+  private static long sinceStop(long home, long clock) {
+    return (clock - (home >>> NODE_BITS)) << (NODE_BITS + 1) >> (NODE_BITS + 1);
   }
 
   public boolean tracksChanges() {
@@ -196,7 +212,7 @@ public final class Residences {
         homes.put(actor, home);
       }
       if (isLeft(home)) {
-        leftAhead.add(actor);
+        justLeft.add(actor);
       }
     }
   }
