@@ -89,8 +89,13 @@ final class Evidence {
     ruling.mayCount.intStream().limit(trial.check.clause.count()).forEach(shown::add);
     Crowd crowd = key.crowd(trial.check);
     if (crowd != null) {
-      // In a crowd they are mostly other requests' events, so only the very nearest are shown.
-      shown.addAll(nearestInCrowd(crowd, trial, ruling));
+      shown.addAll(nearestInCrowd(crowd, trial, ruling, false));
+      if (growsFully(crowd)) {
+        nearestInCrowd(crowd, trial, ruling, true)
+            .intStream()
+            .filter(cell -> !shown.contains(cell))
+            .forEach(shown::add);
+      }
     } else {
       IntArrayList others = matching(trial, ruling.settledAt);
       others.removeAll(shown);
@@ -113,9 +118,18 @@ final class Evidence {
     return shown;
   }
 
+  /**
+   * A large crowd is mostly other requests' events, so only the very nearest are shown. But a first
+   * pass may have lacked those from before the verdict, and its stored report cannot gain them.
+   */
+  private boolean growsFully(Crowd crowd) {
+    return key.scope.isLate || crowd.isSmall();
+  }
+
   /** For a missing later event, those are the first that came too late. */
-  private IntArrayList nearestInCrowd(Crowd crowd, Trial trial, Ruling ruling) {
-    long earliest = trial.check.relation.backward() ? trial.from : ruling.settledAt + 1;
+  private IntArrayList nearestInCrowd(Crowd crowd, Trial trial, Ruling ruling, boolean onlyLate) {
+    long earliest =
+        trial.check.relation.backward() && !onlyLate ? trial.from : ruling.settledAt + 1;
     return crowd.nearest(
         trial,
         ruling.settledAt,
@@ -303,7 +317,8 @@ final class Evidence {
   long growsUntil(Trial trial, Ruling ruling) {
     long until = ruling.settledAt + Timing.REPORT_GROWS;
     Crowd crowd = key.crowd(trial.check);
-    IntArrayList nearest = crowd == null ? IntArrayList.of() : nearestInCrowd(crowd, trial, ruling);
+    IntArrayList nearest =
+        crowd == null ? IntArrayList.of() : nearestInCrowd(crowd, trial, ruling, growsFully(crowd));
     return nearest.size() < MATCHES_SHOWN
         ? until
         : Math.min(

@@ -144,7 +144,8 @@ final class RelationCounter {
         }
       }
     }
-    ruling.unmatched = possible == 0;
+    // A report must tell the related events from the others, so those are looked at again.
+    ruling.unmatched = possible == 0 && ruling.related.isEmpty();
     if ((distinct && !anyValuePossible ? possibleValues.size() : possible) >= clause.count()) {
       ruling.doubt(doubt);
       ruling.looksMatched = doubtsOnlyUnseen;

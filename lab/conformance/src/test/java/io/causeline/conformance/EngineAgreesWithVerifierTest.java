@@ -58,6 +58,7 @@ class EngineAgreesWithVerifierTest {
         915210943,
         930400725,
         930545667,
+        930786394,
         930910305,
         3000004380L,
         3000032359L,
@@ -67,5 +68,11 @@ class EngineAgreesWithVerifierTest {
       })
   void onRareCasesThatOnceFailed(long seed) {
     assertThat(Case.of(seed).without(Twist.CROWDED).run().faults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {840028166, 930289197, 950084279})
+  void onRareCrowdsThatOnceFailed(long seed) {
+    assertThat(Case.of(seed).run().faults()).isEmpty();
   }
 }
