@@ -131,15 +131,16 @@ final class Ways {
       LongArrayList path = way.path();
       Vertex reached = path.isEmpty() ? null : graph.findForChain(path.topLong(), trial.clock);
       if (reached != null) {
+        Steps.Found taken = Effects.stepsFrom(graph, reached, ruling.closesAt, stepsShown + 1);
         List<Vertex> steps =
-            Effects.stepsFrom(graph, reached, ruling.closesAt, stepsShown + 1).stream()
+            taken.steps().stream()
                 .filter(step -> step.id != trial.record)
                 .limit(stepsShown)
                 .toList();
         if (!steps.isEmpty() && steps.get(0).id != reached.id) {
           path.add(steps.get(0).id);
         }
-        return new Way(path, steps, true, true);
+        return new Way(path, steps, true, taken.doubt() == null);
       }
     }
     return new Way(new LongArrayList(), List.of(), true, !cutShort);

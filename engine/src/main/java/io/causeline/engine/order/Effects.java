@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
@@ -102,7 +103,7 @@ public final class Effects {
   }
 
   /** The steps that an actor took from one of its records on, in that incarnation. */
-  public static List<Vertex> stepsFrom(Graph graph, Vertex first, long until, int limit) {
+  public static Steps.Found stepsFrom(Graph graph, Vertex first, long until, int limit) {
     Function<Cone, List<Vertex>> steps =
         cone ->
             cone.reached.inOrder.stream()
@@ -110,14 +111,23 @@ public final class Effects {
                 .filter(record -> record.kind() == RecordKind.STEP)
                 .limit(limit)
                 .toList();
-    return steps.apply(
+    Cone cone =
         grow(
             graph,
             first,
             Walk.OWN_FOR_SHOW,
             until,
             Integer.MAX_VALUE,
-            grown -> steps.apply(grown).size() >= limit));
+            grown -> steps.apply(grown).size() >= limit);
+    List<Vertex> found = steps.apply(cone);
+    // The pieces that a slice lacks of other nodes hold none of these steps.
+    boolean mayLackSome =
+        cone.partial
+            && (graph.isAnswerMissing(first.id)
+                || graph.coverage.hasLost(
+                    first.node(), first.clock, Math.min(until, graph.moment.frontier())));
+    boolean all = found.size() == limit || (!mayLackSome && cone.front() == Long.MAX_VALUE);
+    return new Steps.Found(found, all ? null : Doubt.LOSS);
   }
 
   private static Cone grow(
