@@ -1,11 +1,13 @@
 package io.causeline.engine;
 
+import static io.causeline.engine.Freight.CONFIRMED;
 import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.shipments;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Report;
@@ -49,6 +51,52 @@ class SlowSearchTest {
 
     assertThat(shipments(scene.reports())).containsExactly(7L, 7L);
     assertThat(scene.reports()).allMatch(Report::complete);
+  }
+
+  @Test
+  void aChainWhoseStepsWereGivenUpIsNotCalledComplete() throws RuleException {
+    var config = new EngineConfig(256 << 20);
+    config.skipsWhenLate = true;
+    Scene scene = new Scene(config, CONFIRMED.replace("5 steps or 1h", "3s"));
+    pass(scene, 10);
+    Scene.Entity truck = scene.west.start("Truck", 7);
+    truck.receives(scene.east.start("Dock", 1).wakes().sends(new Release(7)));
+    Instant released = scene.now();
+    for (int step = 0; step < 9; step++) {
+      scene.pass(ofMillis(200));
+      truck.wakes();
+    }
+    scene.delayMessages(ofMillis(900));
+
+    pass(scene, 25);
+
+    assertThat(scene.isUnderGap("confirmed", 7, released)).isTrue();
+    assertThat(scene.reports()).noneMatch(Report::complete);
+  }
+
+  @Test
+  void theRoundsOfOneSearchDoNotSpendTheBudgetOfTheKeysOtherTriggers() throws RuleException {
+    Scene scene =
+        new Scene(
+            PAID
+                + "rule quiet { when Truck sends Confirm(shipment: s)"
+                + " must not be followed by Payment sends Ack(shipment: s) within 1m }");
+    Scene.Entity relay = scene.west.start("Relay", 1);
+    Scene.Sent hop = scene.fromOutside(new Hop());
+    for (int hops = 0; hops < 80; hops++) {
+      scene.pass(ofMillis(100));
+      hop = relay.receives(hop).sends(new Hop());
+    }
+    scene.east.start("Dock", 1).receives(hop).sends(new Release(7));
+    Scene.Entity truck = scene.west.start("Truck", 1);
+    for (int open = 0; open < 2_000; open++) {
+      truck.wakes().sends(new Confirm(7));
+    }
+
+    pass(scene, 2);
+
+    assertThat(scene.reports()).hasSize(1);
+    assertThat(scene.gaps()).isEmpty();
   }
 
   /** In short rounds, since each message takes at least one. */

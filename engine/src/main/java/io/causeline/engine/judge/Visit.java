@@ -18,6 +18,8 @@ import io.causeline.engine.state.Rows;
 import io.causeline.rules.Clause;
 import io.causeline.wire.Keys;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -80,24 +82,18 @@ public final class Visit {
     }
     hasTrigger = false;
     due = Rows.NEVER;
-    boolean waits = false;
-    for (int use = 0; use < row.useCount; use++) {
-      Slot slot = row.slot(use) == 0 ? null : key.slot(use);
-      if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null) {
-        long next = Rows.NEVER;
-        try {
-          next = judge(slot, slot.check, use, reasons);
-        } catch (NotYet asked) {
-          // The other triggers go on, so that all the key's questions are asked in one round.
-          waits = true;
-        }
-        keepOrDrop(slot.check, use, next);
-      }
+    // A search can take hundreds of rounds. Triggers that asked nothing wait for the last one.
+    LongSet asked = fetched == null ? LongSets.EMPTY_SET : fetched.takeAskers();
+    boolean waits = !asked.isEmpty() && judgeAll(asked, true, reasons);
+    if (waits) {
+      keepAll();
+    } else {
+      waits = judgeAll(asked, false, reasons);
     }
     if (!waits) {
       try {
         tidy();
-      } catch (NotYet asked) {
+      } catch (NotYet question) {
         waits = true;
       }
     }
@@ -105,13 +101,53 @@ public final class Visit {
     return waits ? key.graph() : null;
   }
 
+  /** Judges either the triggers that have asked, or the others. Returns whether any must wait. */
+  private boolean judgeAll(LongSet asked, boolean thoseThatAsked, int reasons) {
+    boolean waits = false;
+    for (int use = 0; use < row.useCount; use++) {
+      Check check = triggerOf(use);
+      if (check != null && (!asked.isEmpty() && asked.contains(code(use))) == thoseThatAsked) {
+        long next = Rows.NEVER;
+        try {
+          next = judge(key.slot(use), check, use, reasons);
+        } catch (NotYet question) {
+          // The other triggers go on, so that all the key's questions are asked in one round.
+          key.graph().addAsker(code(use));
+          waits = true;
+        }
+        keepOrDrop(check, use, next);
+      }
+    }
+    return waits;
+  }
+
+  private void keepAll() {
+    for (int use = 0; use < row.useCount; use++) {
+      Check check = triggerOf(use);
+      if (check != null) {
+        keepOrDrop(check, use, Rows.NEVER);
+      }
+    }
+  }
+
+  /** The check whose trigger a use is, or null. */
+  private @Nullable Check triggerOf(int use) {
+    Slot slot = row.slot(use) == 0 ? null : key.slot(use);
+    return slot != null && slot.part == Slot.Part.TRIGGER ? slot.check : null;
+  }
+
+  /** Unlike a use's number, it stays the same when the row is compacted. */
+  private long code(int use) {
+    return Keys.combine(Keys.code(row.id(row.cellOf(use))), row.slot(use));
+  }
+
   /** Puts every trigger of a loaded row under a gap, and keeps it. It asks no question. */
   public void flagAll(Scope scope, Moment moment) {
     key.begin(scope, moment, null);
     for (int use = 0; use < row.useCount; use++) {
-      Slot slot = row.slot(use) == 0 ? null : key.slot(use);
-      if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null) {
-        lifecycle.abandon(slot.check, use, Doubt.SLOW);
+      Check check = triggerOf(use);
+      if (check != null) {
+        lifecycle.abandon(check, use, Doubt.SLOW);
       }
     }
   }

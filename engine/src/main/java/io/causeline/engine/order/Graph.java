@@ -65,6 +65,7 @@ public final class Graph {
   private Map<Object, Object> underWay = new HashMap<>();
   private final List<Viewpoint> otherViewpoints = new ArrayList<>(0);
   private final List<Lookup> open = new ArrayList<>();
+  private LongSet askers = new LongOpenHashSet(0);
   private int rounds;
   private int archiveRounds;
   private boolean unanswered;
@@ -99,6 +100,18 @@ public final class Graph {
   /** The questions that must be answered before the key is judged again. */
   public List<Lookup> open() {
     return open;
+  }
+
+  /** Notes that a trigger waits for the open questions. */
+  public void addAsker(long trigger) {
+    askers.add(trigger);
+  }
+
+  /** The triggers that have asked since the last call. */
+  public LongSet takeAskers() {
+    LongSet taken = askers;
+    askers = new LongOpenHashSet(0);
+    return taken;
   }
 
   /**
