@@ -120,6 +120,13 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
               verifier.check(first, edits.ofFirst(claims), Disguise.key(), null), agents.leaps));
     }
     faults.addAll(monitors.ledger.faults);
+    List<RuleSet> editions =
+        edits == null
+            ? List.of(ruleSet)
+            : edits.editions.stream().map(Edits.Edition::rules).toList();
+    claims.reports().stream()
+        .filter(report -> editions.stream().noneMatch(edition -> isOf(edition, report)))
+        .forEach(report -> faults.add("false report: no edition has the clause of " + report.id()));
     if (Twist.HARMLESS.containsAll(twists)) {
       faults.addAll(miscounts(ruleSet, outcome, monitors.ledger));
     }
@@ -129,6 +136,16 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
         .limit(1)
         .forEach(gap -> faults.add("needless gap: " + gap.withSuspects(List.of())));
     return new Result(outcome, faults, claims);
+  }
+
+  /** The verifier takes a clause that it does not know for an edited one, and so passes it. */
+  private static boolean isOf(RuleSet edition, Report report) {
+    return edition.rules().stream()
+        .filter(rule -> rule.text().equals(report.ruleText()))
+        .flatMap(rule -> rule.clauses().stream())
+        .anyMatch(
+            clause ->
+                clause.number() == report.clause() && clause.text().equals(report.clauseText()));
   }
 
   private static List<String> faultsOf(Outcome outcome, Leaps leaps) {

@@ -131,11 +131,7 @@ final class Owed {
     TruthEvent trigger =
         events.stream().filter(event -> event.micros() == verdict.micros()).findAny().orElseThrow();
     if (clause.relation() == Relation.CAUSED_BY) {
-      // After a loss the monitors may not know which strand a thread's event is on, which through
-      // needs.
-      return tainted.contains(trigger.id()) || !clause.through().isEmpty()
-          ? null
-          : "not decided by its causes";
+      return tainted.contains(trigger.id()) ? null : "not decided by its causes";
     }
     boolean ownEvents =
         clause.text().matches("must [a-z ]+ E[(]x[)] \\w+ B([(]k: x[)])? within \\d+ms");

@@ -216,12 +216,7 @@ final class ChainDuties {
       long from, long to, IntPredicate wanted, long settledAt, String what) {
     int[] shown = shown(wanted);
     IntPredicate afterVerdict = event -> run.time(event) + desk.tolerance() >= settledAt;
-    // A match whose records were held up turns up after the verdict too, however old it is.
-    boolean grownFully =
-        Arrays.stream(shown(event -> true))
-                .filter(event -> afterVerdict.test(event) || mayBeLost.test(run.time(event)))
-                .count()
-            >= MATCHES_SHOWN;
+    boolean grownFully = Arrays.stream(shown).filter(afterVerdict).count() >= MATCHES_SHOWN;
     long reach =
         Arrays.stream(shown)
                 .mapToLong(this::distance)
