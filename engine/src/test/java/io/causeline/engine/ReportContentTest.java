@@ -18,6 +18,7 @@ import io.causeline.rules.RuleException;
 import io.causeline.wire.Stamp;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -135,6 +136,35 @@ class ReportContentTest {
 
     assertThat(standing.order()).isEqualTo(Standing.Order.AFTER);
     assertThat(standing.text()).matches("The Ack came .* after the Release, .*");
+  }
+
+  @Test
+  void aMatchAfterItsStepsSaysThatItIsOutsideTheWindow() throws RuleException {
+    Scene scene = new Scene(Freight.CONFIRMED);
+    Entity truck = scene.west.start("Truck", 7);
+    truck.receives(scene.east.start("Dock", 1).wakes().sends(new Release(7)));
+    for (int step = 2; step <= 6; step++) {
+      truck.wakes();
+    }
+    truck.sends(new Freight.Confirm(7));
+
+    assertThat(standing(onlyReport(scene)).text())
+        .endsWith("after the Release, outside the window, and a path leads from one to the other.");
+  }
+
+  record Load(@Nullable String truck, long shipment) {}
+
+  @Test
+  void aFieldThatIsNullIsShownAsNull() throws RuleException {
+    Scene scene = new Scene("rule r { never Dock sends Load(truck: null, shipment: s) }");
+    scene.east.start("Dock", 1).wakes().sends(new Load(null, 7));
+    Report report = onlyReport(scene);
+
+    assertThat(report.events())
+        .filteredOn(event -> event.id().equals(report.trigger()))
+        .singleElement()
+        .satisfies(load -> assertThat(load.fields()).containsEntry("truck", null).hasSize(2));
+    assertThat(report.summary()).startsWith("Dock 1 sent Load for shipment 7");
   }
 
   @Test

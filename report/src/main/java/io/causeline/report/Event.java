@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param step the step that the actor had reached in this incarnation; 0 during set-up
  * @param continuation true if this ran in a future's callback or a timer, not in the actor's order
  * @param message the message's simple class name; built-in messages are in parentheses
+ * @param fields those that a rule names or shows, but for any that could not be read
  * @param time for a send that no rule names, the time of the recorded event before it in its step
  * @param causesCutShort true for a match whose causes the chain does not follow to their root
  * @param to for a send, those who are known to have received it: actors, or else threads
@@ -33,7 +34,7 @@ public record Event(
     @Nullable Long step,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean continuation,
     @Nullable String message,
-    Map<String, Object> fields,
+    Map<String, @Nullable Object> fields,
     Instant time,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean causesCutShort,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> to,
@@ -56,7 +57,7 @@ public record Event(
       @Nullable Long step,
       boolean continuation,
       @Nullable String message,
-      Map<String, Object> fields,
+      Map<String, @Nullable Object> fields,
       Instant time) {
     this(
         id,

@@ -287,11 +287,11 @@ public final class Chain {
     Role role = record.type.role;
     Shape shape = message.type.shape;
     boolean thread = role.nature() == Role.Nature.THREAD;
-    Map<String, Object> fields = new LinkedHashMap<>();
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     @Nullable Object[] values = message.values();
     for (int field = 0; field + 1 < values.length; field++) {
       Object value = values[field + 1];
-      if (value != null && value != Values.UNREADABLE) {
+      if (value != Values.UNREADABLE) {
         fields.put(message.type.fields().get(field), value);
       }
     }

@@ -59,13 +59,23 @@ public final class Standings {
 
   /** Whether any path from the match would have made the clause hold, and none can lead to it. */
   private boolean wouldHaveCounted(long apart) {
-    return clause.relation() == Relation.PRECEDED_BY
+    return asksForAnyPath(Relation.PRECEDED_BY)
+        && apart < -skew
+        && (clause.withinMicros() == Clause.NONE || skew - apart < clause.withinMicros());
+  }
+
+  private boolean asksForAnyPath(Relation relation) {
+    return clause.relation() == relation
         && !clause.negated()
         && clause.count() == 1
         && clause.unless() == null
-        && clause.through().isEmpty()
-        && apart < -skew
-        && (clause.withinMicros() == Clause.NONE || skew - apart < clause.withinMicros());
+        && clause.through().isEmpty();
+  }
+
+  /** A match that follows the trigger and still does not count has come after its steps ran out. */
+  private boolean isOutsideWindow(Standing.Order order, long apart) {
+    return (clause.withinMicros() != Clause.NONE && Math.abs(apart) > clause.withinMicros())
+        || (violated && order == Standing.Order.AFTER && asksForAnyPath(Relation.FOLLOWED_BY));
   }
 
   private static boolean leads(Event from, Event to, Map<String, List<Link>> outOf) {
@@ -74,10 +84,7 @@ public final class Standings {
 
   private String inWords(Standing.Order order, String match, String triggers, long apart) {
     String distance = distance(Math.abs(apart));
-    String window =
-        clause.withinMicros() != Clause.NONE && Math.abs(apart) > clause.withinMicros()
-            ? ", outside the window"
-            : "";
+    String window = isOutsideWindow(order, apart) ? ", outside the window" : "";
     String head = Character.toUpperCase(match.charAt(0)) + match.substring(1);
     return head
         + switch (order) {

@@ -72,6 +72,7 @@ public final class Summary {
     String message =
         event.message()
             + event.fields().entrySet().stream()
+                .filter(field -> field.getValue() != null)
                 .findFirst()
                 .map(field -> " for " + field.getKey() + " " + field.getValue())
                 .orElse("");
