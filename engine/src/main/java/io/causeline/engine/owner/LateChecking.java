@@ -124,7 +124,7 @@ final class LateChecking {
         replace(partition, copy, late);
       }
       return;
-    } else if (frontier < copy.lastLackAt + CALM_MICROS || present - frontier > CALM_MICROS) {
+    } else if (!isCalm(frontier - copy.lastLackAt, present - frontier)) {
       return;
     } else if (!copy.skipped && copy.nodes.intStream().allMatch(this::isGone)) {
       partition.copy = null;
@@ -133,6 +133,12 @@ final class LateChecking {
     copy.lateCounts = new long[0];
     partition.latePass = passes.restoreLate(partition, copy);
     partition.latePass.scope.isLate = true;
+  }
+
+  /** A node whose batches always trail a little must not put the check off until it is too late. */
+  private boolean isCalm(long sinceLack, long lag) {
+    boolean mayGoOn = !config.skipsWhenLate || lag < 2 * CALM_MICROS;
+    return lag <= CALM_MICROS ? sinceLack >= CALM_MICROS : mayGoOn && sinceLack >= Timing.PROMISE;
   }
 
   private boolean hasStatus(int node, NodeState.Status status) {
