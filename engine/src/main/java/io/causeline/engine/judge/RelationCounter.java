@@ -33,6 +33,9 @@ final class RelationCounter {
   private boolean anyValuePossible;
   private boolean isRelated;
 
+  /** The use that last came between an event and this trigger, or -1. */
+  private int lastInterruption;
+
   /** An event that is unreadable may count too, but a report must not name it as a match. */
   private boolean surelyMatches;
 
@@ -114,6 +117,7 @@ final class RelationCounter {
     doubt = null;
     doubtsOnlyUnseen = true;
     anyValuePossible = false;
+    lastInterruption = -1;
     int possible = 0;
     for (int at = 0; at < candidates.size(); at++) {
       int use = nearestFrom(at, trial);
@@ -309,33 +313,49 @@ final class RelationCounter {
 
   /** Whether no event of the clause's {@code unless} lies between an event and the trigger. */
   private Answer uninterrupted(Trial trial, Slot unless, int cell, @Nullable Object[] bindings) {
-    boolean backward = trial.check.relation.backward();
-    int earlier = backward ? cell : trial.cell;
-    int later = backward ? trial.cell : cell;
     long from = Math.min(row.clock(cell), trial.clock) - trial.skew;
     long to = Math.max(row.clock(cell), trial.clock) + trial.skew;
-    Answer answer = Answer.YES;
+    // What cut off a nearer event mostly cuts off those beyond it too.
+    if (lastInterruption >= 0
+        && liesBetween(trial, lastInterruption, cell, bindings) == Answer.YES) {
+      return Answer.NO;
+    }
+    Doubt unknown = null;
     work += row.useCount / 8;
-    for (int use = 0; use < row.useCount && answer != Answer.NO; use++) {
-      int other = row.cellOf(use);
+    for (int use = 0; use < row.useCount; use++) {
+      long clock = row.clock(row.cellOf(use));
       // An event past the frontier is in the row already, and may lie between by a hand-off.
-      if (row.slot(use) == unless.id && row.clock(other) >= from && row.clock(other) <= to) {
-        work++;
-        orders.doubt = Doubt.VALUE;
-        Answer between = key.matches(trial.check, use, bindings);
-        between =
-            between == Answer.NO
-                ? between
-                : between.and(orders.before(trial, earlier, other, null));
-        between =
-            between == Answer.NO ? between : between.and(orders.before(trial, other, later, null));
-        answer = answer.and(between.not());
+      if (row.slot(use) == unless.id && clock >= from && clock <= to) {
+        Answer between = liesBetween(trial, use, cell, bindings);
+        if (between == Answer.YES) {
+          lastInterruption = use;
+          return Answer.NO;
+        }
+        unknown = unknown == null && between == Answer.UNKNOWN ? orders.doubt : unknown;
       }
     }
-    return answer != Answer.YES
-        ? inOrder(answer)
+    return unknown != null
+        ? unsure(Answer.UNKNOWN, unknown)
         : unlessUnseen(
             key.unseen(trial.check, trial.cell, unless, from + trial.skew, to - trial.skew));
+  }
+
+  /** The order against the trigger is asked first, since that answer serves every event. */
+  private Answer liesBetween(Trial trial, int use, int cell, @Nullable Object[] bindings) {
+    work++;
+    int other = row.cellOf(use);
+    boolean backward = trial.check.relation.backward();
+    orders.doubt = Doubt.VALUE;
+    Answer between = key.matches(trial.check, use, bindings);
+    if (between != Answer.NO) {
+      between =
+          between.and(
+              orders.before(
+                  trial, backward ? other : trial.cell, backward ? trial.cell : other, null));
+    }
+    return between == Answer.NO
+        ? between
+        : between.and(orders.before(trial, backward ? cell : other, backward ? other : cell, null));
   }
 
   private Answer inOrder(Answer answer) {

@@ -10,25 +10,22 @@ import io.causeline.engine.state.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the values of the {@code when} variables with which an event is a trigger. */
 final class Trials {
-  /** A sequence that takes more events than this leaves its trigger unchecked. */
-  private static final int EVENTS_MAX = 60_000;
-
   private final Key key;
   private final Row row;
   private final Orders orders;
   private final List<Trial> found = new ArrayList<>();
-  private final List<List<@Nullable Object>> seen = new ArrayList<>();
-  private Set<List<Object>> tried = new HashSet<>();
-  private long workLimit;
+  private Set<List<@Nullable Object>> seen = new HashSet<>();
 
-  /** Why the last unknown order between the events of a sequence is so. */
-  private Doubt sequenceDoubt = Doubt.UNREADABLE;
+  /** Values that may be a trigger's. They leave no doubt once another way shows that they are. */
+  private final Map<List<@Nullable Object>, Doubt> unsure = new LinkedHashMap<>();
 
   /** Why there may be more values than were found. */
   @Nullable Doubt doubt;
@@ -52,20 +49,21 @@ final class Trials {
     }
     int cell = row.cellOf(use);
     boolean simple = check.earlier.isEmpty() && check.trigger.selector.alternatives().size() == 1;
-    seen.clear();
-    sequenceDoubt = Doubt.UNREADABLE;
-    tried = tried.isEmpty() ? tried : new HashSet<>();
-    workLimit = work + EVENTS_MAX;
+    seen = seen.isEmpty() ? seen : new HashSet<>();
+    unsure.clear();
     List<@Nullable Object[]> ways = own(check, cell);
     for (@Nullable Object[] bindings : ways) {
       Trial bare = new Trial(row, check, use, bindings, List.of());
       if (!simple) {
-        extend(bare, bindings, new ArrayList<>(), Answer.YES);
+        extend(bare);
       } else if (row.useIs(use, Use.UNSURE)) {
         doubt = Doubt.UNREADABLE;
       } else {
         found.add(bare);
       }
+    }
+    if (doubt == null && !unsure.isEmpty()) {
+      doubt = unsure.values().iterator().next();
     }
     if (!check.earlier.isEmpty()
         && (found.isEmpty() || check.hasEarlierVariables || hasUnfound(ways))) {
@@ -100,72 +98,33 @@ final class Trials {
     return ways;
   }
 
-  private void extend(Trial bare, @Nullable Object[] bindings, List<Integer> earlier, Answer sure) {
-    Check check = bare.check;
-    int last = earlier.isEmpty() ? Row.NO_CELL : earlier.get(earlier.size() - 1);
-    if (earlier.size() == check.earlier.size()) {
+  private void extend(Trial bare) {
+    Beginnings beginnings = new Beginnings(key, orders, bare);
+    for (Beginnings.Group group : beginnings.groups()) {
       // The trigger's condition may read variables that only now have values.
       key.forEachMatch(
           bare.cell,
-          check.trigger,
-          bindings,
-          (matches, all) -> conclude(bare, all, earlier, sure.and(matches)));
-      return;
-    }
-    Slot slot = check.earlier.get(earlier.size());
-    long latest = bare.clock + key.skewSince(bare.clock);
-    for (int use = row.useCount - 1; use >= 0; use--) {
-      int cell = row.cellOf(use);
-      if (row.slot(use) != slot.id || row.clock(cell) > latest) {
-        continue;
-      } else if (++work > workLimit) {
-        doubt = Doubt.BUDGET;
-        return;
-      }
-      key.forEachMatch(
-          cell,
-          slot,
-          bindings,
-          (matches, more) -> {
-            Answer answer = sure.and(matches).and(follows(bare, last, cell));
-            // What can follow depends only on this event and the values so far.
-            if (answer != Answer.NO
-                && (check.earlier.size() == 1
-                    || tried.add(List.of(slot.id, cell, answer, Arrays.asList(more))))) {
-              earlier.add(cell);
-              extend(bare, more, earlier, answer);
-              earlier.remove(earlier.size() - 1);
+          bare.check.trigger,
+          group.bindings,
+          (matches, all) -> {
+            List<@Nullable Object> values =
+                Arrays.asList(all).subList(0, bare.check.rule.whenVariableCount());
+            if (seen.contains(values)) {
+              return;
+            }
+            Beginnings.Way way = beginnings.wayTo(group, bare.cell);
+            Answer answer = matches.and(way.answer());
+            if (answer == Answer.YES) {
+              seen.add(values);
+              unsure.remove(values);
+              found.add(new Trial(row, bare.check, bare.use, all, way.cells()));
+            } else if (answer == Answer.UNKNOWN) {
+              unsure.putIfAbsent(values, beginnings.doubt);
             }
           });
     }
-  }
-
-  private void conclude(
-      Trial bare, @Nullable Object[] bindings, List<Integer> earlier, Answer sure) {
-    List<@Nullable Object> values =
-        Arrays.asList(bindings).subList(0, bare.check.rule.whenVariableCount());
-    work += seen.size() / 8;
-    if (!seen.contains(values)) {
-      Answer answer =
-          sure.and(
-              follows(
-                  bare,
-                  earlier.isEmpty() ? Row.NO_CELL : earlier.get(earlier.size() - 1),
-                  bare.cell));
-      if (answer == Answer.YES) {
-        seen.add(values);
-        found.add(new Trial(row, bare.check, bare.use, bindings, List.copyOf(earlier)));
-      } else if (answer == Answer.UNKNOWN && doubt == null) {
-        doubt = sequenceDoubt;
-      }
-    }
-  }
-
-  private Answer follows(Trial asker, int earlier, int later) {
-    Answer answer =
-        earlier == Row.NO_CELL ? Answer.YES : orders.before(asker, earlier, later, null);
-    sequenceDoubt = answer == Answer.UNKNOWN ? orders.doubt : sequenceDoubt;
-    return answer;
+    work += beginnings.work();
+    doubt = beginnings.isOverBudget() ? Doubt.BUDGET : doubt;
   }
 
   private void doubtUnseenBeginnings(Check check, int cell) {
