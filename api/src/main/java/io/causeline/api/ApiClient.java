@@ -32,7 +32,6 @@ public final class ApiClient {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration FOLLOW_TIMEOUT = Duration.ofMillis(1500);
-  private static final int FOLLOW_WAIT_MILLIS = 400;
 
   private static final int SEARCH_PAGE = 100;
 
@@ -171,16 +170,26 @@ public final class ApiClient {
    * @param outages told once of each time that no monitor answers
    */
   public void follow(long after, Consumer<Change> consumer, Consumer<String> outages) {
+    followJson(
+        after,
+        change -> consumer.accept(Change.of(change.sequence(), change.value().parsed())),
+        outages);
+  }
+
+  /** The same for a reader that only passes the JSON on. */
+  public void followJson(
+      long after, Consumer<Archive.Change<Archive.Written>> consumer, Consumer<String> outages) {
     long position = after;
     boolean told = false;
     while (!Thread.currentThread().isInterrupted()) {
-      // Each page waits for the ledger once, so a follower that is behind needs large ones.
-      String path =
-          "/api/v1/changes?waitMs=%s&limit=%s&after=%s"
-              .formatted(FOLLOW_WAIT_MILLIS, ReadRoutes.PAGE_MOST, position);
-      Page page;
-      try {
-        page = parse(connection.call(path, null, FOLLOW_TIMEOUT, PATIENCE), Page.class);
+      try (EventStream stream =
+          connection.open("/api/v1/stream?after=" + position, FOLLOW_TIMEOUT, PATIENCE)) {
+        told = false;
+        for (var change = stream.next(); change != null; change = stream.next()) {
+          consumer.accept(change);
+          position = change.sequence();
+        }
+        connection.moveOn();
       } catch (Refusal refusal) {
         if (!refusal.isUnavailable()) {
           throw refusal;
@@ -189,11 +198,7 @@ public final class ApiClient {
           outages.accept(String.valueOf(refusal.getMessage()));
         }
         told = true;
-        continue;
       }
-      told = false;
-      page.changes().forEach(consumer);
-      position = page.next();
     }
   }
 

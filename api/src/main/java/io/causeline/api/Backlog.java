@@ -2,7 +2,6 @@ package io.causeline.api;
 
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +74,7 @@ final class Backlog {
 
   private void readFeed(long nanos) throws InterruptedException {
     for (int pages = 0; pages < PAGES_AT_ONCE && read < ledger.view().sequence(); pages++) {
-      Page page = feed.after(read, PAGE, Duration.ZERO);
+      Page page = feed.after(read, PAGE);
       page.changes().forEach(change -> add(change, nanos));
       read = page.next();
     }

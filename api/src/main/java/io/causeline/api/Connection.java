@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -77,16 +78,43 @@ final class Connection {
    * @param patience for the whole cluster
    */
   byte[] call(String path, @Nullable Object body, Duration timeout, Duration patience) {
+    return retrying(timeout, patience, (monitor, limit) -> ask(monitor, path, body, limit));
+  }
+
+  /** Opens a stream, which ends if it is silent for as long as its start may take. */
+  EventStream open(String path, Duration timeout, Duration patience) {
+    return retrying(
+        timeout,
+        patience,
+        (monitor, limit) -> {
+          EventStream stream = new EventStream(limit);
+          HttpResponse.BodyHandler<byte[]> handler =
+              head ->
+                  head.statusCode() < 300
+                      ? stream.subscriber()
+                      : HttpResponse.BodySubscribers.ofByteArray();
+          join(send(monitor, path, null, limit, handler));
+          return stream;
+        });
+  }
+
+  /** Has the next request look for a current monitor. */
+  void moveOn() {
+    chosen = null;
+  }
+
+  private <T> T retrying(
+      Duration timeout, Duration patience, BiFunction<URI, Duration, T> request) {
     long deadline = System.nanoTime() + patience.toNanos();
     for (int attempt = 1; ; attempt++) {
       try {
         // A slow answer gets longer each time, or a large one might never arrive.
-        return ask(liveMonitor(), path, body, timeout.multipliedBy(Math.min(attempt, 3)));
+        return request.apply(liveMonitor(), timeout.multipliedBy(Math.min(attempt, 3)));
       } catch (Refusal refusal) {
         if (!refusal.isUnavailable()) {
           throw refusal;
         }
-        chosen = null;
+        moveOn();
         if (System.nanoTime() > deadline || Thread.currentThread().isInterrupted()) {
           throw refusal;
         }
@@ -135,6 +163,15 @@ final class Connection {
 
   private CompletableFuture<byte[]> send(
       URI monitor, String path, @Nullable Object body, Duration timeout) {
+    return send(monitor, path, body, timeout, HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  private CompletableFuture<byte[]> send(
+      URI monitor,
+      String path,
+      @Nullable Object body,
+      Duration timeout,
+      HttpResponse.BodyHandler<byte[]> handler) {
     try {
       checkListener(monitor);
     } catch (IOException e) {
@@ -145,13 +182,17 @@ final class Connection {
       request.header("Content-Type", "application/json");
       request.POST(HttpRequest.BodyPublishers.ofString(Json.MAPPER.valueToTree(body).toString()));
     }
-    CompletableFuture<HttpResponse<byte[]>> exchange =
-        http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    CompletableFuture<HttpResponse<byte[]>> exchange = http.sendAsync(request.build(), handler);
     // The request's own timeout would end at the headers, and miss a pause in mid-body.
     return exchange
         .thenApply(Connection::successfulBody)
         .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-        .whenComplete((answer, failure) -> exchange.cancel(true));
+        .whenComplete(
+            (answer, failure) -> {
+              if (failure != null) {
+                exchange.cancel(true);
+              }
+            });
   }
 
   /** Any user can take the port of a local monitor that is down, and would be sent the rules. */

@@ -3,8 +3,6 @@ package io.causeline.api;
 import io.causeline.ledger.Archive;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
-import io.causeline.report.Gap;
-import io.causeline.report.Report;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -19,15 +17,58 @@ final class Feed {
     this.ledger = ledger;
   }
 
+  /** A page as JSON, which has the form of a {@link Page}. */
+  record JsonPage(List<Archive.Change<Archive.Written>> changes, long next) {
+    String json() {
+      StringBuilder json = new StringBuilder("{\"changes\":[");
+      String comma = "";
+      for (Archive.Change<Archive.Written> change : changes) {
+        json.append(comma).append("{\"position\":").append(change.sequence());
+        json.append(change.value().ofGap() ? ",\"gap\":" : ",\"report\":");
+        json.append(change.value().json()).append('}');
+        comma = ",";
+      }
+      return json + "],\"next\":" + next + ",\"more\":" + !changes.isEmpty() + "}";
+    }
+  }
+
+  /**
+   * One reader's way through the feed. It proves that this monitor is current when it begins and
+   * whenever it has nothing to give. In a flood, a proof for each page would take far longer than
+   * the page.
+   */
+  final class Follower {
+    private final Archive proven = ledger.archiveFromNow();
+
+    JsonPage after(long position, int limit, Duration wait) throws InterruptedException {
+      Archive archive = proven;
+      if (ledger.view().sequence() <= position) {
+        Archive fresh = ledger.archiveFromNow();
+        archive = awaitChange(position, wait) ? proven : fresh;
+      }
+      return read(archive, position, limit);
+    }
+  }
+
+  Page after(long position, int limit) {
+    long known = ledger.view().sequence();
+    return page(ledger.archive().changesAfter(position, limit), Math.max(position, known));
+  }
+
   /** The next page. If it would be empty, waits up to {@code wait} for a change. */
-  Page after(long position, int limit, Duration wait) throws InterruptedException {
+  JsonPage jsonAfter(long position, int limit, Duration wait) throws InterruptedException {
     Archive archive = ledger.archive();
     if (!wait.isZero() && ledger.view().sequence() <= position) {
       archive = ledger.archiveFromNow();
       awaitChange(position, wait);
     }
+    return read(archive, position, limit);
+  }
+
+  private JsonPage read(Archive archive, long position, int limit) {
     long known = ledger.view().sequence();
-    return page(archive.changesAfter(position, limit), Math.max(position, known));
+    var changes = archive.jsonAfter(position, limit);
+    return new JsonPage(changes, next(changes, Math.max(position, known)));
   }
 
   Page reportsAfter(long position, int limit) {
@@ -40,7 +81,7 @@ final class Feed {
     return page(ledger.archive().gapsAfter(position, limit), Math.max(position, known));
   }
 
-  private void awaitChange(long position, Duration wait) throws InterruptedException {
+  private boolean awaitChange(long position, Duration wait) throws InterruptedException {
     CountDownLatch changed = new CountDownLatch(1);
     Consumer<View> check =
         view -> {
@@ -51,22 +92,19 @@ final class Feed {
     Runnable stopListening = ledger.onChange(check);
     try {
       check.accept(ledger.view());
-      var unused = changed.await(wait.toNanos(), TimeUnit.NANOSECONDS);
+      return changed.await(wait.toNanos(), TimeUnit.NANOSECONDS);
     } finally {
       stopListening.run();
     }
   }
 
   /** An empty page steps to the feed's known end, past the positions of deleted reports. */
-  private static Page page(List<? extends Archive.Change<? extends Record>> stored, long end) {
-    List<Change> changes = stored.stream().map(Feed::change).toList();
-    long next = changes.isEmpty() ? end : changes.get(changes.size() - 1).position();
-    return new Page(changes, next, !changes.isEmpty());
+  private static long next(List<? extends Archive.Change<?>> changes, long end) {
+    return changes.isEmpty() ? end : changes.get(changes.size() - 1).sequence();
   }
 
-  private static Change change(Archive.Change<? extends Record> stored) {
-    return stored.value() instanceof Report report
-        ? new Change(stored.sequence(), report, null)
-        : new Change(stored.sequence(), null, (Gap) stored.value());
+  private static Page page(List<? extends Archive.Change<? extends Record>> stored, long end) {
+    List<Change> changes = stored.stream().map(it -> Change.of(it.sequence(), it.value())).toList();
+    return new Page(changes, next(stored, end), !changes.isEmpty());
   }
 }

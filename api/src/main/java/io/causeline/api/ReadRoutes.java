@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 final class ReadRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(ReadRoutes.class);
   private static final int PAGE_USUAL = 100;
-  static final int PAGE_MOST = 500;
+  private static final int PAGE_MOST = 500;
   private static final int WAIT_MILLIS_MOST = 20_000;
   private static final int FOLLOWERS_MOST = 100;
   private static final List<String> NOT_CAUGHT_UP = List.of("starting", "catching up");
@@ -178,15 +178,19 @@ final class ReadRoutes {
     int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
     long wait = Query.number("waitMs", Query.text(http, "waitMs"), 0, 0, WAIT_MILLIS_MOST);
     if (wait == 0) {
-      turns.inTurn(it -> it.json(feed.after(after, limit, Duration.ZERO))).handle(http);
+      turns.inTurn(it -> send(it, feed.jsonAfter(after, limit, Duration.ZERO))).handle(http);
       return;
     }
     admitFollower();
     try {
-      http.json(feed.after(after, limit, Duration.ofMillis(wait)));
+      send(http, feed.jsonAfter(after, limit, Duration.ofMillis(wait)));
     } finally {
       followers.release();
     }
+  }
+
+  private static void send(Context http, Feed.JsonPage page) {
+    http.contentType("application/json").result(page.json().getBytes(StandardCharsets.UTF_8));
   }
 
   private void reportChanges(Context http) {
@@ -197,31 +201,20 @@ final class ReadRoutes {
   private void stream(Context http) throws InterruptedException {
     long after =
         Query.number("Last-Event-ID", http.header("Last-Event-ID"), after(http), 0, Long.MAX_VALUE);
-    Page page = feed.after(after, PAGE_USUAL, Duration.ZERO);
+    Feed.Follower follower = feed.new Follower();
+    Feed.JsonPage page = feed.jsonAfter(after, PAGE_USUAL, Duration.ZERO);
     admitFollower();
     try (OutputStream out = http.contentType("text/event-stream").res().getOutputStream()) {
       while (true) {
-        out.write(events(page).getBytes(StandardCharsets.UTF_8));
+        out.write(EventStream.text(page.changes()).getBytes(StandardCharsets.UTF_8));
         out.flush();
-        page = feed.after(page.next(), PAGE_MOST, HEARTBEAT);
+        page = follower.after(page.next(), PAGE_MOST, HEARTBEAT);
       }
     } catch (IOException | UnavailableException ended) {
       LOG.debug("a stream ended; its reader resumes by position", ended);
     } finally {
       followers.release();
     }
-  }
-
-  private static String events(Page page) throws IOException {
-    StringBuilder text = new StringBuilder(page.changes().isEmpty() ? ":\n\n" : "");
-    for (Change change : page.changes()) {
-      boolean report = change.report() != null;
-      text.append("id: ").append(change.position());
-      text.append("\nevent: ").append(report ? "report" : "gap").append("\ndata: ");
-      text.append(Json.MAPPER.writeValueAsString(report ? change.report() : change.gap()));
-      text.append("\n\n");
-    }
-    return text.toString();
   }
 
   /** A list needs no chains, and they can be a thousand times the size of the rest. */

@@ -467,8 +467,17 @@ class ApiTest {
                     it.withChain(
                         true, List.of(), it.events().subList(0, 3), it.links().subList(0, 2)))
             .toList());
+    long before = monitor.ledger().view().sequence();
     monitor.store(whole.subList(0, 2));
 
+    assertThat(monitor.ledger().archive().jsonAfter(before - 1, 9))
+        .hasSize(3)
+        .allSatisfy(
+            change -> {
+              Report parsed = (Report) change.value().parsed();
+              assertThat(parsed).isEqualTo(client.report(parsed.id()));
+              assertThat(change.value().json()).containsOnlyOnce("acknowledgedAt");
+            });
     assertThat(client.groupsOf(all))
         .extracting(group -> group.count() + " " + group.matches())
         .containsExactly(

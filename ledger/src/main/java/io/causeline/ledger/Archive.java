@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.wire.Sighting;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +36,14 @@ public interface Archive {
   /**
    * Both, merged by sequence with none skipped. Each value is a {@link Report} or a {@link Gap}.
    */
-  List<Change<Record>> changesAfter(long sequence, int limit);
+  default List<Change<Record>> changesAfter(long sequence, int limit) {
+    return jsonAfter(sequence, limit).stream()
+        .map(change -> new Change<>(change.sequence(), change.value().parsed()))
+        .toList();
+  }
+
+  /** The same as JSON. Parsing a report costs several times as much as passing it on. */
+  List<Change<Written>> jsonAfter(long sequence, int limit);
 
   /** Reports that fit, latest {@code settledAt} first. {@code page} is an earlier result's next. */
   Page search(Search search, @Nullable String page, int limit);
@@ -59,6 +67,14 @@ public interface Archive {
 
   /** A report or gap as it now stands, and the number of its latest change. */
   record Change<T>(long sequence, T value) {}
+
+  /** A report or a gap as JSON, on one line. */
+  record Written(boolean ofGap, String json) {
+    public Record parsed() {
+      byte[] bytes = json.getBytes(StandardCharsets.UTF_8);
+      return ofGap ? Codec.read(bytes, Gap.class) : Codec.read(bytes, Report.class);
+    }
+  }
 
   /** {@code next} is null on the last page. */
   record Page(List<Report> reports, @Nullable String next) {}

@@ -36,8 +36,7 @@ final class ArchiveReader implements Archive {
 
   @Override
   public Optional<Report> report(String id) {
-    return Optional.ofNullable(reading.get(Layout.report(id), StoredReport.class))
-        .map(this::unpack);
+    return stored(id).map(StoredReport::whole);
   }
 
   @Override
@@ -68,12 +67,20 @@ final class ArchiveReader implements Archive {
   }
 
   @Override
-  public List<Change<Record>> changesAfter(long sequence, int limit) {
-    List<Change<Supplier<Record>>> all =
-        after(Layout.REPORT_CHANGES, sequence, limit, this::report);
-    all.addAll(after(Layout.GAP_CHANGES, sequence, limit, this::gap));
+  public List<Change<Written>> jsonAfter(long sequence, int limit) {
+    List<Change<Supplier<Written>>> all =
+        after(Layout.REPORT_CHANGES, sequence, limit, this::reportAsJson);
+    all.addAll(after(Layout.GAP_CHANGES, sequence, limit, this::gapAsJson));
     return load(
         all.stream().sorted(Comparator.comparingLong(Change::sequence)).limit(limit).toList());
+  }
+
+  private Optional<Written> reportAsJson(String id) {
+    return stored(id).map(stored -> new Written(false, stored.json()));
+  }
+
+  private Optional<Written> gapAsJson(String id) {
+    return gap(id).map(gap -> new Written(true, Codec.text(gap)));
   }
 
   private Optional<Report> suspect(String id) {
@@ -179,10 +186,11 @@ final class ArchiveReader implements Archive {
     return StoredCatalog.read(reading);
   }
 
-  private Report unpack(StoredReport stored) {
-    PackedReport packed = stored.packed();
+  private Optional<StoredReport> stored(String id) {
+    StoredReport stored = reading.get(Layout.report(id), StoredReport.class);
+    PackedReport packed = stored == null ? null : stored.packed();
     bytesUnpacked += packed == null ? 0 : packed.jsonBytes() - packed.deflated().length;
-    return stored.whole();
+    return Optional.ofNullable(stored);
   }
 
   private boolean isPageFull() {

@@ -19,6 +19,10 @@ final class Codec {
     }
   }
 
+  static String text(Object value) {
+    return new String(write(value), StandardCharsets.UTF_8);
+  }
+
   /** JSON to be written as part of other JSON, unparsed. */
   static RawValue raw(byte[] json) {
     return new RawValue(new String(json, StandardCharsets.UTF_8));

@@ -49,8 +49,8 @@ final class CurrentArchive implements Archive {
   }
 
   @Override
-  public List<Change<Record>> changesAfter(long sequence, int limit) {
-    return query(archive -> archive.changesAfter(sequence, limit));
+  public List<Change<Written>> jsonAfter(long sequence, int limit) {
+    return query(archive -> archive.jsonAfter(sequence, limit));
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -273,7 +274,8 @@ final class Database implements AutoCloseable {
 
     void commit() {
       try (WriteBatch batch = new WriteBatch()) {
-        for (Map.Entry<String, byte[]> change : changes.entrySet()) {
+        // In order, each key's place in memory is found from that of the key before it.
+        for (Map.Entry<String, byte[]> change : new TreeMap<>(changes).entrySet()) {
           byte[] key = change.getKey().getBytes(UTF_8);
           if (change.getValue() == DELETED) {
             batch.delete(key);

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class FindingsSplitter {
   private static final Logger LOG = LoggerFactory.getLogger(FindingsSplitter.class);
 
+  /** Jackson refuses to read a name of over 50,000 bytes. */
+  private static final int PLAIN_NAME_MAX = 1_000;
+
   private FindingsSplitter() {}
 
   static List<byte[]> split(Findings findings) {
@@ -97,19 +100,39 @@ final class FindingsSplitter {
 
   /** Fails unless the report can be read back, and is small enough with its chain cut. */
   private static byte[] pack(Report report) {
-    byte[] json = Codec.write(report);
-    byte[] packed =
-        json.length > Outbox.COMMAND_BYTES_MAX
-            ? json
-            : Codec.write(PackedReport.of(Codec.read(json, Report.class), json));
-    if (packed.length <= Outbox.COMMAND_BYTES_MAX) {
-      return packed;
+    PackedReport packed = PackedReport.of(report);
+    if (packed.jsonBytes() <= Outbox.COMMAND_BYTES_MAX) {
+      // The keys of its indexes must be those of the values as they are read.
+      byte[] json = Codec.write(isPlain(report) ? packed : PackedReport.of(packed.unpack()));
+      if (json.length <= Outbox.COMMAND_BYTES_MAX) {
+        return json;
+      }
     }
     Report shorter = shortened(report);
     if (shorter.events().size() == report.events().size()) {
       throw new IllegalArgumentException("it is too large");
     }
     return pack(shorter);
+  }
+
+  /** Whether it surely reads back as it was written. Trying would double the cost of packing. */
+  private static boolean isPlain(Report report) {
+    boolean plain = isPlain(report.bindings());
+    for (Event event : report.events()) {
+      plain &= isPlain(event.fields());
+    }
+    return plain;
+  }
+
+  private static boolean isPlain(Map<String, Object> values) {
+    for (Map.Entry<String, Object> entry : values.entrySet()) {
+      Object value = entry.getValue();
+      if (entry.getKey().length() > PLAIN_NAME_MAX
+          || !(value instanceof Long || value instanceof String || value instanceof Boolean)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** For findings with no reports. */

@@ -53,6 +53,11 @@ final class Layout {
           : packed.unpack().acknowledged(Times.instant(acknowledgedAt));
     }
 
+    /** The JSON of {@link #whole}. */
+    String json() {
+      return packed == null ? Codec.text(whole()) : packed.json(Times.instant(acknowledgedAt));
+    }
+
     long settledMicros() {
       return packed == null ? Times.micros(whole().settledAt()) : packed.settledAt();
     }

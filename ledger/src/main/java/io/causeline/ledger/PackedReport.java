@@ -3,6 +3,8 @@ package io.causeline.ledger;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -33,10 +35,8 @@ record PackedReport(
       ThreadLocal.withInitial(() -> new Deflater(Deflater.BEST_SPEED));
 
   static PackedReport of(Report report) {
-    return of(report, Codec.write(report));
-  }
-
-  static PackedReport of(Report report, byte[] json) {
+    // The time of its acknowledgement is kept beside it.
+    byte[] json = Codec.write(report.acknowledged(null));
     return new PackedReport(
         Objects.requireNonNull(report.id()),
         Objects.requireNonNull(report.rule()),
@@ -49,12 +49,22 @@ record PackedReport(
   }
 
   Report unpack() {
+    return Codec.read(inflate(), Report.class);
+  }
+
+  /** Its JSON with one more field, made without parsing the rest. */
+  String json(Instant acknowledgedAt) {
+    String allButBrace = new String(inflate(), 0, jsonBytes - 1, StandardCharsets.UTF_8);
+    return allButBrace + ",\"acknowledgedAt\":" + Codec.text(acknowledgedAt) + "}";
+  }
+
+  private byte[] inflate() {
     Inflater inflater = new Inflater();
     try {
       byte[] json = new byte[jsonBytes];
       inflater.setInput(deflated);
       inflater.inflate(json);
-      return Codec.read(json, Report.class);
+      return json;
     } catch (DataFormatException e) {
       throw new IllegalStateException("report " + id + " is malformed", e);
     } finally {

@@ -21,7 +21,7 @@ final class RemoteArchive implements Archive {
     GAP_OF,
     REPORTS_AFTER,
     GAPS_AFTER,
-    CHANGES_AFTER,
+    JSON_AFTER,
     SEARCH,
     SUSPECTS,
     GROUPS,
@@ -37,9 +37,19 @@ final class RemoteArchive implements Archive {
       int limit,
       @Nullable Search search) {}
 
-  private record Item(long sequence, @Nullable Report report, @Nullable Gap gap) {
+  private record Item(
+      long sequence, @Nullable Report report, @Nullable Gap gap, @Nullable Written written) {
+    static Item of(Change<?> change) {
+      Object value = change.value();
+      return new Item(
+          change.sequence(),
+          value instanceof Report report ? report : null,
+          value instanceof Gap gap ? gap : null,
+          value instanceof Written written ? written : null);
+    }
+
     Record value() {
-      return gap == null ? Objects.requireNonNull(report) : gap;
+      return report != null ? report : gap != null ? gap : Objects.requireNonNull(written);
     }
   }
 
@@ -88,8 +98,8 @@ final class RemoteArchive implements Archive {
   }
 
   @Override
-  public List<Change<Record>> changesAfter(long sequence, int limit) {
-    return changes(Kind.CHANGES_AFTER, sequence, limit, Record.class);
+  public List<Change<Written>> jsonAfter(long sequence, int limit) {
+    return changes(Kind.JSON_AFTER, sequence, limit, Written.class);
   }
 
   @Override
@@ -133,7 +143,7 @@ final class RemoteArchive implements Archive {
       case GAP_OF -> listing(archive.gapOf(id).map(it -> new Change<>(0, it)).stream().toList());
       case REPORTS_AFTER -> listing(archive.reportsAfter(asked.sequence(), asked.limit()));
       case GAPS_AFTER -> listing(archive.gapsAfter(asked.sequence(), asked.limit()));
-      case CHANGES_AFTER -> listing(archive.changesAfter(asked.sequence(), asked.limit()));
+      case JSON_AFTER -> listing(archive.jsonAfter(asked.sequence(), asked.limit()));
       case SEARCH, SUSPECTS -> {
         Search search = Objects.requireNonNull(asked.search());
         Page page =
@@ -150,15 +160,7 @@ final class RemoteArchive implements Archive {
   }
 
   private static Answer listing(List<? extends Change<?>> changes) {
-    List<Item> items =
-        changes.stream()
-            .map(
-                it ->
-                    it.value() instanceof Report report
-                        ? new Item(it.sequence(), report, null)
-                        : new Item(it.sequence(), null, (Gap) it.value()))
-            .toList();
-    return new Answer(items, null, List.of(), null);
+    return new Answer(changes.stream().map(Item::of).toList(), null, List.of(), null);
   }
 
   private <T> List<Change<T>> changes(Kind kind, long sequence, int limit, Class<T> type) {

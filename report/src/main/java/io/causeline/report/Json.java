@@ -26,7 +26,8 @@ public final class Json {
           .addModule(
               new SimpleModule()
                   .addDeserializer(Number.class, new ExactNumbers())
-                  .addDeserializer(Instant.class, new UtcTimes()))
+                  .addDeserializer(Instant.class, new UtcTimes())
+                  .addSerializer(Instant.class, new UtcTimes.Writer()))
           .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)

@@ -109,7 +109,7 @@ public record Report(
         null);
   }
 
-  public Report acknowledged(Instant at) {
+  public Report acknowledged(@Nullable Instant at) {
     return with(at, complete, matches, events, links);
   }
 

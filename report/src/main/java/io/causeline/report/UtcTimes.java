@@ -1,8 +1,11 @@
 package io.causeline.report;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.datatype.jsr310.deser.InstantDeserializer;
 import java.io.IOException;
 import java.time.DateTimeException;
@@ -35,6 +38,36 @@ final class UtcTimes extends JsonDeserializer<Instant> {
           .toInstant(ZoneOffset.UTC);
     } catch (DateTimeException outOfRange) {
       return InstantDeserializer.INSTANT.deserialize(json, context);
+    }
+  }
+
+  /** Writes what {@link Instant#toString} would, without the general formatter. */
+  static final class Writer extends JsonSerializer<Instant> {
+    @Override
+    public void serialize(Instant time, JsonGenerator json, SerializerProvider provider)
+        throws IOException {
+      int micros = time.getNano() / 1_000;
+      long second = time.getEpochSecond();
+      if (time.getNano() % 1_000 != 0 || micros % 1_000 == 0 || second >>> 37 != 0) {
+        json.writeString(time.toString());
+        return;
+      }
+      LocalDateTime parts = LocalDateTime.ofEpochSecond(second, 0, ZoneOffset.UTC);
+      char[] text = FORM.toCharArray();
+      put(text, 4, parts.getYear());
+      put(text, 7, parts.getMonthValue());
+      put(text, 10, parts.getDayOfMonth());
+      put(text, 13, parts.getHour());
+      put(text, 16, parts.getMinute());
+      put(text, 19, parts.getSecond());
+      put(text, 26, micros);
+      json.writeString(text, 0, text.length);
+    }
+
+    private static void put(char[] text, int end, int number) {
+      for (int at = end - 1, left = number; left > 0; at--, left /= 10) {
+        text[at] = (char) ('0' + left % 10);
+      }
     }
   }
 

@@ -23,6 +23,21 @@ class UtcTimesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2028-02-09T03:00:08.000001Z",
+        "2027-12-31T23:59:59.999999Z",
+        "2027-01-05T10:00:00.120Z",
+        "2027-01-05T10:00:00Z",
+        "1969-12-31T23:59:59.000001Z",
+        "+12027-01-05T10:00:00.000001Z",
+        "2027-01-05T10:00:00.000001001Z"
+      })
+  void itWritesWhatTheGeneralFormatterDoes(String time) throws IOException {
+    assertThat(Json.MAPPER.writeValueAsString(Instant.parse(time))).isEqualTo('"' + time + '"');
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"2027-02-29T10:00:00.000001Z", "2027-01-05T10:00:00.-00001Z"})
   void itRefusesWhatThatDoes(String time) {
     assertThatThrownBy(() -> Json.MAPPER.readValue('"' + time + '"', Instant.class))
