@@ -3,6 +3,8 @@ package io.causeline.cli;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Change;
 import io.causeline.api.Refusal;
+import io.causeline.ledger.Archive;
+import io.causeline.report.Gap;
 import io.causeline.verifier.SightingLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,7 +28,7 @@ final class Watcher implements AutoCloseable {
   private Watcher(ApiClient client, SightingLog log) {
     this.client = client;
     this.log = log;
-    follower = new Thread(() -> client.follow(0, this::note, outage -> {}), "watcher");
+    follower = new Thread(() -> client.followJson(0, this::note, outage -> {}), "watcher");
     follower.setDaemon(true);
   }
 
@@ -69,6 +71,16 @@ final class Watcher implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** In a flood, parsing each report would make this client the slowest stage. */
+  private void note(Archive.Change<Archive.Written> change) {
+    if (change.value().ofGap()) {
+      log.saw((Gap) change.value().parsed());
+    } else {
+      log.sawReport(change.value().json());
+    }
+    position.accumulateAndGet(change.sequence(), Math::max);
   }
 
   private void note(Change change) {

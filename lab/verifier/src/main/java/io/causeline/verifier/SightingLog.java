@@ -34,6 +34,11 @@ public final class SightingLog implements AutoCloseable {
     write(Sighting.of(clock.micros(), report));
   }
 
+  /** Takes a report as JSON, on one line. */
+  public void sawReport(String json) {
+    write("{\"at\":" + clock.micros() + ",\"report\":" + json + "}");
+  }
+
   public void saw(Gap gap) {
     write(Sighting.of(clock.micros(), gap.withSuspects(List.of())));
   }
@@ -60,9 +65,17 @@ public final class SightingLog implements AutoCloseable {
     out.close();
   }
 
-  private synchronized void write(Sighting sighting) {
+  private void write(Sighting sighting) {
     try {
-      out.write((Json.MAPPER.writeValueAsString(sighting) + "\n").getBytes(StandardCharsets.UTF_8));
+      write(Json.MAPPER.writeValueAsString(sighting));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private synchronized void write(String line) {
+    try {
+      out.write((line + "\n").getBytes(StandardCharsets.UTF_8));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
