@@ -42,6 +42,8 @@ public final class RaftLedger implements Ledger {
   /** Lets a read ride out an election. */
   private static final long READ_MILLIS = 3_000;
 
+  private static final long CHECKING_LATE_MICROS = 2_000_000;
+
   private final LedgerThread supervision = new LedgerThread("ledger-supervisor");
   private final LedgerThread events = new LedgerThread("ledger");
   private final LedgerConfig config;
@@ -125,7 +127,16 @@ public final class RaftLedger implements Ledger {
 
   @Override
   public Archive archive() {
-    return new CurrentArchive(this::query, () -> await(barrier(Urgency.NOW)));
+    return new CurrentArchive(this::query, () -> await(barrier(urgencyOfReads())));
+  }
+
+  /** Every entry costs all voters time. While checking is short of that, readers add none. */
+  private Urgency urgencyOfReads() {
+    View view = view();
+    return view.rosterTime() - view.overallCheckedThrough() > CHECKING_LATE_MICROS
+            && view.roster().stream().anyMatch(node -> node.status() == NodeState.Status.LIVE)
+        ? Urgency.SOON
+        : Urgency.NOW;
   }
 
   @Override

@@ -24,7 +24,8 @@ final class RealMachine implements Machine, AutoCloseable {
   private final Executor exchange;
   private final Executor reader;
   private final Executor compiler;
-  private final Executor engine;
+  private final Executor judges;
+  private final Executor linkers;
   private final Figures figures;
   private final DiskSegments segments;
   private final DiskChains chains;
@@ -47,7 +48,8 @@ final class RealMachine implements Machine, AutoCloseable {
     this.figures = figures;
     reader = workers.droppingWhenBehind("log-reader", 256);
     compiler = workers.pool("rules", 1);
-    engine = workers.growingPool("engine");
+    judges = workers.growingPool("judging");
+    linkers = workers.growingPool("linking");
     segments = new DiskSegments(config.dir().resolve("log"));
     chains = new DiskChains(config.dir().resolve("checkpoints"));
     state =
@@ -118,7 +120,7 @@ final class RealMachine implements Machine, AutoCloseable {
     settings.archiveBytes = config.archiveBytes();
     settings.archiveMicros = config.archiveAge().toMillis() * 1_000;
     settings.threads = config.threads();
-    settings.executor = forKeys ? engine : this::link;
+    settings.executor = forKeys ? judges : this::link;
     if (forKeys) {
       settings.stateMemory = state.emptied();
     }
@@ -144,7 +146,7 @@ final class RealMachine implements Machine, AutoCloseable {
   }
 
   private void link(Runnable task) {
-    engine.execute(
+    linkers.execute(
         () -> {
           linking.begin();
           try {

@@ -4,6 +4,7 @@ import io.causeline.monitor.peer.Counters;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -18,6 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A monitor's threads, apart from the network's. Every failure goes to {@link Counters#bug}. */
 final class Workers implements AutoCloseable {
+  /**
+   * Checking takes all the processor time that it can get, so it gives way to heartbeats, the
+   * ledger and the agents, which need little but need it at once. Linking gives way to judging,
+   * since slices that are linked and then put aside are wasted. monitor.options makes these count.
+   */
+  private static final Map<String, Integer> PRIORITIES =
+      Map.of("keys", 3, "judging", 3, "slices", 3, "archive", 3, "checkpoints", 3, "linking", 2);
+
   private final Counters counters;
   private final List<ExecutorService> pools = new ArrayList<>();
   private final List<Thread> loops = new ArrayList<>();
@@ -146,7 +155,9 @@ final class Workers implements AutoCloseable {
   }
 
   private ThreadFactory factory(String name) {
-    ThreadFactory named = new DefaultThreadFactory("causeline-" + name, true);
+    ThreadFactory named =
+        new DefaultThreadFactory(
+            "causeline-" + name, true, PRIORITIES.getOrDefault(name, Thread.NORM_PRIORITY));
     return task -> {
       Thread thread = named.newThread(task);
       thread.setUncaughtExceptionHandler((failed, failure) -> counters.bug(failure));
