@@ -54,6 +54,28 @@ class SlowSearchTest {
   }
 
   @Test
+  void aChainThatIsGivenUpIsAGapAndNoShortReport() throws RuleException {
+    var config = new EngineConfig(256 << 20);
+    config.skipsWhenLate = true;
+    Scene scene = new Scene(config, PAID);
+    pass(scene, 10);
+    scene.delayMessages(ofMillis(300));
+    Scene.Entity relay = scene.west.start("Relay", 1);
+    Scene.Sent hop = scene.fromOutside(new Hop());
+    for (int hops = 0; hops < 40; hops++) {
+      scene.pass(ofMillis(200));
+      hop = relay.receives(hop).sends(new Hop());
+    }
+    scene.east.start("Dock", 1).receives(hop).sends(new Release(7));
+    Instant released = scene.now();
+
+    pass(scene, 30);
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
+  }
+
+  @Test
   void aChainWhoseStepsWereGivenUpIsNotCalledComplete() throws RuleException {
     var config = new EngineConfig(256 << 20);
     config.skipsWhenLate = true;

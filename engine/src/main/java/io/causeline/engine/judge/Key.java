@@ -44,6 +44,9 @@ final class Key {
   private final GraphMaker graphs;
   private @Nullable Graph graph;
 
+  /** Whether this visit goes on with the answers to an earlier one's questions. */
+  boolean hasWaited;
+
   /**
    * By the id of a history's first slot. Each is good only where {@link Lifetime#seenIn} is this
    * visit.
@@ -86,6 +89,7 @@ final class Key {
     scope = in;
     moment = at;
     graph = fetched;
+    hasWaited = fetched != null;
 
     watched.clear();
     crowds.clear();

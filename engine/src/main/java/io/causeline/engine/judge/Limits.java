@@ -65,19 +65,22 @@ public final class Limits {
 
     /** Whether a chain may be begun. It is charged at once, since fetching it takes a while. */
     boolean admit(long now) {
-      Budget budget = current();
-      boolean admitted = !budget.isSpent(now);
-      budget.overspend(charge(admitted ? EVENTS_CHARGED_MIN : REFUSAL_CHARGE), now);
+      boolean admitted = !(usesSpareTime && hasTimeToSpare ? spare : assured).isSpent(now);
+      long charge = charge(admitted ? EVENTS_CHARGED_MIN : REFUSAL_CHARGE);
+      assured.overspend(charge, now);
+      spare.overspend(charge, now);
       return admitted;
     }
 
     /** Charges what a chain has beyond the least. */
     void made(Report report, long now) {
-      current().spend(charge(Math.max(0, report.events().size() - EVENTS_CHARGED_MIN)), now);
-    }
-
-    private Budget current() {
-      return usesSpareTime && hasTimeToSpare ? spare : assured;
+      long charge = charge(Math.max(0, report.events().size() - EVENTS_CHARGED_MIN));
+      spare.spend(charge, now);
+      if (usesSpareTime && hasTimeToSpare) {
+        assured.overspend(charge, now);
+      } else {
+        assured.spend(charge, now);
+      }
     }
 
     private long charge(int events) {
@@ -97,6 +100,18 @@ public final class Limits {
 
   public void hasTimeToSpare(boolean has) {
     hasTimeToSpare = has;
+  }
+
+  /** Whether some clause is broken more often than its assured allowance covers. */
+  public boolean isAnyFlooding(long now) {
+    return byCheck.values().stream().anyMatch(clause -> clause.reports.assured.isSpent(now));
+  }
+
+  /**
+   * Whether a clause would get no chain for want of time, so that its searches would be in vain.
+   */
+  boolean mustGiveWay(Check check, Scope scope, long now) {
+    return !hasTimeToSpare && !scope.isLate && of(check).reports.assured.isSpent(now);
   }
 
   OfClause of(Check check) {

@@ -5,6 +5,7 @@ import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
+import io.causeline.engine.order.NotYet;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Notes;
@@ -61,6 +62,22 @@ final class TriggerLifecycle {
    * @param woken its actor may have stepped, so it is no longer watched
    */
   long advance(Check check, int use, boolean woken) {
+    long frontier = key.moment.frontier();
+    boolean givesWay =
+        limits.mustGiveWay(check, key.scope, frontier)
+            && !key.hasWaited
+            && !TriggerState.of(row.use(use)).isReported();
+    try {
+      return judgeTrials(check, use, woken);
+    } catch (NotYet question) {
+      if (!givesWay || limits.of(check).reports().admit(frontier)) {
+        throw question;
+      }
+      return abandon(check, use, Doubt.FLOOD);
+    }
+  }
+
+  private long judgeTrials(Check check, int use, boolean woken) {
     long frontier = key.moment.frontier();
     long clock = row.clock(row.cellOf(use));
     Budget budget = key.scope.workBudget(check);
@@ -229,8 +246,14 @@ final class TriggerLifecycle {
       settledAt = pair ? Math.max(trial.clock, row.clock(partner)) : ruling.settledAt;
       boolean flood = said == Notes.ABSENT && !admits(chains, trial, code);
       Report report = flood ? null : evidence.report(id, trial, ruling, matches, settledAt);
-      if (report == null && said == Notes.ABSENT) {
-
+      if (report != null
+          && said == Notes.ABSENT
+          && !report.complete()
+          && key.graph().lacksAnswers()) {
+        // A stored chain can never be completed, and late checking may yet fetch all of this one.
+        flag(trial, Doubt.UNFETCHED, null);
+        return false;
+      } else if (report == null && said == Notes.ABSENT) {
         flag(trial, flood ? Doubt.FLOOD : Doubt.EVIDENCE, null);
         return false;
       }

@@ -46,6 +46,10 @@ enum TriggerState {
     return this != NEW && this != OPEN;
   }
 
+  boolean isReported() {
+    return this == REPORTED || this == REPORTED_AND_UNCHECKED;
+  }
+
   boolean isUnderGap() {
     return this == UNCHECKED || this == REPORTED_AND_UNCHECKED;
   }

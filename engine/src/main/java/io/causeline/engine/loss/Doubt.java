@@ -12,6 +12,7 @@ public enum Doubt {
   HAND_OFF("an entity moved within the clocks' error, or lived twice at once"),
   ID("an actor's id has expired, is absent, or is hashed in two ways"),
   EVIDENCE("the events that would show a violation are no longer kept"),
+  UNFETCHED("the chain of a violation could not be fetched in time"),
   CLOCK("an event lies within the clocks' error of a deadline"),
   VALUE("a value or condition could not be evaluated"),
   HISTORY("the trigger lies outside its key's known history"),

@@ -177,6 +177,11 @@ public final class Graph {
     return handOffs.hasMovedSince(node, from, to, later);
   }
 
+  /** Whether some question was given up, so that records which exist count as lost. */
+  public boolean lacksAnswers() {
+    return unanswered;
+  }
+
   public int size() {
     return known.size();
   }

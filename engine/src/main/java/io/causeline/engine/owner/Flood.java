@@ -1,26 +1,48 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.judge.Limits;
 import java.util.List;
 
-/** Says whether a monitor can make more than the assured number of reports, and stay in time. */
+/**
+ * The rule for a flood of violations. A monitor begins no more chains than it can soon store, and
+ * until then lets the slices wait. Once that has made it late, the flooding clauses give way.
+ */
 final class Flood {
-  /** Once it is this late, it must still finish the chains that it has begun. */
-  private static final long LAG_MAX = Timing.OVERLOADED / 3;
+  /** Once it is this late, it must still finish and store the chains that it has begun. */
+  private static final long LAG_MAX = Timing.OVERLOADED * 2 / 5;
 
-  /** So many chains take about a second. */
-  private static final int WAITING_MAX = 3_000;
+  private final Limits limits;
+  private int room = Integer.MAX_VALUE;
+  private boolean holdsBack;
 
-  private Flood() {}
+  Flood(Limits limits) {
+    this.limits = limits;
+  }
 
-  static boolean leavesTime(List<Partition> all, long present) {
-    int waiting = 0;
+  void storeHasRoomFor(int reports) {
+    room = reports;
+  }
+
+  /** Call it before each turn. */
+  void review(List<Partition> all, long now) {
+    long waiting = 0;
+    long judged = now;
     for (Partition partition : all) {
       waiting += partition.pass.waitingKeys();
-      if (waiting > WAITING_MAX || present - partition.pass.judgedThrough() > LAG_MAX) {
-        return false;
-      }
+      judged = Math.min(judged, partition.pass.judgedThrough());
     }
-    return true;
+    boolean inTime = now - judged <= LAG_MAX;
+    limits.hasTimeToSpare(inTime);
+    holdsBack = inTime && waiting > room && limits.isAnyFlooding(judged);
+  }
+
+  boolean holdsSlicesBack() {
+    return holdsBack;
+  }
+
+  /** A late pass has no allowance, so only this keeps its reports from holding up the present's. */
+  boolean leavesRoomForLatePasses() {
+    return room > 0;
   }
 }

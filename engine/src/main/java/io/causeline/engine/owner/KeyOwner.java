@@ -62,12 +62,12 @@ public final class KeyOwner {
   private final Supply supply;
   private final Supply lateSupply;
   private final Limits limits;
+  private final Flood flood;
+  private final Skips skips = new Skips();
   private final Jobs jobs;
   private final Collector collector;
   private boolean storeIsBehind;
   private boolean hasWork;
-  private long skips;
-  private long lastSkippedTo;
 
   public KeyOwner(EngineConfig config, Post post) {
     this.config = config;
@@ -78,6 +78,7 @@ public final class KeyOwner {
     supply = new Supply(Request.Purpose.CHECKING, config);
     lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config);
     limits = new Limits(config);
+    flood = new Flood(limits);
     var graphs = new GraphMaker(directory, roster, config.searchBudget);
     Supplier<Visit> visits = () -> new Visit(plan, types, graphs, limits);
     jobs = new Jobs(config, visits);
@@ -153,6 +154,11 @@ public final class KeyOwner {
     storeIsBehind = behind;
   }
 
+  /** Says how many further reports could be stored without much delay. */
+  public void storeHasRoomFor(int reports) {
+    flood.storeHasRoomFor(reports);
+  }
+
   /** Whether another turn is due at once. */
   public boolean hasWork() {
     return hasWork || !inbox.isEmpty();
@@ -168,15 +174,21 @@ public final class KeyOwner {
     List<Partition> all = List.copyOf(partitions.values());
     if (config.skipsWhenLate) {
       skipWhereLate(all, situation.rosterTime());
-      limits.hasTimeToSpare(!storeIsBehind && Flood.leavesTime(all, situation.rosterTime()));
+      flood.review(all, situation.now());
     }
     jobs.run(dueJobs(all, situation));
     Findings findings = collector.collect(all, situation);
     overlaps.answerAll(situation.now());
     questions.review(situation);
-    supply.request(all.stream().map(partition -> partition.pass).toList(), situation, toSlices);
+    int reach =
+        config.skipsWhenLate
+            ? skips.slicesWithinReach(situation.rosterTime(), frontier())
+            : Integer.MAX_VALUE;
+    supply.request(
+        all.stream().map(partition -> partition.pass).toList(), reach, situation, toSlices);
     lateSupply.request(
         all.stream().map(partition -> partition.latePass).filter(Objects::nonNull).toList(),
+        Integer.MAX_VALUE,
         situation,
         toSlices);
     toSlices.send(post::toSliceOwner);
@@ -194,8 +206,15 @@ public final class KeyOwner {
 
   private void skipWhereLate(List<Partition> all, long present) {
     for (Partition partition : all) {
+      skip(
+          partition,
+          partition.lateness.review(present, partition.covered, partition.frontier()),
+          all);
+    }
+    skips.follow(skips.ownTarget());
+    for (Partition partition : all) {
       Lateness lateness = partition.lateness;
-      skip(partition, lateness.review(present, partition.covered, partition.frontier()), all);
+      skip(partition, lateness.follow(present, partition.frontier(), skips.anyTarget()), all);
       partition.pass.answersOverdueBefore =
           lateness.answersOverdueBefore(
               partition.covered, partition.pass.moment.frontier(), partition.pass.vouchingMargin());
@@ -207,8 +226,7 @@ public final class KeyOwner {
       lateChecking.beforeSkipping(partition, slice, all);
       gaps.addUnreadJoins(Slices.firstMicro(partition.pass.nextSlice), Slices.firstMicro(slice));
       partition.pass.skipTo(slice, LackGaps.SKIPPED);
-      skips += slice > lastSkippedTo ? 1 : 0;
-      lastSkippedTo = Math.max(lastSkippedTo, slice);
+      skips.skipped(slice);
     }
   }
 
@@ -247,10 +265,12 @@ public final class KeyOwner {
 
   private List<Job> dueJobs(List<Partition> all, Situation situation) {
     List<Job> due = new ArrayList<>();
-    boolean timeToSpare = lateChecking.hasTimeToSpare(all, situation);
+    boolean timeToSpare =
+        flood.leavesRoomForLatePasses() && lateChecking.hasTimeToSpare(all, situation);
     for (Partition partition : all) {
       Delivery next = next(partition.pass, supply, situation);
       if (next != null) {
+        skips.took(1.0 / all.size(), situation.rosterTime());
         lateChecking.beforeTaking(partition, next.outline, all);
         if (!next.noted) {
           next.noted = true;
@@ -284,7 +304,9 @@ public final class KeyOwner {
   /** A slice is taken only once this monitor too knows all its nodes and rules. */
   private @Nullable Delivery next(Pass pass, Supply from, Situation situation) {
     Delivery next =
-        storeIsBehind || !pass.canTake() ? null : from.of(pass.nextSlice, pass.scope.partition);
+        storeIsBehind || flood.holdsSlicesBack() || !pass.canTake()
+            ? null
+            : from.of(pass.nextSlice, pass.scope.partition);
     if (next == null
         || next.outline.rulesVersion() > plan.edition().version()
         || Slices.lastMicro(next.outline.extent().lastSlice()) > situation.rosterTime()) {
@@ -329,7 +351,17 @@ public final class KeyOwner {
 
   /** How often it has put time aside. */
   public long skips() {
-    return skips;
+    return skips.count();
+  }
+
+  /** The slice from which it went on after it last put time aside; 0 if it never has. */
+  public long skippedTo() {
+    return skips.ownTarget();
+  }
+
+  /** Tells it another monitor's {@link #skippedTo}. */
+  public void anotherSkippedTo(long slice) {
+    skips.follow(slice);
   }
 
   public int partitionsCheckedLate() {

@@ -74,6 +74,18 @@ final class Lateness {
     return Slices.of(skippedTo);
   }
 
+  /** Returns the slice from which another partition has gone on if this one must too, or else 0. */
+  long follow(long present, long frontier, long slice) {
+    long time = Slices.firstMicro(slice);
+    if (present - frontier < Timing.OVERLOADED / 2
+        || present - time > Timing.OVERLOADED
+        || time <= frontier) {
+      return 0;
+    }
+    skippedTo = Math.max(skippedTo, time);
+    return slice;
+  }
+
   /**
    * The partition's keys that have waited for answers since before this time must go without. It
    * vouches for the time up to {@code margin} before them.

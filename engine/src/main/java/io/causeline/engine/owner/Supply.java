@@ -57,12 +57,13 @@ final class Supply {
     return null;
   }
 
-  /** Drops what no pass needs any more, and asks for what is missing or overdue. */
-  void request(List<Pass> passes, Situation situation, Letters letters) {
-    long ahead =
-        quiet
-            ? 1
-            : Math.max(1, Math.min(config.slicesAhead, config.sliceBytes / 4 / (sliceBytes + 1)));
+  /**
+   * Drops what no pass needs any more, and asks for what is missing or overdue, within {@code
+   * reach} slices.
+   */
+  void request(List<Pass> passes, int reach, Situation situation, Letters letters) {
+    long room = Math.min(config.slicesAhead, config.sliceBytes / 4 / (sliceBytes + 1));
+    long ahead = quiet ? 1 : Math.max(1, Math.min(reach, room));
     long newest = Slices.of(situation.now()) + Math.min(2, ahead - 1);
     NavigableMap<Long, Long> cursors = new TreeMap<>();
     passes.forEach(
@@ -82,7 +83,7 @@ final class Supply {
         .removeIf(
             entry ->
                 !wanted.containsKey(entry.getKey())
-                    && (entry.getValue().deliveries.isEmpty()
+                    && ((entry.getValue().deliveries.isEmpty() && reach >= room)
                         || cursors.floorKey(entry.getKey()) == null
                         || entry.getKey() - cursors.floorKey(entry.getKey())
                             >= config.slicesAhead));

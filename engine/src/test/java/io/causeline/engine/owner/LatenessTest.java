@@ -47,6 +47,15 @@ class LatenessTest {
     assertThat(wentOnFrom).isGreaterThanOrEqualTo(present - 2 * Timing.RETRY);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 1, true", "3, 1, false", "20, 9, false"})
+  void itFollowsARecentSkipIfItIsLateToo(int lag, int age, boolean follows) {
+    long slice = Slices.of(present - age * Timing.RETRY);
+
+    assertThat(lateness.follow(present, present - lag * Timing.RETRY, slice))
+        .isEqualTo(follows ? slice : 0);
+  }
+
   @Test
   void oneThatIsSteadilyALittleLateDoesNotSkip() {
     frontier -= Timing.NODE_SILENT;

@@ -115,7 +115,12 @@ public final class KeyStage {
     if (assigned.isOf(view)) {
       partitions.arrange(engine, assigned, situation, failures < FAILURES_WITH_CHECKPOINTS);
       mailbox.drainTo(engine::receive);
+      around
+          .peers()
+          .live()
+          .forEach(peer -> engine.anotherSkippedTo(peer.standing().judging().skippedTo()));
       engine.storeIsBehind(outbox.isFull());
+      engine.storeHasRoomFor(outbox.room());
       outbox.add(engine.tick(situation));
       partitions.checkpoint(engine, now, idle, Surroundings.isLate(view));
       outbox.follow(now, view.overallCheckedThrough());
@@ -130,7 +135,8 @@ public final class KeyStage {
             partitions.awaited(),
             engine.frontier(),
             engine.needsFrom(),
-            skippedAt);
+            skippedAt,
+            engine.skippedTo());
     stateBytes = engine.stateBytes();
     checkedLate = engine.partitionsCheckedLate();
     return assigned.isOf(view) && engine.hasWork();

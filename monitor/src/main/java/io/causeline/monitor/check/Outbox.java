@@ -51,6 +51,15 @@ final class Outbox {
   /** More than this takes the ledger over half a second to store. */
   private static final long WAITING_BYTES_MAX = 60_000L * EVENT_BYTES;
 
+  /** A chain is taken to have this many events before it is made, and costs no less. */
+  private static final int EVENTS_USUAL = 25;
+
+  /** As much may wait as was stored in this time, so it is stored in about this time too. */
+  private static final long ROOM_MICROS = 2 * Timing.RETRY;
+
+  /** A flood's first reports have only this much room. */
+  private static final long ROOM_BYTES_MIN = 400L * EVENTS_USUAL * EVENT_BYTES;
+
   private final Ledger ledger;
   private final long bytesMax;
   private final Map<String, Report> reports = new LinkedHashMap<>();
@@ -60,6 +69,7 @@ final class Outbox {
   private final Map<String, RuleCounts> counts = new HashMap<>();
   private OpenSince openSince = OpenSince.UNKNOWN;
   private final Queue<Write> writes = new ArrayDeque<>();
+  private final Queue<Stored> latelyStored = new ArrayDeque<>();
   private long unsentBytes;
   private long sentBytes;
   private long writesStored;
@@ -76,6 +86,8 @@ final class Outbox {
       return done.isDone() && !done.isCompletedExceptionally();
     }
   }
+
+  private record Stored(long at, long bytes) {}
 
   Outbox(Ledger ledger, long bytesMax) {
     this.ledger = ledger;
@@ -129,6 +141,13 @@ final class Outbox {
     return unsentBytes + sentBytes > bytesMax;
   }
 
+  /** How many further reports could be stored without much delay. It may be negative. */
+  int room() {
+    long pace = latelyStored.stream().mapToLong(Stored::bytes).sum();
+    long most = Math.min(bytesMax, Math.max(ROOM_BYTES_MIN, pace));
+    return (int) ((most - unsentBytes - sentBytes) / (EVENTS_USUAL * EVENT_BYTES));
+  }
+
   boolean isStuck(long now) {
     return !writes.isEmpty() && now - writes.element().startedAt() > Timing.AGENT_RESENDS;
   }
@@ -137,12 +156,16 @@ final class Outbox {
   void send(long now, boolean idle) {
     // The ledger stores a gap for what it cannot store, so a write fails only when it is closed.
     while (!writes.isEmpty() && writes.element().isStored()) {
-      sentBytes -= writes.remove().bytes();
+      long bytes = writes.remove().bytes();
+      sentBytes -= bytes;
+      latelyStored.add(new Stored(now, bytes));
       writesStored++;
     }
+    latelyStored.removeIf(stored -> now - stored.at() > ROOM_MICROS);
     boolean urgent = !reports.isEmpty() || !gaps.isEmpty() || late;
     long period = urgent ? FINDINGS_MICROS : idle ? IDLE_PROGRESS_MICROS : PROGRESS_MICROS;
-    boolean gathering = gathers && !secondBegins && !late && unsentBytes < bytesMax / 2;
+    boolean gathering =
+        gathers && !secondBegins && !late && unsentBytes < Math.min(bytesMax, ROOM_BYTES_MIN) / 2;
     if (isEmpty()
         || ((now - writtenAt < period || gathering) && !hurried)
         || writes.size() >= WRITES_MAX
@@ -184,7 +207,7 @@ final class Outbox {
   }
 
   private static long bytes(@Nullable Report report) {
-    return report == null ? 0 : (long) report.events().size() * EVENT_BYTES;
+    return report == null ? 0 : (long) Math.max(EVENTS_USUAL, report.events().size()) * EVENT_BYTES;
   }
 
   private static long bytes(@Nullable Gap gap) {

@@ -8,6 +8,7 @@ import io.causeline.monitor.checkpoint.Keeper;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Slices;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,9 @@ final class Partitions {
 
   /** While checking is late, catching up comes before a large checkpoint for up to this long. */
   private static final long PUT_OFF_MICROS_MAX = LARGE_CHECKPOINT_MICROS;
+
+  /** While time is being put aside, a takeover could not replay from a recent one either. */
+  private static final long PUT_OFF_UNDER_OVERLOAD_MICROS = 2 * Timing.PROMISE;
 
   private static final long LARGE_BYTES = 256 << 10;
   private static final long IDLE_CHECKPOINT_MICROS = 60_000_000;
@@ -96,6 +100,8 @@ final class Partitions {
 
   /** Takes the checkpoints that are due. */
   void checkpoint(KeyOwner engine, long now, boolean idle, boolean late) {
+    boolean overloaded = now - Slices.firstMicro(engine.skippedTo()) < Timing.PROMISE;
+    long putOff = overloaded ? PUT_OFF_UNDER_OVERLOAD_MICROS : late ? PUT_OFF_MICROS_MAX : 0;
     for (Partition partition : all) {
       boolean large = partition.wholeBytes > LARGE_BYTES;
       long busy = large ? LARGE_CHECKPOINT_MICROS : CHECKPOINT_MICROS;
@@ -103,7 +109,7 @@ final class Partitions {
       // Each partition has its own moment in the period, so that they do not all come at once.
       long phase = period * partition.number / Keys.PARTITIONS;
       long next = now + period - Math.floorMod(now - phase, period);
-      if (now >= partition.dueAt + (late && large ? PUT_OFF_MICROS_MAX : 0)
+      if (now >= partition.dueAt + (large ? putOff : 0)
           && (!large || now >= nextLargeAt)
           && partition.unwritten.isEmpty()
           && unwrittenBytes < bytesMax

@@ -40,9 +40,11 @@ public record Standing(
    * @param frontier the earliest time that they have reached; 0 if it has none
    * @param needsFrom the earliest time of a slice that it may still ask for; 0 if it has none
    * @param skippedAt when it last put time aside
+   * @param skippedTo the slice from which it then went on
    */
-  public record Judging(long held, long awaited, long frontier, long needsFrom, long skippedAt) {
-    public static final Judging NONE = new Judging(0, 0, 0, 0, 0);
+  public record Judging(
+      long held, long awaited, long frontier, long needsFrom, long skippedAt, long skippedTo) {
+    public static final Judging NONE = new Judging(0, 0, 0, 0, 0, 0);
 
     public boolean holds(int partition) {
       return (held & 1L << partition) != 0;
@@ -53,7 +55,10 @@ public record Standing(
     out.int8((storing ? 1 : 0) | (able ? 2 : 0) | (diskFails ? 4 : 0));
     out.varint(loadPercent).texts(unheard);
     out.int64(judging.held).int64(judging.awaited);
-    out.int64(judging.frontier).int64(judging.needsFrom).int64(judging.skippedAt);
+    out.int64(judging.frontier)
+        .int64(judging.needsFrom)
+        .int64(judging.skippedAt)
+        .int64(judging.skippedTo);
     chains.forEach(chain -> chain.write(out));
   }
 
@@ -61,7 +66,8 @@ public record Standing(
     int flags = in.int8();
     int loadPercent = in.count();
     List<String> unheard = in.texts();
-    var judging = new Judging(in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
+    var judging =
+        new Judging(in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
     List<ChainTip> chains = new ArrayList<>(Keys.PARTITIONS);
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       chains.add(ChainTip.read(in));
