@@ -131,6 +131,24 @@ class ActorIdTest {
     assertThat(scene.counts("r").open()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {100, 200})
+  void aRaceForksInAnEntityThatWasHashedBetweenItsHalves(long second) throws RuleException {
+    Scene scene = new Scene(paid("", ""));
+    Entity customer = scene.west.start("Customer", 100);
+    Entity dock = scene.east.start("Dock", 1);
+    Entity releasing = second == 100 ? customer : scene.west.start("Customer", second);
+    scene.east.start("Payment", 7).receives(customer.wakes().sends("pay")).sends(new Ack(7));
+    beginToHash(scene, paid("", ""));
+    dock.receives(releasing.wakes().sends("go")).sends(new Release(7));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.reports().get(0).events())
+        .filteredOn(event -> event.standing() != null)
+        .extracting(event -> event.standing().fork() != null)
+        .containsExactly(second == 100);
+  }
+
   @Test
   void aRaceAfterAChangeOfHashingIsReported() throws RuleException {
     Scene scene = new Scene(paid("", ""));

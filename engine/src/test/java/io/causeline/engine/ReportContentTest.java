@@ -66,6 +66,35 @@ class ReportContentTest {
   }
 
   @Test
+  void aRootBehindAnOldWaitStillAssumesNoOutsideOrder() throws RuleException {
+    Scene scene = new Scene(PAID);
+    Sent cached = scene.fromOutside("cached");
+    scene.west.start("Payment", 7).wakes().sends(new Ack(7));
+    scene.pass(ofSeconds(1));
+    Sent late =
+        scene.east.task(scene.fromOutside("task")).waitsFor(cached).sends("held in a mailbox");
+    scene.pass(ofSeconds(12));
+    scene.east.start("Dock", 1).receives(late).sends(new Release(7));
+
+    assertThat(onlyReport(scene).assumptions()).containsExactly("no outside order");
+  }
+
+  @Test
+  void aRootPastTheEndOfAChainStillAssumesNoOutsideOrder() throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.west.start("Payment", 7).wakes().sends(new Ack(7));
+    scene.pass(ofSeconds(1));
+    Entity relay = scene.west.start("Relay", 1);
+    Sent hop = scene.fromOutside("hop");
+    for (int hops = 0; hops < 1_200; hops++) {
+      hop = relay.receives(hop).sends("hop");
+    }
+    scene.east.start("Dock", 1).receives(hop).sends(new Release(7));
+
+    assertThat(onlyReport(scene).assumptions()).containsExactly("no outside order");
+  }
+
+  @Test
   void aRootEarlierThanTheMatchAssumesNothing() throws RuleException {
     Scene scene = new Scene(PAID);
     Sent arrival = scene.fromOutside("arrive");

@@ -42,6 +42,7 @@ public final class Chain {
   private final Map<String, List<String>> recipients = new HashMap<>();
   private boolean complete = true;
   private boolean lacksEvents;
+  private long latestRoot;
   private @Nullable Vertex recalled;
 
   /** {@code clock} is that of the event which the chain is for. */
@@ -93,6 +94,14 @@ public final class Chain {
   /** Whether an event that was asked for is lost, or no longer kept. */
   public boolean lacksEvents() {
     return lacksEvents;
+  }
+
+  /**
+   * The clock of the latest root among the causes that were added, or 0. One that waited is a root
+   * too. Where the causes were cut short, a root may lie just before the cut.
+   */
+  public long latestRoot() {
+    return latestRoot;
   }
 
   public boolean isFull() {
@@ -162,24 +171,38 @@ public final class Chain {
         continue;
       }
       if (events.size() >= limit) {
-        complete = false;
-        return;
+        cutBefore(at);
+        continue;
       }
+      noteIfRoot(at);
       Event effect = event(at.id);
       if (at.kind() == RecordKind.JOIN) {
-        addHead(at.previous, effect, queue, true);
+        addHead(at, at.previous, effect, queue, true);
       }
       if (!at.receivesMessage()) {
-        addHead(at.cause, effect, queue, false);
+        addHead(at, at.cause, effect, queue, false);
+      } else if (find(at.cause) == null) {
+        cutBefore(at);
       } else if (at.causeIndex == 0) {
         link(event(at.cause), effect, Link.Kind.MESSAGE);
         queue.enqueue(at.cause);
       } else {
         Event send = plainSend(at);
         link(send, effect, Link.Kind.MESSAGE);
-        addHead(at.cause, send, queue, false);
+        addHead(at, at.cause, send, queue, false);
       }
     }
+  }
+
+  private void noteIfRoot(Vertex cause) {
+    if (cause.kind() == RecordKind.ROOT) {
+      latestRoot = Math.max(latestRoot, cause.clock);
+    }
+  }
+
+  private void cutBefore(Vertex record) {
+    complete = false;
+    latestRoot = Math.max(latestRoot, record.clock);
   }
 
   /**
@@ -191,12 +214,14 @@ public final class Chain {
     own.addCauses(match);
     Event shown = event(match);
     if (shown != null) {
-      Forks forks = new Forks(own.events.values(), own.links, events.keySet());
-      Event fork = forks.link(triggersCauses.inOrder(), triggersCauses.links, links);
+      Forks forks = new Forks(graph, own.events.values(), own.links, events.keySet());
+      Event fork = forks.link(triggersCauses.inOrder(), links);
       Event ofTrigger = event(trigger);
       if (ofTrigger != null) {
         forks.linkIfAfter(Objects.requireNonNull(events.get(ofTrigger.id())), links);
       }
+      own.require(!forks.mayLackLink);
+      require(!forks.mayLackLink);
       Event marked = shown.asMatch(standings.of(shown, fork, links));
       events.computeIfPresent(
           shown.id(),
@@ -207,14 +232,21 @@ public final class Chain {
 
   /** Links an event to the receive that began its step or strand, if it has one. */
   private void addHead(
-      long within, @Nullable Event effect, LongArrayFIFOQueue queue, boolean ofWait) {
+      Vertex from, long within, @Nullable Event effect, LongArrayFIFOQueue queue, boolean ofWait) {
+    Vertex last = from;
     long record = within;
     while (record != Stamp.NONE) {
       Vertex at = find(record);
-      if (at == null || at.type.hidesCauses() || (ofWait && Causes.isOldWait(at, clock))) {
+      if (at == null ? !Stamp.isRecord(record) : at.type.hidesCauses()) {
+        // An unknown past is never a root.
         complete = false;
         return;
+      } else if (at == null || (ofWait && Causes.isOldWait(at, clock))) {
+        cutBefore(at == null ? last : at);
+        return;
       }
+      noteIfRoot(at);
+      last = at;
       if (at.type.causesWhatFollows() && isEvent(at)) {
         link(event(record), effect, Link.Kind.SAME_ACTOR);
         queue.enqueue(record);

@@ -1,76 +1,118 @@
 package io.causeline.engine.chain;
 
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.Search;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
+import io.causeline.wire.Stamp;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds where the causes of one match part from the trigger's, or come after the trigger. */
 final class Forks {
-  /** The match's causes that the report shows, each before its own causes. */
-  private final List<Placed> latestFirst = new ArrayList<>();
+  private static final int OWN_RECORDS_MAX = 200;
 
-  /** Clocks can tie, so they order only what the links leave open. */
-  Forks(Collection<Placed> causes, Collection<Link> links, Set<String> shown) {
-    Map<String, Placed> byId =
-        causes.stream().collect(Collectors.toMap(Placed::id, cause -> cause));
-    Map<String, List<Link>> into = links.stream().collect(Collectors.groupingBy(Link::to));
-    Map<String, Long> effectsLeft =
-        links.stream().collect(Collectors.groupingBy(Link::from, Collectors.counting()));
-    var ready = new PriorityQueue<Placed>(Placed.BY_TIME.reversed());
-    causes.stream().filter(cause -> !effectsLeft.containsKey(cause.id())).forEach(ready::add);
-    while (!ready.isEmpty()) {
-      Placed next = ready.remove();
-      if (shown.contains(next.id())) {
-        latestFirst.add(next);
-      }
-      for (Link link : into.getOrDefault(next.id(), List.of())) {
-        if (effectsLeft.merge(link.from(), -1L, Long::sum) == 0) {
-          ready.add(byId.get(link.from()));
-        }
-      }
-    }
+  private final Graph graph;
+  private final Collection<Link> ownLinks;
+
+  /** The match's causes that the report shows. */
+  private final List<Placed> latestFirst;
+
+  /** Whether the chains may pass through one actor that could not be recognised. */
+  boolean mayLackLink;
+
+  Forks(Graph graph, Collection<Placed> causes, Collection<Link> links, Set<String> shown) {
+    this.graph = graph;
+    ownLinks = links;
+    latestFirst =
+        causes.stream()
+            .filter(cause -> shown.contains(cause.id()))
+            .sorted(Placed.BY_TIME.reversed())
+            .toList();
   }
 
   /**
    * Returns the fork. If it is only on an actor that both chains pass through, it gets its link.
    */
-  @Nullable Event link(
-      List<Placed> triggersCauses, Collection<Link> triggersLinks, Set<Link> links) {
-    Map<String, List<Link>> outOf =
-        triggersLinks.stream().collect(Collectors.groupingBy(Link::from));
-    Map<String, Placed> shared =
-        triggersCauses.stream().collect(Collectors.toMap(Placed::id, cause -> cause));
-    Placed fork = null;
-    Placed entry = null;
-    Set<String> after = Set.of();
-    for (Placed next : latestFirst) {
-      // With tied clocks, only the trigger's chain may show that a shared event is later still.
-      if (fork != null && !after.contains(next.id())) {
-        continue;
-      }
-      Placed step =
-          shared.containsKey(next.id())
-              ? next
-              : triggersCauses.stream().filter(next::precedesOnActor).findFirst().orElse(null);
-      if (step != null) {
-        fork = next;
-        entry = step;
-        after = reachedFrom(step.id(), outOf);
-      }
-    }
-    if (fork != null && entry != null && !shared.containsKey(fork.id())) {
-      links.add(new Link(fork.id(), entry.id(), Link.Kind.SAME_ACTOR));
+  @Nullable Event link(List<Placed> triggersCauses, Set<Link> links) {
+    Set<String> shared = triggersCauses.stream().map(Placed::id).collect(Collectors.toSet());
+    Function<Placed, Optional<Placed>> laterStep =
+        cause -> triggersCauses.stream().filter(step -> precedesOnActor(cause, step)).findFirst();
+    Predicate<Placed> isCommon =
+        cause -> shared.contains(cause.id()) || laterStep.apply(cause).isPresent();
+    Placed fork =
+        latestFirst.stream()
+            .filter(isCommon)
+            .findFirst()
+            .map(byClock -> latestFrom(byClock, isCommon))
+            .orElse(null);
+    if (fork != null && !shared.contains(fork.id())) {
+      String step = laterStep.apply(fork).orElseThrow().id();
+      links.add(new Link(fork.id(), step, Link.Kind.SAME_ACTOR));
     }
     return fork == null ? null : fork.event();
+  }
+
+  private boolean precedesOnActor(Placed earlier, Placed later) {
+    return earlier.precedesOnActor(later)
+        || (earlier.mayPrecedeUnderOtherId(later)
+            && isInOwnPast(earlier.record(), later.record()));
+  }
+
+  private boolean isInOwnPast(Vertex earlier, Vertex later) {
+    long id = later.previous;
+    for (int left = OWN_RECORDS_MAX; id != Stamp.NONE && id != earlier.id; left--) {
+      if (Stamp.isRecord(id) && id < earlier.id) {
+        return false;
+      }
+      Vertex at = left == 0 ? null : graph.find(id, Walk.OWN, earlier.clock);
+      if (at == null) {
+        mayLackLink |= left == 0 || graph.isLost(id, earlier.clock);
+        return false;
+      }
+      id = at.previous;
+    }
+    return id == earlier.id;
+  }
+
+  /** Clocks can tie, or fall at a hand-off, so the latest by the clock may lead to another. */
+  private Placed latestFrom(Placed first, Predicate<Placed> isCommon) {
+    Vertex record = first.record();
+    long earliest = record.clock - graph.fallSince(record.clock);
+    List<Placed> rivals =
+        latestFirst.stream()
+            .takeWhile(cause -> cause.record().clock >= earliest)
+            .filter(cause -> cause.record().id != record.id && isCommon.test(cause))
+            .toList();
+    Set<String> earlier = rivals.isEmpty() ? Set.of() : leadingTo(first);
+    for (Placed rival : rivals) {
+      if (!earlier.contains(rival.id())
+          && Search.before(graph, record, rival.record().id, null).answer() == Answer.YES) {
+        return latestFrom(rival, isCommon);
+      }
+    }
+    return first;
+  }
+
+  private Set<String> leadingTo(Placed effect) {
+    return reachedFrom(
+        effect.id(),
+        ownLinks.stream()
+            .map(link -> new Link(link.to(), link.from(), link.kind()))
+            .collect(Collectors.groupingBy(Link::from)));
   }
 
   static Set<String> reachedFrom(String id, Map<String, List<Link>> outOf) {
@@ -93,7 +135,7 @@ final class Forks {
             step ->
                 step.record().id == trigger.record().id
                     ? step.index() > 0
-                    : trigger.precedesOnActor(step))
+                    : precedesOnActor(trigger, step))
         .min(Placed.BY_TIME)
         .ifPresent(step -> links.add(new Link(trigger.id(), step.id(), Link.Kind.SAME_ACTOR)));
   }

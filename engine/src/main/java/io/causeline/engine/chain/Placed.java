@@ -3,6 +3,7 @@ package io.causeline.engine.chain;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
 import java.util.Comparator;
 
 /**
@@ -20,10 +21,24 @@ record Placed(Event event, Vertex record, int index) {
 
   /** Whether both are in one actor's own order on one node, and this one is earlier. */
   boolean precedesOnActor(Placed later) {
+    return record.actor == later.record.actor && precedesOnNode(later);
+  }
+
+  /** Whether that may be so although the identities differ, since ids were hashed anew between. */
+  boolean mayPrecedeUnderOtherId(Placed later) {
+    Role role = record.type.role;
+    Role laterRole = later.record.type.role;
+    return role.idScheme() != laterRole.idScheme()
+        && role.outlivesIncarnations()
+        && role.kind().equals(laterRole.kind())
+        && record.step <= later.record.step
+        && precedesOnNode(later);
+  }
+
+  private boolean precedesOnNode(Placed later) {
     Vertex other = later.record;
     return record.node() == other.node()
         && (record.id < other.id || sharesRecordWithLater(later))
-        && record.actor == other.actor
         && !record.onStrand
         && !other.onStrand;
   }

@@ -159,7 +159,9 @@ final class Evidence {
         trial.clock);
     Ways.Way way =
         check.relation.forward() && !clause.negated() ? ways.toActor(trial, ruling) : null;
-    List<String> assumptions = assumptions(trial, ruling, matches);
+    Chain triggersCauses =
+        matches.isEmpty() ? new Chain(graph, trial.clock) : causesOf(trial.cell, trial);
+    List<String> assumptions = assumptions(trial, ruling, matches, triggersCauses.latestRoot());
 
     Chain chain = new Chain(graph, trial.clock);
     chain.recall(key.recalled(trial.use));
@@ -181,7 +183,7 @@ final class Evidence {
     chain.addRecipients(trial.record);
     boolean violated = ruling.verdict == Ruling.Verdict.VIOLATED || clause.negated();
     Standings standings = new Standings(clause, trigger, violated, trial.skew);
-    List<Event> matched = addMatches(chain, trial, matches, standings);
+    List<Event> matched = addMatches(chain, triggersCauses, trial, matches, standings);
     return new Report(
         id,
         check.rule.name(),
@@ -204,7 +206,7 @@ final class Evidence {
   }
 
   private List<Event> addMatches(
-      Chain chain, Trial trial, IntArrayList matches, Standings standings) {
+      Chain chain, Chain triggersCauses, Trial trial, IntArrayList matches, Standings standings) {
     List<Event> matched = new ArrayList<>();
     LongArrayList shown = new LongArrayList();
     for (int cell : matches) {
@@ -218,11 +220,7 @@ final class Evidence {
         chain.addRecipients(row.id(cell));
       }
     }
-    if (!shown.isEmpty()) {
-      Chain triggersCauses = new Chain(key.graph(), trial.clock);
-      triggersCauses.addCauses(trial.record);
-      shown.forEach((long match) -> chain.relate(match, trial.record, triggersCauses, standings));
-    }
+    shown.forEach((long match) -> chain.relate(match, trial.record, triggersCauses, standings));
     return matched;
   }
 
@@ -254,7 +252,7 @@ final class Evidence {
         && paths.stream().noneMatch(LongArrayList::isEmpty);
   }
 
-  private List<String> assumptions(Trial trial, Ruling ruling, IntArrayList matches) {
+  private List<String> assumptions(Trial trial, Ruling ruling, IntArrayList matches, long triggersRoot) {
     Check check = trial.check;
     boolean negated = check.clause.negated();
     List<String> assumptions = new ArrayList<>();
@@ -266,7 +264,7 @@ final class Evidence {
       assumptions.add(Report.HISTORY);
     }
     if ((!negated || check.relation == Relation.CONCURRENT_WITH)
-        && mayBeOrderedOutside(trial, ruling, matches)) {
+        && mayBeOrderedOutside(trial, ruling, matches, check.relation.forward() ? 0 : triggersRoot)) {
       assumptions.add(Report.NO_OUTSIDE_ORDER);
     }
     if (ruling.assumesOneIncarnation) {
@@ -278,9 +276,8 @@ final class Evidence {
   /**
    * Whether a match and the trigger are unordered, but one has a root that the other could prompt.
    */
-  private boolean mayBeOrderedOutside(Trial trial, Ruling ruling, IntArrayList shown) {
+  private boolean mayBeOrderedOutside(Trial trial, Ruling ruling, IntArrayList shown, long triggersRoot) {
     Relation relation = trial.check.relation;
-    long triggersRoot = relation.forward() || shown.isEmpty() ? 0 : latestRoot(trial.cell);
     Crowd crowd = key.crowd(trial.check);
     IntArrayList matches =
         !relation.backward()
@@ -293,7 +290,7 @@ final class Evidence {
       if ((row.clock(match) < triggersRoot
               && orders.before(trial, match, trial.cell, null) != Answer.YES)
           || (!relation.backward()
-              && trial.clock < latestRoot(match)
+              && trial.clock < causesOf(match, trial).latestRoot()
               && orders.before(trial, trial.cell, match, null) != Answer.YES)) {
         return true;
       }
@@ -301,16 +298,10 @@ final class Evidence {
     return false;
   }
 
-  /** The clock of the latest root among an event's causes, or 0. One that waited is a root too. */
-  private long latestRoot(int cell) {
-    Vertex event = key.graph().findForChain(row.id(cell), row.clock(cell));
-    return event == null
-        ? 0
-        : Causes.nearest(key.graph(), event, Chain.EVENTS_MAX).stream()
-            .filter(cause -> cause.kind() == RecordKind.ROOT)
-            .mapToLong(root -> root.clock)
-            .max()
-            .orElse(0);
+  private Chain causesOf(int cell, Trial trial) {
+    Chain causes = new Chain(key.graph(), trial.clock);
+    causes.addCauses(row.id(cell));
+    return causes;
   }
 
   /** The time after which a report can gain no match. */
