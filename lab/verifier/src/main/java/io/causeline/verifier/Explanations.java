@@ -8,9 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Checks what a report says beside its links: who received a send, a match's order, its fork. */
 final class Explanations {
@@ -22,10 +20,8 @@ final class Explanations {
   private final int trigger;
   private final List<Fault> faults = new ArrayList<>();
 
-  /**
-   * The monitors know an entity by its id, so not where that is unknown or is hashed in two ways.
-   */
-  private final Map<Integer, String> actors = new HashMap<>();
+  /** An unknown id is never taken to equal another, but how an id is hashed makes no difference. */
+  private final IntSet nameless = new IntOpenHashSet();
 
   Explanations(Report report, Chain chain, Descriptions descriptions) {
     this.report = report;
@@ -39,8 +35,8 @@ final class Explanations {
   List<Fault> faults() {
     for (Event described : report.events()) {
       String actor = described.actor();
-      if (actor != null && !descriptions.hasUnknownId(actor)) {
-        actors.put(chain.event(described.id()), actor);
+      if (actor != null && descriptions.hasUnknownId(actor)) {
+        nameless.add(chain.event(described.id()));
       }
     }
     for (Event described : report.events()) {
@@ -111,8 +107,8 @@ final class Explanations {
     return run.lane(event) == run.lane(other)
         && !run.onStrand(event)
         && event < other
-        && actors.containsKey(event)
-        && actors.get(event).equals(actors.get(other));
+        && !nameless.contains(event)
+        && !nameless.contains(other);
   }
 
   /** The contract calls a step the fork, so any event of that step may stand for it. */
