@@ -7,6 +7,7 @@ import io.causeline.engine.order.NotYet;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
+import io.causeline.report.Standing;
 import io.causeline.report.Times;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
@@ -167,11 +168,14 @@ public final class Chain {
     queue.enqueue(record);
     while (!queue.isEmpty()) {
       Vertex at = find(queue.dequeueLong());
-      if (at == null || !explained.add(at.id)) {
+      if (at == null) {
+        lackBefore(clock);
+        continue;
+      } else if (!explained.add(at.id)) {
         continue;
       }
       if (events.size() >= limit) {
-        cutBefore(at);
+        cutBefore(at.clock);
         continue;
       }
       noteIfRoot(at);
@@ -182,7 +186,7 @@ public final class Chain {
       if (!at.receivesMessage()) {
         addHead(at, at.cause, effect, queue, false);
       } else if (find(at.cause) == null) {
-        cutBefore(at);
+        lackBefore(at.clock);
       } else if (at.causeIndex == 0) {
         link(event(at.cause), effect, Link.Kind.MESSAGE);
         queue.enqueue(at.cause);
@@ -200,9 +204,14 @@ public final class Chain {
     }
   }
 
-  private void cutBefore(Vertex record) {
+  private void cutBefore(long time) {
     complete = false;
-    latestRoot = Math.max(latestRoot, record.clock);
+    latestRoot = Math.max(latestRoot, time);
+  }
+
+  private void lackBefore(long time) {
+    lacksEvents = true;
+    cutBefore(time);
   }
 
   /**
@@ -220,9 +229,16 @@ public final class Chain {
       if (ofTrigger != null) {
         forks.linkIfAfter(Objects.requireNonNull(events.get(ofTrigger.id())), links);
       }
-      own.require(!forks.mayLackLink);
+      Standing standing = standings.of(shown, fork, links);
+      Event marked = shown.asMatch(standing);
       require(!forks.mayLackLink);
-      Event marked = shown.asMatch(standings.of(shown, fork, links));
+      // A later match may be added to a report that was stored with all of the trigger's causes.
+      boolean mayLackFork =
+          forks.mayLackLink
+              || (triggersCauses.lacksEvents
+                  && standing.order() != Standing.Order.AFTER
+                  && Times.micros(shown.time()) > clock);
+      own.require(!mayLackFork);
       events.computeIfPresent(
           shown.id(),
           (id, placed) ->
@@ -241,8 +257,11 @@ public final class Chain {
         // An unknown past is never a root.
         complete = false;
         return;
-      } else if (at == null || (ofWait && Causes.isOldWait(at, clock))) {
-        cutBefore(at == null ? last : at);
+      } else if (at == null) {
+        lackBefore(last.clock);
+        return;
+      } else if (ofWait && Causes.isOldWait(at, clock)) {
+        cutBefore(at.clock);
         return;
       }
       noteIfRoot(at);

@@ -9,7 +9,6 @@ import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.wire.Stamp;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -68,8 +67,7 @@ final class Forks {
 
   private boolean precedesOnActor(Placed earlier, Placed later) {
     return earlier.precedesOnActor(later)
-        || (earlier.mayPrecedeUnderOtherId(later)
-            && isInOwnPast(earlier.record(), later.record()));
+        || (earlier.mayPrecedeUnderOtherId(later) && isInOwnPast(earlier.record(), later.record()));
   }
 
   private boolean isInOwnPast(Vertex earlier, Vertex later) {

@@ -5,13 +5,11 @@ import io.causeline.engine.chain.Standings;
 import io.causeline.engine.chain.Summary;
 import io.causeline.engine.gap.Ids;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.order.Causes;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Through;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Route;
-import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.state.Row;
 import io.causeline.report.Event;
@@ -20,7 +18,6 @@ import io.causeline.report.Times;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import io.causeline.wire.Keys;
-import io.causeline.wire.RecordKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -252,7 +249,8 @@ final class Evidence {
         && paths.stream().noneMatch(LongArrayList::isEmpty);
   }
 
-  private List<String> assumptions(Trial trial, Ruling ruling, IntArrayList matches, long triggersRoot) {
+  private List<String> assumptions(
+      Trial trial, Ruling ruling, IntArrayList matches, long triggersRoot) {
     Check check = trial.check;
     boolean negated = check.clause.negated();
     List<String> assumptions = new ArrayList<>();
@@ -264,7 +262,8 @@ final class Evidence {
       assumptions.add(Report.HISTORY);
     }
     if ((!negated || check.relation == Relation.CONCURRENT_WITH)
-        && mayBeOrderedOutside(trial, ruling, matches, check.relation.forward() ? 0 : triggersRoot)) {
+        && mayBeOrderedOutside(
+            trial, ruling, matches, check.relation.forward() ? 0 : triggersRoot)) {
       assumptions.add(Report.NO_OUTSIDE_ORDER);
     }
     if (ruling.assumesOneIncarnation) {
@@ -276,7 +275,8 @@ final class Evidence {
   /**
    * Whether a match and the trigger are unordered, but one has a root that the other could prompt.
    */
-  private boolean mayBeOrderedOutside(Trial trial, Ruling ruling, IntArrayList shown, long triggersRoot) {
+  private boolean mayBeOrderedOutside(
+      Trial trial, Ruling ruling, IntArrayList shown, long triggersRoot) {
     Relation relation = trial.check.relation;
     Crowd crowd = key.crowd(trial.check);
     IntArrayList matches =
