@@ -27,7 +27,7 @@ interface ChainEvent {
 
 interface Sighting {
   kind: string;
-  event: "SEND" | "RECEIVE" | "START" | "DEAD_LETTER" | "PERSIST" | "UNHANDLED";
+  event: "SEND" | "RECEIVE" | "START" | "FAIL" | "DEAD_LETTER" | "PERSIST" | "UNHANDLED";
   type: string;
   fields: { path: string; type: string }[];
 }

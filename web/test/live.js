@@ -131,6 +131,18 @@ export function liveTests(given) {
     await page.close();
   });
 
+  test("what a thread waited for long before is folded", async () => {
+    const startUp = [3, 4, 5, 6, 7].map((at) => event(at - 9000, `Site/${at}`));
+    /** @type {ChainEvent} */
+    const wait = { ...event(-8000, ""), kind: "receive", actor: null, thread: "main" };
+    const events = [...startUp, wait, ...report(1).events];
+    const { page } = await open("reports/r1", { "reports/r1": report(1, { events }) });
+    await page.getByText("6 events folded").waitFor();
+
+    assert.equal(await page.locator(".row").count(), 3);
+    await page.close();
+  });
+
   test("a search finds a suspect", async () => {
     const suspects = [report(7)];
     const gap = { id: "g", suspects };

@@ -3,6 +3,7 @@ import { millis, what, who } from "../format.js";
 const ROWS_UNFOLDED = 30;
 const CONTEXT_ROWS = 3;
 const FOLD_LEAST = 4;
+const LONG_BEFORE_MS = 1000;
 
 /**
  * One line of a diagram: an event, or a send together with its receive.
@@ -29,6 +30,7 @@ export class Layout {
     this.received = new Set(report.links.flatMap((it) => (it.kind === "message" ? it.from : [])));
     this.forks = new Set(report.events.flatMap((event) => event.standing?.fork ?? []));
     this.rows = this.arrange();
+    this.foldAwaitedLongBefore();
     this.foldLoops();
     this.foldStretches();
     for (const row of this.rows) {
@@ -113,6 +115,31 @@ export class Layout {
     return millis(match.time) > millis(trigger.time) ? "later" : "earlier";
   }
 
+  /** Hides the first rows, if they lead on only through threads' waits and a pause follows. */
+  foldAwaitedLongBefore() {
+    /** @param {ChainEvent} event */
+    const isWait = (event) => event.thread !== undefined && event.kind === "receive";
+    const waits = new Set(this.report.events.filter(isWait).map(({ id }) => id));
+    const early = new Set();
+    for (const [at, { events }] of this.rows.entries()) {
+      const last = events[1] ?? events[0];
+      const next = this.rows[at + 1]?.events[0];
+      if (!next || events.some((event) => this.part(event))) {
+        return;
+      }
+      early.add(events[0].id).add(last.id);
+      if (
+        isWait(last) &&
+        millis(next.time) - millis(last.time) > LONG_BEFORE_MS &&
+        this.report.links.every(
+          ({ from, to }) => !early.has(from) || early.has(to) || waits.has(from),
+        )
+      ) {
+        hide(this.rows.slice(0, at + 1));
+      }
+    }
+  }
+
   /** Hides the middle of each loop: rows whose like is both earlier and later in the chain. */
   foldLoops() {
     /** @param {Row} row */
@@ -135,8 +162,9 @@ export class Layout {
     if (this.rows.filter((row) => !row.hidden).length <= ROWS_UNFOLDED) {
       return;
     }
+    const first = this.rows.findIndex((row) => !row.hidden);
     const landmarks = this.rows.flatMap((row, at) =>
-      at === 0 || row.events.some((event) => this.part(event)) ? [at] : [],
+      at === first || row.events.some((event) => this.part(event)) ? [at] : [],
     );
     landmarks.push(this.rows.length - 1);
     landmarks.reduce((previous, landmark) => {

@@ -8,6 +8,7 @@ const VERBS = {
   SEND: "sends",
   RECEIVE: "receives",
   START: "starts",
+  FAIL: "fails with",
   DEAD_LETTER: "dead letter",
   PERSIST: "persists",
   UNHANDLED: "leaves unhandled",

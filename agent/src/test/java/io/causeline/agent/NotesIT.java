@@ -100,6 +100,18 @@ class NotesIT {
     assertThat(sightings.toString()).doesNotContain("secret", "till");
   }
 
+  @Test
+  void theCatalogHasAFailureWithItsClassAlone() {
+    assertThat(sightings)
+        .filteredOn(seen -> seen.event() == EventKind.FAIL)
+        .singleElement()
+        .satisfies(
+            failure -> {
+              assertThat(failure.type()).isEqualTo("java.util.NoSuchElementException");
+              assertThat(failure.fields()).isEmpty();
+            });
+  }
+
   private static Shape.Source source(Entry entry) {
     return requireNonNull(entry.shape()).source();
   }

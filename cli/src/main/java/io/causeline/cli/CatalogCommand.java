@@ -77,6 +77,9 @@ final class CatalogCommand implements Callable<Integer> {
   }
 
   private static String line(Sighting seen, String name) {
+    if (seen.event() == EventKind.FAIL) {
+      return Explanation.pattern(seen.event(), seen.kind(), "") + "  # with " + name;
+    }
     String fields =
         seen.fields().stream()
             .map(field -> field.path() + ": " + field.type())

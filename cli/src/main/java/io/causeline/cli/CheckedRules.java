@@ -7,6 +7,7 @@ import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
 import io.causeline.rules.SourceText;
+import io.causeline.wire.Sighting;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -26,8 +27,8 @@ record CheckedRules(Path file, String text, RuleSet rules) {
   }
 
   /** The file's names that the cluster's catalog lacks. */
-  List<RuleException.Problem> unseenNames(ApiClient client) throws RuleException {
-    return CatalogCheck.check(file.toString(), text, client.catalog());
+  List<RuleException.Problem> unseenNames(List<Sighting> catalog) throws RuleException {
+    return CatalogCheck.check(file.toString(), text, catalog);
   }
 
   /** Replaces the cluster's rule file, and says what this keeps and forgets. */

@@ -86,7 +86,7 @@ final class GateCommand implements Callable<Integer> {
         .limit(SHOWN_MOST)
         .forEach(gap -> Out.paragraph(ReportText.of(gap)));
     Out.paragraph(StatusText.of(status));
-    CheckedRules.warn(checked.unseenNames(client));
+    CheckedRules.warn(checked.unseenNames(client.catalog()));
     List<String> failures = GateResult.failures(exit, status, ended);
     failures.forEach(failure -> Out.line("FAILED: " + failure));
     if (failures.isEmpty()) {

@@ -8,6 +8,7 @@ import io.causeline.report.Link;
 import io.causeline.report.Report;
 import io.causeline.wire.Keys;
 import io.causeline.wire.TypeNames;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -146,16 +147,17 @@ final class ReportText {
 
   private static Table events(Chain chain) {
     Table table = new Table("#", "after", "ms", "node", "actor", "step", "event");
-    List<List<Event>> rows = chain.folded();
     Map<String, Integer> numbers = new HashMap<>();
-    for (List<Event> row : rows) {
-      row.forEach(event -> numbers.put(event.id(), numbers.size() + 1));
-      if (row.size() > 1) {
-        table.row("...", "", "", "", "", "", "(" + Chain.fold(row) + ")");
+    Instant start = null;
+    for (Chain.Row row : chain.folded()) {
+      row.events().forEach(event -> numbers.put(event.id(), numbers.size() + 1));
+      if (row.isFolded()) {
+        table.row("...", "", "", "", "", "", "(" + row.text() + ")");
         continue;
       }
-      Event event = row.get(0);
-      double millis = ChronoUnit.MICROS.between(rows.get(0).get(0).time(), event.time()) / 1e3;
+      Event event = row.first();
+      start = start == null ? event.time() : start;
+      double millis = ChronoUnit.MICROS.between(start, event.time()) / 1e3;
       table.row(
           numbers.size(),
           chain.linksInto(event).stream()

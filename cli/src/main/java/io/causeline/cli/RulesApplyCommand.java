@@ -1,7 +1,9 @@
 package io.causeline.cli;
 
 import io.causeline.api.ApiClient;
+import io.causeline.api.Refusal;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Sighting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,16 +37,30 @@ final class RulesApplyCommand implements Callable<Integer> {
     CheckedRules rules = CheckedRules.read(file);
     CheckedRules.warn(classpath.check(file, rules.text()));
     ApiClient client = cluster.client();
-    List<RuleException.Problem> unseen = rules.unseenNames(client);
-    if (strict && !unseen.isEmpty()) {
-      throw new RuleException(unseen);
-    }
-    CheckedRules.warn(unseen);
+    checkNames(rules, client.catalog());
     if (dryRun) {
       rules.preview(client);
     } else {
       rules.install(client);
     }
     return Exit.OK;
+  }
+
+  /** A rule is often for a message that is rare or not yet deployed, so the default is to warn. */
+  private void checkNames(CheckedRules rules, List<Sighting> catalog) throws RuleException {
+    List<RuleException.Problem> unseen = rules.unseenNames(catalog);
+    if (strict && catalog.isEmpty()) {
+      throw Refusal.unavailable(
+          "the catalog is empty, so no name can be checked. Run the application under the agent"
+              + " first, or use --classpath in place of --strict");
+    } else if (strict && !unseen.isEmpty()) {
+      throw new RuleException(unseen);
+    }
+    CheckedRules.warn(unseen);
+    if (!unseen.isEmpty()) {
+      System.err.println(
+          "note: a wrong name never matches, but the catalog also lacks what has yet to happen."
+              + " --strict refuses such a file.");
+    }
   }
 }

@@ -95,6 +95,17 @@ class ClusterIT {
   }
 
   @Test
+  @Order(0)
+  void strictInstallsNothingThatTheCatalogCannotVouchFor() throws Exception {
+    Path file = Files.writeString(scratch.resolve("early.rules"), "rule x { never Dock fails }");
+    Packaged.Result strict = causeline("rules", "apply", "--strict", file);
+
+    assertThat(strict.exit()).isEqualTo(Exit.FAILED);
+    assertThat(strict.err()).contains("the catalog is empty");
+    assertThat(cluster.client().rules().version()).isZero();
+  }
+
+  @Test
   @Order(1)
   void simulatedNodesAreReported() throws Exception {
     causeline(

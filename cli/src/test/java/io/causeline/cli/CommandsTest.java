@@ -202,4 +202,11 @@ class CommandsTest {
             "any sends Till.Done\n\nIdle starts\n\n\"order-entity\" persists Order.Done(id: long)");
     assertThat(CatalogCommand.text(all, "TILL")).isEqualTo("any sends Till.Done");
   }
+
+  @Test
+  void theCatalogHasAFailuresClassAsAComment() {
+    var failure = new Sighting("Till", "a.Till", EventKind.FAIL, "a.Jam", List.of(), List.of());
+
+    assertThat(CatalogCommand.text(List.of(failure), "")).isEqualTo("Till fails  # with Jam");
+  }
 }

@@ -72,6 +72,7 @@ final class RoleReader {
     if (known != null) {
       return known;
     }
+    catalog.sighted(role, EventKind.FAIL, thrown);
     boolean watched = watches(EventKind.FAIL, null);
     return failures.put(thrown, Reading.withoutFields(this, watched, catalog.nameOnly(thrown)));
   }

@@ -84,8 +84,10 @@ final class Sightings {
       String key = String.join(" ", role.kind(), role.className(), next.event().name(), name);
       // A lambda's class has a new name in each run.
       if (known.size() < Sighting.COUNT_MAX && !known.containsKey(key) && !key.contains("/0x")) {
-        List<String> supertypes = type == null ? List.of() : ClassOutline.supertypes(type);
-        List<Sighting.Field> fields = type == null ? List.of() : ClassOutline.fields(type);
+        // No rule can name an exception's class or read its fields.
+        Class<?> message = next.event() == EventKind.FAIL ? null : type;
+        List<String> supertypes = message == null ? List.of() : ClassOutline.supertypes(message);
+        List<Sighting.Field> fields = message == null ? List.of() : ClassOutline.fields(message);
         known.put(
             key,
             new Sighting(role.kind(), role.className(), next.event(), name, supertypes, fields)

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatalogCheck {
   private final Source source;
-  private final List<Sighting> catalog;
+  private final List<Sighting> messages;
   private final Set<String> kinds = new TreeSet<>();
   private final Set<String> declared = new HashSet<>();
   private final Set<String> types = new TreeSet<>();
@@ -39,9 +39,9 @@ public final class CatalogCheck {
 
   private CatalogCheck(Source source, List<Sighting> catalog) {
     this.source = source;
-    this.catalog = catalog;
-    for (Sighting seen : catalog) {
-      kinds.add(seen.kind());
+    messages = catalog.stream().filter(seen -> seen.event() != EventKind.FAIL).toList();
+    catalog.forEach(seen -> kinds.add(seen.kind()));
+    for (Sighting seen : messages) {
       types.add(TypeNames.simpleName(seen.type()));
       seen.supertypes().stream()
           .filter(name -> !name.matches("(java|scala)\\..*"))
@@ -88,7 +88,7 @@ public final class CatalogCheck {
       return;
     }
     String type = PatternCompiler.typeName(pattern.message().type().getText());
-    List<Sighting> seen = catalog.stream().filter(it -> it.isA(type)).toList();
+    List<Sighting> seen = messages.stream().filter(it -> it.isA(type)).toList();
     if (seen.isEmpty()) {
       String simple = TypeNames.simpleName(type);
       String hint =

@@ -31,7 +31,8 @@ class CatalogCheckTest {
               EventKind.RECEIVE,
               "shop.Depot$Ship",
               List.of("shop.Depot$Command"),
-              FIELDS));
+              FIELDS),
+          new Sighting("Depot", "shop.Depot$", EventKind.FAIL, "shop.Jam", List.of(), List.of()));
 
   @ParameterizedTest
   @CsvSource(
@@ -45,6 +46,7 @@ class CatalogCheckTest {
       Chekout sends Ship | 2:15: no agent has seen an actor of the kind 'Chekout'; did you mean 'Checkout'?
       any sends Shipp | 2:25: no agent has seen a message 'Shipp'; did you mean 'Ship'?
       any sends Till.Ship | 2:25: no agent has seen a message 'Till.Ship'; did you mean 'Ship'?
+      any sends Jam | 2:25: no agent has seen a message 'Jam'
       any sends Refund | 2:25: no agent has seen a message 'Refund'
       any sends Ship(orderID: o) | 2:30: 'Ship' does not have the field 'orderID'; did you mean 'orderId'?
       any sends Ship(id: o) | 2:30: 'Ship' does not have the field 'id'; the fields are orderId, price, price.cents

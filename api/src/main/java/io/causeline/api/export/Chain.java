@@ -5,6 +5,7 @@ import io.causeline.report.Json;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
 import io.causeline.report.Standing;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,10 +18,12 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A report's chain laid out for reading, and the words for its events. */
 public final class Chain {
   private static final int FOLDED_LEAST = 6;
+  private static final Duration LONG_BEFORE = Duration.ofSeconds(1);
 
   private final Report report;
   private final Set<String> forks;
@@ -109,15 +112,69 @@ public final class Chain {
   }
 
   /**
-   * The {@link #events}, each alone in a list, but for the middle of a loop, which is one list. An
-   * event is in the middle if its actor does the same both earlier and later in the chain.
+   * The {@link #events}, each alone in a row, but for what threads waited for long before and for
+   * the middle of each loop.
    */
-  public List<List<Event>> folded() {
+  public List<Row> folded() {
     List<Event> events = events();
+    int early = awaitedLongBefore(events);
+    List<Row> rows = new ArrayList<>();
+    if (early > 0) {
+      rows.add(new Row(events.subList(0, early), "that a thread had waited for long before"));
+    }
+    rows.addAll(withLoopsFolded(events.subList(early, events.size())));
+    return rows;
+  }
+
+  /** One event, or several with what they have in common. */
+  public record Row(List<Event> events, String inCommon) {
+    Row(Event alone) {
+      this(List.of(alone), "");
+    }
+
+    public boolean isFolded() {
+      return events.size() > 1;
+    }
+
+    public Event first() {
+      return events.get(0);
+    }
+
+    /** Such as "996 events that repeat those above". */
+    public String text() {
+      return events.size() + " events " + inCommon;
+    }
+  }
+
+  /**
+   * Counts the first events, if they lead on only through threads' waits and a pause follows. A
+   * thread's waits cause all that it sends later, so its start-up would open each of its chains.
+   */
+  private int awaitedLongBefore(List<Event> events) {
+    int count = 0;
+    int linksOnward = 0;
+    for (int at = 0; at + 1 < events.size() && part(events.get(at)).isEmpty(); at++) {
+      Event event = events.get(at);
+      linksOnward += isWait(event) ? 0 : outOf.getOrDefault(event.id(), List.of()).size();
+      linksOnward -= (int) linksInto(event).stream().filter(it -> !isWait(source(it))).count();
+      boolean pause = event.time().plus(LONG_BEFORE).isBefore(events.get(at + 1).time());
+      if (isWait(event) && linksOnward == 0 && pause && at + 1 >= FOLDED_LEAST) {
+        count = at + 1;
+      }
+    }
+    return count;
+  }
+
+  private static boolean isWait(Event event) {
+    return event.thread() != null && event.kind() == Event.Kind.RECEIVE;
+  }
+
+  /** An event is in a loop's middle if its actor does the same both earlier and later. */
+  private List<Row> withLoopsFolded(List<Event> events) {
     Map<String, Long> left =
         events.stream().collect(Collectors.groupingBy(Chain::deed, Collectors.counting()));
     Set<String> seen = new HashSet<>();
-    List<List<Event>> rows = new ArrayList<>();
+    List<Row> rows = new ArrayList<>();
     List<Event> run = new ArrayList<>();
     for (Event event : events) {
       boolean again = left.merge(deed(event), -1L, Long::sum) > 0;
@@ -126,23 +183,18 @@ public final class Chain {
         continue;
       }
       if (run.size() >= FOLDED_LEAST) {
-        rows.add(List.copyOf(run));
+        rows.add(new Row(List.copyOf(run), "that repeat those above"));
       } else {
-        run.forEach(alone -> rows.add(List.of(alone)));
+        run.forEach(alone -> rows.add(new Row(alone)));
       }
       run.clear();
-      rows.add(List.of(event));
+      rows.add(new Row(event));
     }
     return rows;
   }
 
   private static String deed(Event event) {
     return event.who() + " " + event.kind() + " " + event.message();
-  }
-
-  /** Such as "996 events that repeat those above". */
-  public static String fold(List<Event> events) {
-    return events.size() + " events that repeat those above";
   }
 
   /** The line of the event, or those from which it has come at other times; else empty. */
@@ -180,7 +232,7 @@ public final class Chain {
   }
 
   /** Named values, with text in quotes. */
-  public static String values(Map<String, Object> values) {
+  public static String values(Map<String, ? extends @Nullable Object> values) {
     return values.entrySet().stream()
         .map(entry -> entry.getKey() + ": " + Json.MAPPER.valueToTree(entry.getValue()))
         .collect(Collectors.joining(", "));

@@ -21,11 +21,11 @@ final class Mermaid {
   static String of(Report report) {
     Mermaid diagram = new Mermaid(new Chain(report));
     List<Event> events = diagram.chain.events();
-    for (List<Event> row : diagram.chain.folded()) {
-      if (row.size() == 1) {
-        diagram.draw(row.get(0));
+    for (Chain.Row row : diagram.chain.folded()) {
+      if (row.isFolded()) {
+        diagram.note(row.first(), row.text());
       } else {
-        diagram.note(row.get(0), Chain.fold(row));
+        diagram.draw(row.first());
       }
     }
     for (Event event : events) {

@@ -72,7 +72,9 @@ final class Otlp {
     attribute(
         span, "causeline.standing", event.standing() == null ? null : event.standing().text());
     attribute(span, "thread.name", event.thread());
-    event.fields().forEach((name, value) -> attribute(span, "causeline.field." + name, value));
+    event
+        .fields()
+        .forEach((name, value) -> nullableAttribute(span, "causeline.field." + name, value));
     if (event.id().equals(report.trigger())) {
       span.putObject("status").put("code", STATUS_ERROR).put("message", report.summary());
       attribute(span, "causeline.rule", report.rule());
@@ -109,16 +111,19 @@ final class Otlp {
   }
 
   private static void attribute(ObjectNode owner, String key, @Nullable Object value) {
-    if (value == null) {
-      return;
+    if (value != null) {
+      nullableAttribute(owner, key, value);
     }
-    String type = value instanceof Long ? "intValue" : "stringValue";
+  }
+
+  /** OTLP writes null as a value with nothing set. */
+  private static void nullableAttribute(ObjectNode owner, String key, @Nullable Object value) {
     ObjectNode typed =
         owner.withArrayProperty("attributes").addObject().put("key", key).putObject("value");
     if (value instanceof Boolean flag) {
       typed.put("boolValue", flag);
-    } else {
-      typed.put(type, value.toString());
+    } else if (value != null) {
+      typed.put(value instanceof Long ? "intValue" : "stringValue", value.toString());
     }
   }
 }
