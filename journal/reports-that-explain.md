@@ -41,11 +41,21 @@ The trigger's last causes are the same for all four bugs. Adding how the match s
 heard the ack. So the recipient's kind counts too, but not for a later match, which may be reported before anyone has received it. A late match
 arrives after the report is stored, so a report moves to another group when it grows.
 
+A short demo still often shows three groups, and we first took that for a fault of grouping. The fourth bug tells its ack to a busy ledger,
+whose traffic mostly puts the two events in order, so the rule truly holds: 1 of 30 reports in a run of 100 s was of that kind, in a group of its own.
+
+## A thread's start-up
+
+A thread's waits cause all that it sends later. So each of the demo's chains began with 56 events in which `main` waited for sharding to start.
+Moving the demo's load to another thread would have left the same in users' reports. The chain keeps them, as the contract asks, and
+the text, Mermaid and the page fold them, if they lead on only through a wait and over a second passes before the next event.
+
 ## The catalog
 
 Batches name only the messages that have records, and a send that no rule names has none. Giving first sends a record would have changed what
 rules see. So the first meeting of a kind, an event and a class, which already takes a slow path, is queued, and a thread of its own describes it.
-`rules apply` only warns, since a rare message is rightly absent, and `Nack` is one letter from `Ack`.
+`rules apply` only warns, since a rare message is rightly absent, and `Nack` is one letter from `Ack`. Refusing by default would also
+stop a rule from being installed ahead of the deploy that it guards. `--strict` refuses, and an empty catalog fails it too.
 
 ## New events without new order
 
