@@ -79,66 +79,27 @@ public record Event(
   }
 
   public Event cutShort() {
-    return new Event(
-        id,
-        kind,
-        node,
-        actor,
-        actorClass,
-        thread,
-        step,
-        continuation,
-        message,
-        fields,
-        time,
-        true,
-        to,
-        source,
-        usualSources,
-        standing);
+    return marked(true, to, source, usualSources, standing);
   }
 
   public Event sentTo(List<String> recipients) {
-    return new Event(
-        id,
-        kind,
-        node,
-        actor,
-        actorClass,
-        thread,
-        step,
-        continuation,
-        message,
-        fields,
-        time,
-        causesCutShort,
-        recipients,
-        source,
-        usualSources,
-        standing);
+    return marked(causesCutShort, recipients, source, usualSources, standing);
   }
 
   public Event from(@Nullable String line, List<String> usualLines) {
-    return new Event(
-        id,
-        kind,
-        node,
-        actor,
-        actorClass,
-        thread,
-        step,
-        continuation,
-        message,
-        fields,
-        time,
-        causesCutShort,
-        to,
-        line,
-        usualLines,
-        standing);
+    return marked(causesCutShort, to, line, usualLines, standing);
   }
 
   public Event asMatch(Standing how) {
+    return marked(causesCutShort, to, source, usualSources, how);
+  }
+
+  private Event marked(
+      boolean cut,
+      List<String> recipients,
+      @Nullable String line,
+      List<String> usualLines,
+      @Nullable Standing how) {
     return new Event(
         id,
         kind,
@@ -151,10 +112,10 @@ public record Event(
         message,
         fields,
         time,
-        causesCutShort,
-        to,
-        source,
-        usualSources,
+        cut,
+        recipients,
+        line,
+        usualLines,
         how);
   }
 
