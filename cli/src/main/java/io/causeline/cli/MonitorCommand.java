@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.security.Security;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +70,7 @@ final class MonitorCommand implements Callable<Integer> {
   @Option(
       names = "--log-minutes",
       paramLabel = "N",
-      description = "How long to keep them, within that size. Default: 10.")
+      description = "How long to keep recent records, within --log-size. Default: 10.")
   int logMinutes = (int) MonitorConfig.DEFAULT_LOG_AGE.toMinutes();
 
   @Option(
@@ -82,13 +83,13 @@ final class MonitorCommand implements Callable<Integer> {
   @Option(
       names = "--archive-hours",
       paramLabel = "N",
-      description = "How long to keep them, within that size. Default: 48.")
+      description = "How long to keep old records, within --archive-size. Default: 48.")
   int archiveHours = (int) MonitorConfig.DEFAULT_ARCHIVE_AGE.toHours();
 
   @Option(
       names = "--archive-copies",
       paramLabel = "N",
-      description = "How many monitors keep each of them, from 1 to 3. Default: 3.")
+      description = "How many monitors keep each old record, from 1 to 3. Default: 3.")
   int archiveCopies = Standing.COPIES;
 
   @Option(
@@ -115,6 +116,9 @@ final class MonitorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    // The JDK would take a returning monitor's name to be missing for another 10 s. No JVM option
+    // overrides this property.
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     // gRPC logs through the JDK, and tells of its native code at every start.
     Logger.getLogger("").setLevel(Level.WARNING);
     // It also prints dozens of stack traces a second while a monitor's name does not resolve.

@@ -14,7 +14,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "delete", description = "Delete reports for good. Nothing else ever deletes one.")
+@Command(
+    name = "delete",
+    description = "Delete reports for good. 'retention' does so by age or size.")
 final class ReportsDeleteCommand implements Callable<Integer> {
   private static final int BATCH = 1000;
 
