@@ -250,6 +250,31 @@ class OldAckTest {
     assertThat(scene.gaps()).allMatch(gap -> gap.reason().contains("is older than what is kept"));
   }
 
+  @ParameterizedTest(name = "monitor {0} loses its archive")
+  @ValueSource(ints = {0, 1})
+  void aCopyThatWasLostOnItsWayIsMadeAgain(int monitor) throws RuleException {
+    EngineConfig config = new EngineConfig(256 << 20);
+    config.archiveCopies = 2;
+    config.slicesMove = true;
+    Scene running = new Scene(config, PAID);
+    running.pass(ofSeconds(5));
+    pay(running);
+    scene.loseMessagesBetweenMonitors();
+    scene.pass(ofMillis(300));
+    scene.engine.useNetwork((from, to, delivery) -> delivery.run());
+    scene.pass(ofSeconds(3));
+    scene.showCheckedThrough();
+    scene.pass(ofMinutes(5));
+    scene.checkpoint(true);
+    scene.engine.loseArchive(monitor);
+    scene.restartMonitors();
+    scene.pass(ofSeconds(20));
+    release();
+    scene.pass(ofSeconds(5));
+
+    assertReported();
+  }
+
   @ParameterizedTest(name = "with {0} copies")
   @ValueSource(ints = {1, 2})
   void anArchiveThatIsLostLeavesTheTriggerUncheckedUnlessItHasACopy(int copies)

@@ -193,6 +193,20 @@ final class Scene {
             inTransit.add(new InTransit(now + delay.toNanos() / 1_000, delivery)));
   }
 
+  /** Lets the monitors see how far the ledger has their partitions. */
+  void showCheckedThrough() {
+    IntStream.range(0, Keys.PARTITIONS).forEach(at -> engine.stored(at, checkedThrough[at]));
+  }
+
+  void loseMessagesBetweenMonitors() {
+    engine.useNetwork(
+        (from, to, delivery) -> {
+          if (from == to) {
+            delivery.run();
+          }
+        });
+  }
+
   /** Keeps every partition's state, or its changes since the last call. */
   void checkpoint(boolean whole) {
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {

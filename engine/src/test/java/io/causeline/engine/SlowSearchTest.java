@@ -24,16 +24,7 @@ class SlowSearchTest {
     var config = new EngineConfig(256 << 20);
     config.skipsWhenLate = true;
     Scene scene = new Scene(config, PAID);
-    pass(scene, 10);
-    scene.delayMessages(ofMillis(200));
-    Scene.Entity relay = scene.west.start("Relay", 1);
-    Scene.Sent hop = scene.fromOutside(new Hop());
-    for (int hops = 0; hops < 25; hops++) {
-      scene.pass(ofMillis(200));
-      hop = relay.receives(hop).sends(new Hop());
-    }
-    Scene.Entity dock = scene.east.start("Dock", 1);
-    dock.receives(hop).sends(new Release(7));
+    Scene.Entity dock = releaseAfterManyHops(scene);
     Instant released = scene.now();
 
     pass(scene, 8);
@@ -119,6 +110,39 @@ class SlowSearchTest {
 
     assertThat(scene.reports()).hasSize(1);
     assertThat(scene.gaps()).isEmpty();
+  }
+
+  @Test
+  void timeInWhichAMonitorStoodStillDoesNotCountAgainstItsQuestions() throws RuleException {
+    Scene scene = new Scene(PAID);
+    releaseAfterManyHops(scene);
+    pass(scene, 2);
+    scene.loseMessagesBetweenMonitors();
+    pass(scene, 1);
+    scene.judgesNothing = true;
+    pass(scene, 7);
+    scene.judgesNothing = false;
+    scene.delayMessages(ofMillis(200));
+
+    pass(scene, 15);
+
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.reports()).singleElement().matches(Report::complete);
+  }
+
+  /** Returns the dock. Each hop lies in a slice of its own, and each message takes 200 ms. */
+  private static Scene.Entity releaseAfterManyHops(Scene scene) {
+    pass(scene, 10);
+    scene.delayMessages(ofMillis(200));
+    Scene.Entity relay = scene.west.start("Relay", 1);
+    Scene.Sent hop = scene.fromOutside(new Hop());
+    for (int hops = 0; hops < 25; hops++) {
+      scene.pass(ofMillis(200));
+      hop = relay.receives(hop).sends(new Hop());
+    }
+    Scene.Entity dock = scene.east.start("Dock", 1);
+    dock.receives(hop).sends(new Release(7));
+    return dock;
   }
 
   /** In short rounds, since each message takes at least one. */

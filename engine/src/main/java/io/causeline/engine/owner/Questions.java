@@ -61,6 +61,11 @@ final class Questions {
           ? Timing.ARCHIVE_AWAITED
           : Math.max(Timing.RETRY, askedAt - firstAskedAt);
     }
+
+    /** A monitor with no share of the checking may be slow, so only a second try waits for it. */
+    boolean mayBeAnswered(Owners owners) {
+      return lookup.ofSpares ? owners.live().contains(monitor) : owners.isLive(monitor);
+    }
   }
 
   private record ExtentsWanted(Waiting waiting, LongArrayList slices, long since) {}
@@ -78,6 +83,10 @@ final class Questions {
   long written;
 
   private long reviewedAt;
+  private long lastTurnAt;
+
+  /** How long this monitor has taken no turns. No answer could be read then, so none is late. */
+  private long stoodStill;
 
   Questions(Directory directory, Letters toSlices, Letters toKeys, boolean slicesMove) {
     this.slicesMove = slicesMove;
@@ -89,15 +98,15 @@ final class Questions {
   void ask(Waiting waiting, Situation situation) {
     // An answer to an earlier process of this monitor must not be taken for one to this.
     nextTicket = Math.max(nextTicket, situation.now() << 8);
+    long now = runningTime(situation);
     waiting.unanswered++;
     waiting.allAnswered &= !waiting.isOverdue();
     for (Lookup lookup : waiting.allAnswered ? waiting.graph.open() : List.<Lookup>of()) {
       if (lookup.question == null) {
         waiting.unanswered++;
-        extentsWanted.add(
-            new ExtentsWanted(waiting, new LongArrayList(lookup.extents), situation.now()));
+        extentsWanted.add(new ExtentsWanted(waiting, new LongArrayList(lookup.extents), now));
       } else {
-        send(waiting, lookup, lookup.question, situation.now(), situation);
+        send(waiting, lookup, lookup.question, now, situation);
       }
     }
     settle(waiting);
@@ -127,7 +136,8 @@ final class Questions {
         (monitor, slices) -> {
           Question part = question.about(slices.toLongArray());
           waiting.unanswered++;
-          Part asked = new Part(waiting, lookup, part, monitor, firstAskedAt, situation.now());
+          Part asked =
+              new Part(waiting, lookup, part, monitor, firstAskedAt, runningTime(situation));
           byTicket.put(nextTicket, asked);
           write(asked, nextTicket++);
         });
@@ -157,7 +167,9 @@ final class Questions {
 
   /** Asks again what is overdue, and gives up on what has waited too long. */
   void review(Situation situation) {
-    long now = situation.now();
+    stoodStill += lastTurnAt == 0 ? 0 : Math.max(0, situation.now() - lastTurnAt - Timing.RETRY);
+    lastTurnAt = situation.now();
+    long now = runningTime(situation);
     extentsWanted.removeIf(wanted -> isSettled(wanted, situation));
     if (extentsWanted.isEmpty()) {
       extentsAskedAt.clear();
@@ -173,7 +185,7 @@ final class Questions {
             part ->
                 (now - part.askedAt >= part.patience()
                         || part.waiting.isOverdue()
-                        || !situation.owners().isLive(part.monitor))
+                        || !part.mayBeAnswered(situation.owners()))
                     && overdue.add(part));
     for (Part part : overdue) {
       if (now - part.firstAskedAt >= Timing.ANSWER_AWAITED || part.waiting.isOverdue()) {
@@ -197,7 +209,7 @@ final class Questions {
   }
 
   private boolean isSettled(ExtentsWanted wanted, Situation situation) {
-    long now = situation.now();
+    long now = runningTime(situation);
     wanted.slices.removeIf((long slice) -> directory.knows(slice));
     if (wanted.slices.isEmpty()
         || now - wanted.since >= Timing.ANSWER_AWAITED
@@ -220,6 +232,10 @@ final class Questions {
       }
     }
     return false;
+  }
+
+  private long runningTime(Situation situation) {
+    return situation.now() - stoodStill;
   }
 
   private void request(Request.Purpose purpose, long slice, String monitor) {

@@ -131,6 +131,15 @@ public final class Holdings {
     return more[0].without(more[copies - 1]);
   }
 
+  /** Exactly those of {@code first..last}, with no word of what they lack. */
+  public Holdings within(long first, long last) {
+    Bits left = merged(first, last, node -> false);
+    left.bits.clear(0, (int) Math.max(0, Math.min(left.bits.length(), first - left.first)));
+    Holdings result = new Holdings();
+    result.held.put(IntList.of(), left);
+    return result;
+  }
+
   /** The slices that the other does not hold, with no word of what they lack. */
   public Holdings without(Holdings other) {
     Bits left = merged(0, Long.MAX_VALUE, node -> false);

@@ -51,8 +51,8 @@ final class ArchiveAnswerer {
   /**
    * What it has found stays in the reply if the disk then fails, but the reply then holds nothing.
    *
-   * @param searched null to leave out the spare copies. Otherwise it searches only those, of the
-   *     other slices than these
+   * @param searched null to leave out the spare copies. Otherwise it searches any copy of the other
+   *     slices than these
    */
   void answer(Question question, @Nullable Holdings searched, Reply reply) throws IOException {
     boolean past = question.kind() == Question.Kind.PAST;
@@ -71,16 +71,17 @@ final class ArchiveAnswerer {
       throw unreadable.getCause();
     }
     if (!past) {
-      archive.addHoldings(first, last, searched != null, reply.holdings);
+      archive.addHoldings(first, last, false, reply.holdings);
+    }
+    if (!past && searched != null) {
+      archive.addHoldings(first, last, true, reply.holdings);
     }
   }
 
   private static boolean isDue(Stored.Head head, @Nullable Holdings searched) {
     return searched == null
         ? !head.spare()
-        : head.spare()
-            && !searched.cover(
-                head.slice(), head.lastSlice(), node -> !head.lacking().contains(node));
+        : !searched.cover(head.slice(), head.lastSlice(), node -> !head.lacking().contains(node));
   }
 
   private Map<Stored, LongArrayList> concerned(Question question, long first, long last)

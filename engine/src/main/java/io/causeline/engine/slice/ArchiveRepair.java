@@ -5,6 +5,7 @@ import io.causeline.engine.archive.Postings;
 import io.causeline.engine.archive.Stored;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Post;
+import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Messages;
@@ -12,6 +13,7 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,9 +21,11 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Gives a monitor that has started the old slices of which the others have too few copies, newest
- * first. Without it, replacing the disks one after the other would lose all old time. It asks one
- * monitor at a time and at a set pace, so checking hardly notices. One thread uses it.
+ * Gives a monitor the old slices of which the others have too few copies, newest first. Without it,
+ * replacing the disks one after the other would lose all old time, and a lost message would lose a
+ * copy for good. It counts all slices at its start, and from then on those that have been checked
+ * since. It asks one monitor at a time and at a set pace, so checking hardly notices. One thread
+ * uses it.
  */
 final class ArchiveRepair {
   private static final long BATCH_BYTES = 8 << 20;
@@ -32,6 +36,8 @@ final class ArchiveRepair {
   private static final double FULLNESS_MAX = 0.9;
   private static final int BATCH_SLICES = 1_024;
   private static final long BATCH_EVERY = 2 * Slices.MICROS;
+  private static final long BATCH_EVERY_WHILE_LATE = Timing.NODE_SILENT;
+  private static final long SLICES_COUNTED_AT_ONCE = 2 * Timing.RETRY / Slices.MICROS;
 
   /** The parts of its talk, each alone in a {@link Messages.Part#ARCHIVE_REPAIR}. */
   private enum Part {
@@ -50,7 +56,18 @@ final class ArchiveRepair {
   private final Set<String> sources = new LinkedHashSet<>();
 
   private Holdings scarce = new Holdings();
-  private boolean counted;
+
+  /** The slices whose copies are being counted, or were counted last. */
+  private long first;
+
+  private long last = -1;
+  private boolean counted = true;
+
+  /**
+   * While checking is late, it needs the network and the processor more than a further copy does.
+   */
+  private boolean late;
+
   private long askedAt;
   private long nextAt;
 
@@ -60,10 +77,16 @@ final class ArchiveRepair {
     this.post = post;
   }
 
-  /** {@code live} may include this monitor. */
-  void tick(long now, List<String> live) {
+  void tick(Situation situation) {
+    long now = situation.now();
+    List<String> live = situation.owners().live();
     if (now < nextAt || live.size() < 2) {
       return;
+    }
+    long checked = Collections.min(situation.checkedThrough());
+    late = now - checked > Timing.AGENT_RESENDS;
+    if (counted && sources.isEmpty()) {
+      chooseSlices(checked);
     }
     if (!counted) {
       count(now, live);
@@ -84,15 +107,31 @@ final class ArchiveRepair {
     }
   }
 
+  /** A slice's copies are on their way by the time that it is checked. */
+  private void chooseSlices(long checked) {
+    long stored = Slices.endedBy(checked - Timing.RETRY / 2);
+    boolean due = config.slicesMove && !late && stored >= last + SLICES_COUNTED_AT_ONCE;
+    if (due || last < 0) {
+      first = last + 1;
+      last = Math.max(0, stored);
+      counted = false;
+    }
+  }
+
   /** Asks until all the live monitors have said what they hold. */
   private void count(long now, List<String> live) {
     counted = theirs.keySet().containsAll(live);
     if (counted) {
-      scarce = Holdings.inFewerThan(config.archiveCopies, theirs.values());
-      sources.addAll(live);
+      scarce = Holdings.inFewerThan(config.archiveCopies, theirs.values()).within(first, last);
+      if (scarce.without(own()).hasAny(first, last)) {
+        sources.addAll(live);
+      }
       theirs.clear();
     } else {
-      live.forEach(monitor -> post.toSliceOwner(monitor, begin(Part.HOLDINGS_WANTED).toArray()));
+      byte[] request = begin(Part.HOLDINGS_WANTED).varint(first).varint(last).toArray();
+      live.stream()
+          .filter(monitor -> !theirs.containsKey(monitor))
+          .forEach(monitor -> post.toSliceOwner(monitor, request));
       nextAt = now + Timing.RETRY / 2;
     }
   }
@@ -100,12 +139,14 @@ final class ArchiveRepair {
   void take(String from, ByteReader in) throws IOException {
     switch (in.oneOf(Part.values())) {
       case HOLDINGS_WANTED -> {
-        ByteWriter out = begin(Part.HOLDINGS);
-        own().write(out);
+        long since = in.varint();
+        long through = in.varint();
+        ByteWriter out = begin(Part.HOLDINGS).varint(through);
+        archive.holdings(since, through).write(out);
         post.toSliceOwner(from, out.toArray());
       }
       case HOLDINGS -> {
-        if (!counted) {
+        if (!counted && in.varint() == last) {
           theirs.put(from, new Holdings().read(in));
         }
       }
@@ -139,7 +180,7 @@ final class ArchiveRepair {
   }
 
   private void receive(String from, ByteReader in) throws IOException {
-    nextAt = askedAt + BATCH_EVERY;
+    nextAt = askedAt + (late ? BATCH_EVERY_WHILE_LATE : BATCH_EVERY);
     if (in.remaining() == 0) {
       sources.remove(from);
     }
@@ -154,7 +195,7 @@ final class ArchiveRepair {
   }
 
   private Holdings own() {
-    return archive.holdings(0, Long.MAX_VALUE);
+    return archive.holdings(first, last);
   }
 
   private static ByteWriter begin(Part part) {

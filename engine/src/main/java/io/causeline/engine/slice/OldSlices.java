@@ -3,7 +3,6 @@ package io.causeline.engine.slice;
 import io.causeline.engine.archive.Archive;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
-import io.causeline.engine.host.Owners;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
@@ -64,7 +63,7 @@ public final class OldSlices {
       new ArrayBlockingQueue<>(REPAIRS_QUEUED_MAX);
 
   private long unstoredBytes;
-  private volatile @Nullable Owners owners;
+  private volatile @Nullable Situation situation;
   private @Nullable Opened opened;
   private volatile long now;
   private volatile long bytes;
@@ -131,10 +130,10 @@ public final class OldSlices {
   }
 
   /** Notes the time, and refuses the questions that have waited too long. */
-  synchronized void advance(Situation situation, Letters letters) {
-    long time = situation.now();
+  synchronized void advance(Situation present, Letters letters) {
+    long time = present.now();
     now = time;
-    owners = situation.owners();
+    situation = present;
     for (var all = questions.entrySet().iterator(); all.hasNext(); ) {
       var oldest = all.next();
       if (time - oldest.getValue().at < REFUSED_AFTER) {
@@ -147,7 +146,7 @@ public final class OldSlices {
 
   /** Takes one turn, and returns whether another is due at once. One thread calls it. */
   public boolean tick() {
-    Owners known = owners;
+    Situation known = situation;
     if (known == null) {
       return false;
     }
@@ -169,7 +168,7 @@ public final class OldSlices {
       for (var message = repairs.poll(); message != null; message = repairs.poll()) {
         open.repair.take(message.getKey(), message.getValue());
       }
-      open.repair.tick(now, known.live());
+      open.repair.tick(known);
       open.archive.dropBefore(Slices.of(now - config.archiveMicros));
       bytes = open.archive.bytes();
       firstSlice = open.archive.firstSlice();

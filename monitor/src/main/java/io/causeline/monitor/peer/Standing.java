@@ -29,6 +29,8 @@ public record Standing(
   /** How many monitors hold each piece and each checkpoint. */
   public static final int COPIES = 3;
 
+  public static final int SATURATED_PERCENT = 90;
+
   public static final Standing STARTING =
       new Standing(false, false, false, 0, List.of(), Judging.NONE, ChainTip.NONE_OF_ANY);
 
@@ -49,6 +51,10 @@ public record Standing(
     public boolean holds(int partition) {
       return (held & 1L << partition) != 0;
     }
+  }
+
+  public boolean isSaturated() {
+    return loadPercent >= SATURATED_PERCENT;
   }
 
   void write(ByteWriter out) {

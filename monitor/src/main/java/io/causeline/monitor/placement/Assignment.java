@@ -20,6 +20,10 @@ public final class Assignment implements Owners {
   private final List<String> workers;
   private final Set<String> storing;
   private final Set<String> diskFails;
+
+  /** Those that are saturated though they have no share of the checking. */
+  private final Set<String> swamped;
+
   private final Set<String> live;
   private final List<String> owners = new ArrayList<>();
   private final List<List<String>> keepers = new ArrayList<>();
@@ -29,12 +33,14 @@ public final class Assignment implements Owners {
       PartitionOrder partitions,
       List<String> workers,
       Set<String> storing,
-      Set<String> diskFails) {
+      Set<String> diskFails,
+      Set<String> swamped) {
     this.self = self;
     this.partitions = partitions;
     this.workers = workers;
     this.storing = storing;
     this.diskFails = diskFails;
+    this.swamped = swamped;
     live = new HashSet<>(workers);
     live.retainAll(storing);
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
@@ -52,7 +58,8 @@ public final class Assignment implements Owners {
 
   /** Before anything is known of the others. */
   public static Assignment initial(String self, List<String> members) {
-    return new Assignment(self, new PartitionOrder(members), List.of(), Set.of(), Set.of());
+    return new Assignment(
+        self, new PartitionOrder(members), List.of(), Set.of(), Set.of(), Set.of());
   }
 
   /** The assignment among these live monitors, which is this object if nothing has changed. */
@@ -60,14 +67,17 @@ public final class Assignment implements Owners {
     boolean sameMembers = members.equals(partitions.members());
     Set<String> nowStoring = names(all, Standing::storing);
     Set<String> nowFailing = names(all, Standing::diskFails);
+    Set<String> nowSwamped = names(all, Standing::isSaturated);
+    assigned.forEach(nowSwamped::remove);
     if (sameMembers
         && assigned.equals(workers)
         && nowStoring.equals(storing)
-        && nowFailing.equals(diskFails)) {
+        && nowFailing.equals(diskFails)
+        && nowSwamped.equals(swamped)) {
       return this;
     }
     PartitionOrder order = sameMembers ? partitions : new PartitionOrder(members);
-    return new Assignment(self, order, assigned, nowStoring, nowFailing);
+    return new Assignment(self, order, assigned, nowStoring, nowFailing, nowSwamped);
   }
 
   @Override
@@ -91,10 +101,17 @@ public final class Assignment implements Owners {
     return live.contains(monitor);
   }
 
-  /** One that was taken out for being slow still has its archive. */
+  /**
+   * One that was taken out for being slow still has its archive, once it has time to answer. A
+   * worker that is not heard is about to start, or to be taken out.
+   */
   @Override
   public List<String> live() {
-    return storing.stream().sorted().toList();
+    return Stream.concat(workers.stream(), storing.stream())
+        .filter(name -> !swamped.contains(name))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   @Override
@@ -114,6 +131,11 @@ public final class Assignment implements Owners {
       holders.add(0, owner);
     }
     return holders;
+  }
+
+  /** The monitors that share the checking, whether or not they are heard here. */
+  public List<String> workers() {
+    return workers;
   }
 
   /** Whether it follows this view's list of workers, and not an earlier one. */
