@@ -5,6 +5,7 @@ import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.pieces.PieceSource;
 import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
@@ -139,7 +140,15 @@ public final class Fetcher implements PieceSource {
     }
     boolean outOfPatience =
         now - hunt.begunAt > Timing.NODE_SILENT && around.peers().inTouchFor(Timing.NODE_SILENT);
-    return outOfPatience || (allAsked && others.isEmpty() && isGivenUp(missing, hunt));
+    return outOfPatience
+        || (allAsked && others.isEmpty() && hearsAllWorkers() && isGivenUp(missing, hunt));
+  }
+
+  /** A worker that is not heard here may have the pieces. Soon it or this monitor is taken out. */
+  private boolean hearsAllWorkers() {
+    Peers peers = around.peers();
+    List<String> workers = assignment.get().workers();
+    return workers.stream().allMatch(name -> name.equals(peers.self()) || peers.live(name) != null);
   }
 
   public synchronized void answered(String peer, byte[] body) {

@@ -19,6 +19,7 @@ public final class FiveMonitors implements PeerLinks {
 
   public final List<Sent> sent = new ArrayList<>();
   public final Set<String> backedUp = new HashSet<>();
+  public final Set<String> unheard = new HashSet<>();
   private long now = 1_000_000;
   private final Peers peers = new Peers("a", MEMBERS, () -> now);
 
@@ -33,7 +34,9 @@ public final class FiveMonitors implements PeerLinks {
     now += micros;
     var times = new Heartbeat.Times(0, now, 0, 0, 0, 0);
     for (String name : MEMBERS.subList(1, MEMBERS.size())) {
-      peers.heard(name, new Heartbeat(times, STORING, List.of(), null));
+      if (!unheard.contains(name)) {
+        peers.heard(name, new Heartbeat(times, STORING, List.of(), null));
+      }
     }
     peers.tick();
   }
@@ -48,6 +51,7 @@ public final class FiveMonitors implements PeerLinks {
   public Assignment assignment() {
     Map<String, Standing> live = new HashMap<>();
     MEMBERS.forEach(name -> live.put(name, STORING));
+    live.keySet().removeAll(unheard);
     return Assignment.initial("a", MEMBERS).next(MEMBERS, MEMBERS, live);
   }
 

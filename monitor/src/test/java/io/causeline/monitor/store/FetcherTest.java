@@ -53,6 +53,15 @@ class FetcherTest {
   }
 
   @Test
+  void aPieceIsNotLostWhileAWorkerThatMayHaveItIsUnheard() {
+    cluster.unheard.add("b");
+    IntStream.range(0, 15).forEach(unused -> cluster.pass(100_000));
+    IntStream.range(0, 8).forEach(unused -> round(NodeState.Status.EXITED, List.of()));
+
+    assertThat(givesUp(NodeState.Status.EXITED)).isFalse();
+  }
+
+  @Test
   void aLiveNodesPieceIsLostOnceItsSpoolLacksIt() {
     IntStream.range(0, 8).forEach(unused -> round(NodeState.Status.LIVE, List.of(NODE)));
 
