@@ -1,16 +1,17 @@
 package io.causeline.monitor.leader;
 
+import static io.causeline.monitor.peer.Standing.SATURATED_PERCENT;
+
 import io.causeline.engine.host.Timing;
 import io.causeline.monitor.leader.Staffing.Strain;
 import io.causeline.monitor.peer.Standing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the workers that are much slower than the rest, and says how long each stays out. */
 final class SlowWorkers {
-  private static final int SATURATED_PERCENT = 90;
-
   /** The others must be at most this busy once they have a slow worker's share too. */
   private static final int ROOM_PERCENT = 60;
 
@@ -64,9 +65,14 @@ final class SlowWorkers {
     boolean late = strain != Strain.IDLE && strain != Strain.CURRENT;
     long patience =
         strain == Strain.OVERLOADED ? Timing.NODE_SILENT : idle ? 0 : Timing.AGENT_RESENDS;
+    // One that is saturated with no share at all has not got over its fault.
+    rests.replaceAll(
+        (name, rest) ->
+            now >= rest.until && !workers.contains(name) && isSaturated(fit.get(name))
+                ? new Rest(rest.times, rest.micros, now + 1)
+                : rest);
     for (String name : workers) {
-      Standing standing = fit.get(name);
-      if (standing == null || standing.loadPercent() < SATURATED_PERCENT || !othersHaveRoom) {
+      if (!isSaturated(fit.get(name)) || !othersHaveRoom) {
         slowSince.remove(name);
       } else if (now - slowSince.computeIfAbsent(name, unused -> now) >= patience && late) {
         fit.remove(name);
@@ -85,6 +91,10 @@ final class SlowWorkers {
 
   boolean isSlow(String name) {
     return slowSince.containsKey(name);
+  }
+
+  private static boolean isSaturated(@Nullable Standing standing) {
+    return standing != null && standing.isSaturated();
   }
 
   private void rest(String name, long least, long now) {

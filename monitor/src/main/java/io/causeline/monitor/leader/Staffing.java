@@ -106,14 +106,19 @@ public final class Staffing {
                 .toList());
     if (Surroundings.isIdle(view)) {
       return Strain.IDLE;
+    } else if (hasSkippedSince(time - Timing.PROMISE, live)) {
+      // A skip looks like a gain, and for a moment like being up to date.
+      return Strain.OVERLOADED;
     } else if (time - view.overallCheckedThrough() < LATE_MICROS) {
       return Strain.CURRENT;
     } else if (gains) {
       return Strain.CATCHING_UP;
     }
-    boolean skipped =
-        live.values().stream().anyMatch(it -> time - it.judging().skippedAt() < 3 * Timing.PROMISE);
-    return skipped ? Strain.OVERLOADED : Strain.LATE;
+    return hasSkippedSince(time - 3 * Timing.PROMISE, live) ? Strain.OVERLOADED : Strain.LATE;
+  }
+
+  private static boolean hasSkippedSince(long time, Map<String, Standing> live) {
+    return live.values().stream().anyMatch(it -> it.judging().skippedAt() > time);
   }
 
   List<String> choose(List<String> workers, Map<String, Standing> live, Strain strain, long now) {
@@ -129,6 +134,7 @@ public final class Staffing {
 
     List<String> chosen = new ArrayList<>(fit.keySet());
     chosen.removeIf(name -> !workers.contains(name) && !mayJoin(name, load, strain, now));
+    boolean regrouping = now - noneFitAt < REGROUPING_MICROS;
     // With most of the workers gone, waiting would cost more, unless the rest are under way.
     boolean underWay =
         chosen.stream().map(fit::get).filter(it -> it != null && it.judging().held() != 0).count()
@@ -140,7 +146,7 @@ public final class Staffing {
         best.size() < Standing.COPIES
             || load >= BUSY_PERCENT
             || strain == Strain.OVERLOADED
-            || now - noneFitAt < REGROUPING_MICROS;
+            || regrouping;
     unfitSince.forEach(
         (name, since) -> {
           // Under overload a monitor that is not heard is most likely starved, and not dead.
@@ -148,7 +154,8 @@ public final class Staffing {
           boolean alive =
               standing != null || strain == Strain.OVERLOADED || load >= STARVED_PERCENT;
           // One that has restarted is cold, and would hold up those that are under way.
-          boolean cold = standing != null && standing.judging().held() == 0 && underWay;
+          boolean cold =
+              standing != null && standing.judging().held() == 0 && underWay && !regrouping;
           if (patient && alive && !cold && !slow.isSlow(name) && now - since < STUMBLE_MICROS) {
             best.add(name);
           }

@@ -123,6 +123,28 @@ class StaffingTest {
     assertThat(after(3)).isEqualTo(ALL);
   }
 
+  @Test
+  void afterAnOutageTheFirstThreeToReturnDoNotTakeAllTheWork() {
+    ALL.forEach(name -> live.put(name, Standing.STARTING));
+    staffing.choose(workers, live, strain, now);
+    var judging = new Standing.Judging(1, 0, 1, 1, 0);
+    for (String name : List.of("a", "b", "c")) {
+      live.put(name, new Standing(true, true, false, 0, List.of(), judging, ChainTip.NONE_OF_ANY));
+    }
+
+    assertThat(after(1)).isEqualTo(ALL);
+  }
+
+  @Test
+  void aMonitorThatIsStillSaturatedAfterItsRestStaysOut() {
+    stands("b", 100);
+    assertThat(after(10)).doesNotContain("b");
+    strain = Staffing.Strain.CURRENT;
+    assertThat(after(10)).doesNotContain("b");
+    stands("b", 0);
+    assertThat(after(1)).isEqualTo(ALL);
+  }
+
   private void stands(String name, int load, String... unheard) {
     live.put(
         name,
