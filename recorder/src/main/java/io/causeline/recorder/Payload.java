@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Values;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Putting allocates nothing, except for a big number or a text that has to be shortened.
  */
-final class Payload {
+final class Payload implements Values.Packed {
   private static final int TAG_BITS = 4;
   private static final int TAG_MASK = (1 << TAG_BITS) - 1;
   private static final int WHOLE = 0;
@@ -42,6 +43,9 @@ final class Payload {
 
   /** Set while a rule's method runs, which might itself send. */
   boolean inUse;
+
+  /** The sender's room for a text's characters. */
+  private byte @Nullable [] latin;
 
   void putWord(long word) {
     if (at == words.length) {
@@ -176,19 +180,33 @@ final class Payload {
 
   byte[] takeBytes() {
     byte[] bytes = new byte[(int) takeWord()];
-    for (int i = 0; i < bytes.length; i++) {
-      bytes[i] = (byte) (words[at + i / Long.BYTES] >>> i % Long.BYTES * Byte.SIZE);
-    }
-    at += (bytes.length + Long.BYTES - 1) / Long.BYTES;
+    unpack(bytes, bytes.length, 0);
     return bytes;
   }
 
-  boolean hasWhole() {
-    return (words[at] & TAG_MASK) == WHOLE;
+  /** Takes the next value and writes it, with no allocation for a whole number or a plain text. */
+  @Override
+  public void writeTo(ByteWriter out) {
+    int tag = (int) words[at] & TAG_MASK;
+    if (tag == WHOLE) {
+      Values.write(out, takeWord() >> TAG_BITS);
+    } else if (tag == LATIN) {
+      int length = lengthOf(words[at]);
+      latin = latin == null || latin.length < length ? new byte[length] : latin;
+      unpack(latin, length, TEXT_START / Byte.SIZE);
+      Values.write(out, latin, length);
+    } else {
+      Values.write(out, take());
+    }
   }
 
-  long takeWhole() {
-    return takeWord() >> TAG_BITS;
+  /** Takes so many bytes, which begin after the first few of the next word. */
+  private void unpack(byte[] into, int length, int skipped) {
+    int end = skipped + length;
+    for (int i = skipped; i < end; i++) {
+      into[i - skipped] = (byte) (words[at + (i >> 3)] >>> (i << 3));
+    }
+    at += (end + Long.BYTES - 1) / Long.BYTES;
   }
 
   /** Returns the next value, which may not be in its normal form. */

@@ -46,7 +46,9 @@ final class RecordCopier {
     int assignment;
     int role;
     IdForm idForm = IdForm.CLEAR;
-    Object id = "";
+
+    /** Only a hash is kept, since each collection would have to copy every id that is. */
+    @Nullable Object hashedId;
   }
 
   private final int node;
@@ -112,7 +114,9 @@ final class RecordCopier {
     }
     Payload payload = ring.payload;
     long identity = role.nature() == Role.Nature.PERSISTENT ? payload.takeWord() : 0;
+    int idAt = payload.at;
     KnownActor actor = actor(reading, known, identity);
+    payload.at = idAt;
     long tick = ring.tick();
     long record =
         writer.begin(
@@ -120,21 +124,19 @@ final class RecordCopier {
             Stamp.clock(tick),
             actor,
             role,
-            actor.id,
+            id(actor),
             ring.step(),
             ring.onStrand(),
             ring.previous(node));
     seq++;
+    // The writer takes the id only for an actor's first record in a batch.
+    if (payload.at == idAt) {
+      payload.skip();
+    }
     int index = Stamp.index(tick);
     writer.cause(possibleCause(ring.cause(), index, record), index).message(reading.shape);
     for (boolean hashed : reading.hashed) {
-      if (hashed) {
-        writer.value(known.hash.of(payload.take()));
-      } else if (payload.hasWhole()) {
-        writer.value(payload.takeWhole());
-      } else {
-        writer.value(payload.take());
-      }
+      writer.value(hashed ? known.hash.of(payload.take()) : payload);
     }
     return known.planVersion;
   }
@@ -151,7 +153,7 @@ final class RecordCopier {
     return Objects.requireNonNull(known.byNumber[number]);
   }
 
-  /** Finds the record's actor, and takes its id from the payload. */
+  /** Finds the record's actor. It may take the id from the payload. */
   private KnownActor actor(Definition reading, Readings known, long identity) {
     long first = ring.firstSeq();
     KnownActor actor = actors[slotOf(first)];
@@ -168,23 +170,20 @@ final class RecordCopier {
       actor.idForm = reading.idForm;
       actor.assignment = known.number;
       actor.reset(first);
-      actor.id = id(reading, known.hash);
+      actor.hashedId = reading.idForm == IdForm.HASHED ? known.hash.of(ring.payload.take()) : null;
       // Anyone could try out likely ids against a code that has no key. While any kind is hashed,
       // all are keyed, since one incarnation's id may be withheld and the next one's not.
       boolean keyed = reading.role.idScheme() != 0 && known.hash.keyPrint() != 0;
       boolean secret = identity != 0 && (keyed || reading.idForm != IdForm.CLEAR);
       actor.identity = secret ? known.hash.code(identity, Stamp.record(node, first)) : identity;
-    } else {
-      ring.payload.skip();
     }
     return actor;
   }
 
-  private Object id(Definition reading, KeyedHash hash) {
-    Object id = ring.payload.take();
-    return switch (reading.idForm) {
-      case CLEAR -> Objects.requireNonNull(id);
-      case HASHED -> Objects.requireNonNull(hash.of(id));
+  private Object id(KnownActor actor) {
+    return switch (actor.idForm) {
+      case CLEAR -> ring.payload;
+      case HASHED -> Objects.requireNonNull(actor.hashedId);
       case WITHHELD -> Values.UNREADABLE;
     };
   }

@@ -18,9 +18,11 @@ final class ShipperCommand {
       List.of(
           "-XX:+IgnoreUnrecognizedVMOptions",
           "-XX:+UseSerialGC",
-          "-Xms8m",
+          "-Xms12m",
           "-Xmx32m",
-          "-Xmn2m",
+          // The collector cannot give way, and with this much it runs about once a second in a
+          // burst.
+          "-Xmn8m",
           // The optimizing compiler would take one of the application's cores for long spells.
           "-XX:TieredStopAtLevel=1",
           "-XX:CICompilerCount=1",

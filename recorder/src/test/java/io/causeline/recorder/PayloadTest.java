@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class PayloadTest {
   @Test
-  void everyValueComesOutAsItWouldHaveBeenNormalizedAndCanBeSkipped() {
+  void everyValueComesOutAsItWouldHaveBeenNormalizedAndCanBeSkippedOrWritten() {
     List<@Nullable Object> values =
         new ArrayList<>(
             Arrays.<@Nullable Object>asList(
@@ -30,6 +31,10 @@ class PayloadTest {
                 -0.1,
                 Double.NaN,
                 "42",
+                "-42",
+                "042",
+                "4-2",
+                "-",
                 "\ud800",
                 new UUID(-1, 2),
                 new BigDecimal("1.50"),
@@ -43,6 +48,7 @@ class PayloadTest {
     }
     for (int length = 0; length < Values.TEXT_MAX + 9; length++) {
       values.addAll(List.of("ÿ".repeat(length), "a".repeat(length) + "€", "9".repeat(length)));
+      values.add("7".repeat(length) + "x");
     }
     Payload payload = new Payload();
     values.forEach(payload::put);
@@ -55,6 +61,16 @@ class PayloadTest {
       payload.at = start;
       assertThat(Values.normalize(payload.take())).isEqualTo(Values.normalize(value));
       assertThat(payload.at).as("the end of %s", value).isEqualTo(end);
+
+      payload.at = start;
+      assertThat(written(payload)).as("the bytes of %s", value).isEqualTo(written(value));
+      assertThat(payload.at).as("the end of %s, once written", value).isEqualTo(end);
     }
+  }
+
+  private static byte[] written(@Nullable Object value) {
+    ByteWriter out = new ByteWriter();
+    Values.write(out, value);
+    return out.toArray();
   }
 }

@@ -2,6 +2,7 @@ package io.causeline.wire;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -32,6 +33,11 @@ public final class Values {
 
   private enum Marker {
     UNREADABLE
+  }
+
+  /** A value that can be written without being made into an object first. */
+  public interface Packed {
+    void writeTo(ByteWriter out);
   }
 
   private Values() {}
@@ -131,7 +137,26 @@ public final class Values {
     }
   }
 
+  /** Writes a text of Latin-1 characters. Most need no string to be made of them. */
+  public static void write(ByteWriter out, byte[] latin, int length) {
+    boolean ascii = true;
+    boolean mayBeNumber = true;
+    for (int i = 0; i < length; i++) {
+      ascii &= latin[i] >= 0;
+      mayBeNumber &= latin[i] == '-' || (latin[i] >= '0' && latin[i] <= '9');
+    }
+    if (ascii && !mayBeNumber && length <= TEXT_MAX) {
+      out.varint(TEXT).varint(length).raw(latin, 0, length);
+    } else {
+      write(out, new String(latin, 0, length, StandardCharsets.ISO_8859_1));
+    }
+  }
+
   public static void write(ByteWriter out, @Nullable Object raw) {
+    if (raw instanceof Packed packed) {
+      packed.writeTo(out);
+      return;
+    }
     Object value = normalize(raw);
     if (value == null) {
       out.varint(NULL);

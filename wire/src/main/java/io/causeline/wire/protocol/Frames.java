@@ -51,8 +51,12 @@ public final class Frames {
 
   /** Returns the whole frame, length included. */
   public static byte[] encode(Frame frame) {
-    int expected = frame instanceof Frame.Batch batch ? batch.bytes().length + 8 : 64;
-    var bytes = new ByteArrayOutputStream(expected);
+    if (frame instanceof Frame.Batch batch) {
+      int length = 1 + batch.bytes().length;
+      ByteBuffer whole = ByteBuffer.allocate(LENGTH_BYTES + length);
+      return whole.putInt(length).put((byte) BATCH).put(batch.bytes()).array();
+    }
+    var bytes = new ByteArrayOutputStream(64);
     try (var out = new DataOutputStream(bytes)) {
       out.writeInt(0);
       writeBody(frame, out);
@@ -134,10 +138,7 @@ public final class Frames {
   }
 
   private static void writeBody(Frame frame, DataOutputStream out) throws IOException {
-    if (frame instanceof Frame.Batch batch) {
-      out.writeByte(BATCH);
-      out.write(batch.bytes());
-    } else if (frame instanceof Frame.Seen seen) {
+    if (frame instanceof Frame.Seen seen) {
       out.writeByte(SEEN);
       out.write(seen.sighting());
     } else if (frame instanceof Frame.Ack ack) {
