@@ -127,11 +127,6 @@ final class Encoder {
     begun = true;
   }
 
-  /** The share of the ring that is in use. */
-  double fullness() {
-    return ring.fullness();
-  }
-
   /** The time at which the next batch can end. */
   long sliceEnd() {
     return ((watermark + 1) / SLICE_MICROS + 1) * SLICE_MICROS;

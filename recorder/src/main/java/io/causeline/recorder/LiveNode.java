@@ -150,7 +150,7 @@ final class LiveNode implements Uplink.Source {
 
   private void drain(Encoder from, ClusterClock time) {
     // Aims to find the ring so empty that a tenfold burst fits.
-    long suited = (long) (drainEvery / 32.0 / from.fullness());
+    long suited = (long) (drainEvery / 32.0 / Ring.fullness(segment));
     drainEvery =
         Math.max(DRAIN_EVERY_MIN, Math.min(suited, Math.min(2 * drainEvery, drainEveryMax)));
     long began = System.nanoTime();

@@ -94,6 +94,15 @@ final class Ring {
     return (tail - head) & CURSOR_MASK;
   }
 
+  /** The share of the ring, or of its overflow if that is fuller, that is in use. */
+  static double fullness(Segment segment) {
+    long head = segment.memory.getVolatile(HEAD);
+    long tail = segment.memory.getVolatile(TAIL);
+    return Math.max(
+        (double) (count(tail) - count(head)) / segment.ringRecords,
+        (double) overflowBetween(head, tail) / overflowWords(segment.ringRecords));
+  }
+
   static int slotAt(long count, int capacity) {
     return SLOTS + ((int) count & (capacity - 1)) * WIDTH;
   }

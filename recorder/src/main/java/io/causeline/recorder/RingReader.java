@@ -44,14 +44,6 @@ final class RingReader {
     return Ring.count(memory.getVolatile(Ring.TAIL));
   }
 
-  /** The share of the ring, or of its overflow if that is fuller, that is in use. */
-  double fullness() {
-    long tail = memory.getVolatile(Ring.TAIL);
-    return Math.max(
-        (double) (Ring.count(tail) - taken()) / capacity,
-        (double) Ring.overflowBetween(head, tail) / Ring.overflowWords(capacity));
-  }
-
   /** The count of the first slot that is not published yet, or the limit if that is lower. */
   long published(long limit, Courtesy courtesy) {
     long count = taken();

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * for a real application, and a simulation runs its own.
  */
 public final class Sender implements AutoCloseable {
+  static final String THREAD_NAME = "causeline-sender";
+
   private static final long IDLE_NANOS = 1_000_000_000;
   private static final int LOOK_UP_THREADS = 3;
   private static final int LOOK_UPS_MAX = 4096;
@@ -30,6 +32,9 @@ public final class Sender implements AutoCloseable {
   private final Map<Path, CredentialsFolder> credentialsByFolder = new HashMap<>();
   private final Courtesy courtesy = new Courtesy();
   private volatile boolean closed;
+
+  /** When the round of work that is under way, or the next, was to begin at the latest. */
+  private volatile long dueAt = System.nanoTime();
 
   private record InThisJvm(Application application, LiveNode node) implements Recorder.Lifecycle {
     @Override
@@ -77,7 +82,7 @@ public final class Sender implements AutoCloseable {
    */
   static Sender start(@Nullable Deflater deflater) throws IOException {
     Sender sender = new Sender(deflater);
-    daemon(sender::run, "causeline-sender").start();
+    daemon(sender::run, THREAD_NAME).start();
     return sender;
   }
 
@@ -103,6 +108,11 @@ public final class Sender implements AutoCloseable {
     nodes.add(node);
     selector.wakeup();
     return node;
+  }
+
+  /** For how long the thread has had work to do that it has not finished; negative if it rests. */
+  Duration overdue() {
+    return Duration.ofNanos(System.nanoTime() - dueAt);
   }
 
   /** Closes every recorder, within half a second in all, and ends the thread. */
@@ -138,6 +148,7 @@ public final class Sender implements AutoCloseable {
         Thread.interrupted();
         long millis = Math.max(1, (wakeAt - System.nanoTime() + 999_999) / 1_000_000);
         long sleptAt = System.nanoTime();
+        dueAt = sleptAt + millis * 1_000_000;
         selector.select(key -> ((Uplink) key.attachment()).socketReady(), millis);
         courtesy.wokeUp(sleptAt);
       }

@@ -33,6 +33,11 @@ public final class Shipper {
   private static final Duration LINGER = Duration.ofSeconds(10);
   private static final Duration CHECK_EVERY = Duration.ofMillis(100);
 
+  /** Beyond either of these the sender is behind, well before a record is shed or a gap opens. */
+  private static final Duration OVERDUE_MAX = Duration.ofMillis(150);
+
+  private static final double FULLNESS_MAX = 0.25;
+
   /**
    * What a shipper is told. The defaults among the options depend on the application's JVM.
    *
@@ -105,25 +110,32 @@ public final class Shipper {
     Segment segment = SegmentFile.open(file, setup.ringRecords());
     Sender sender = Sender.start(new Deflater(Deflater.BEST_SPEED));
     LiveNode node = sender.attach(setup.config(), segment, new OverOutput(), setup.wantedSince());
-    new Thread(() -> closeAfterApplication(sender, node, file), "causeline-input").start();
+    Priority priority = new Priority(new IdleClass(), System.nanoTime());
+    new Thread(() -> closeAfterApplication(sender, priority, node, file), "causeline-input")
+        .start();
     SegmentFile.removeAbandoned(file);
     MemoryLimit limit = MemoryLimit.find(Path.of("/"));
     while (!node.hasEnded()) {
       if (limit != null && limit.free() < FREE_BYTES_MIN) {
         return EXIT_SHORT_OF_MEMORY;
       }
-      node.awaitEnd(System.nanoTime() + (limit == null ? LINGER : CHECK_EVERY).toNanos());
+      boolean behind =
+          sender.overdue().compareTo(OVERDUE_MAX) > 0 || Ring.fullness(segment) > FULLNESS_MAX;
+      priority.adjust(System.nanoTime(), behind);
+      node.awaitEnd(System.nanoTime() + CHECK_EVERY.toNanos());
     }
     return 0;
   }
 
-  private static void closeAfterApplication(Sender sender, LiveNode node, Path file) {
+  private static void closeAfterApplication(
+      Sender sender, Priority priority, LiveNode node, Path file) {
     try {
       Sightings.read(new DataInputStream(System.in), node::sighted);
     } catch (IOException e) {
       Log.warn("the agent's process has lost its application: " + e);
     }
     SegmentFile.delete(file);
+    priority.end(System.nanoTime());
     sender.close(LINGER);
   }
 
