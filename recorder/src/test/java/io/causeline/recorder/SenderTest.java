@@ -164,6 +164,10 @@ class SenderTest {
     awaitSteps(1, 3);
     cluster.id = 78;
     intake().close();
+    // Its first acknowledgement may just have sent the node home, with a welcome from before.
+    for (MockMonitor monitor : monitors) {
+      monitor.hangUp();
+    }
     Await.until("it is a new node", () -> !cluster.batchesOf(2).isEmpty());
     recorder.step(context, actor, "late", oldId, oldBits);
     awaitSteps(2, 1);
