@@ -161,7 +161,7 @@ public final class Causes {
     } else if (parent.clock >= notBefore) {
       if (parent.type.hidesCauses()) {
         whole = false;
-      } else if (walk.of(cause) == null && (passage == null || passage.admits(parent))) {
+      } else if (walk.of(cause) == null && (passage == null || passage.admitsAfterAsking(parent))) {
         walk.add(parent, visit);
       }
     }

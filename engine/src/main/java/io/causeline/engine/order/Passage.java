@@ -4,6 +4,7 @@ import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.Role;
+import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** Says whether a path under a {@code through} may pass a record. */
 final class Passage {
   private static final int STRAND_RECORDS_MAX = 10_000;
+  private static final int TRACED_BACK_MAX = 200;
 
   private record Strand(long first, long until) {}
 
+  private final Graph graph;
   private final Vertex from;
   private final Vertex to;
   private final @Nullable Through through;
@@ -21,13 +24,15 @@ final class Passage {
   /** The records between the two events on their own threads' strands. */
   private final LongSet ownStrands = new LongOpenHashSet(0);
 
-  private boolean ownStrandsAreWhole = true;
+  private boolean firstStrandIsWhole = true;
+  private boolean lastStrandIsWhole = true;
 
   /** Whether a record was refused only because an id is unknown. */
   boolean metUnknownId;
 
   /** With no {@code through}, every record may be passed. */
   Passage(Graph graph, Vertex from, Vertex to, @Nullable Through through) {
+    this.graph = graph;
     this.from = from;
     this.to = to;
     this.through = through;
@@ -39,7 +44,7 @@ final class Passage {
       strand.growUntil(() -> strand.reached.size() > STRAND_RECORDS_MAX);
       strand.reached.inOrder.forEach(visit -> ownStrands.add(visit.record.id));
       // A lost record breaks the strand, and no slice can tell that it did.
-      ownStrandsAreWhole =
+      firstStrandIsWhole =
           !strand.partial
               && !graph.coverage.lacksRecords(from.clock, to.clock)
               && strand.front() == Long.MAX_VALUE;
@@ -49,23 +54,59 @@ final class Passage {
       ownStrands.add(at.id);
       long previous = at.previous;
       at = left == 0 ? null : graph.find(previous, Walk.OWN, from.clock);
-      ownStrandsAreWhole &= at != null || (left > 0 && !graph.isLost(previous, from.clock));
+      lastStrandIsWhole &= at != null || (left > 0 && !graph.isLost(previous, from.clock));
     }
   }
 
+  /** It asks no question, so a search may call it in the middle of a step. */
   boolean admits(Vertex record) {
+    return admits(record, false);
+  }
+
+  /** It throws while it waits. */
+  boolean admitsAfterAsking(Vertex record) {
+    return admits(record, true);
+  }
+
+  private boolean admits(Vertex record, boolean mayAsk) {
     if (through == null) {
       return true;
     }
     Answer own =
         isThreads(record)
-            ? ownStrands.contains(record.id)
-                ? Answer.YES
-                : ownStrandsAreWhole ? Answer.NO : Answer.UNKNOWN
+            ? isOnOwnStrand(record, mayAsk)
             : sameActor(record, from).or(sameActor(record, to));
     Answer admitted = own == Answer.YES ? own : own.or(through.names(record));
     metUnknownId |= admitted == Answer.UNKNOWN;
     return admitted == Answer.YES;
+  }
+
+  private Answer isOnOwnStrand(Vertex record, boolean mayAsk) {
+    if (ownStrands.contains(record.id)) {
+      return Answer.YES;
+    }
+    Answer onLast = lastStrandIsWhole || record.node() != to.node() ? Answer.NO : Answer.UNKNOWN;
+    return firstStrandIsWhole ? onLast : onLast.or(leadsBackToFirst(record, mayAsk));
+  }
+
+  /** A record names the one before it on its strand, so losses elsewhere do not hide that. */
+  private Answer leadsBackToFirst(Vertex record, boolean mayAsk) {
+    Vertex at = record;
+    for (int left = TRACED_BACK_MAX; left > 0 && at != null; left--) {
+      long previous = at.previous;
+      if (at.node() != from.node()
+          || previous == Stamp.NONE
+          || (Stamp.isRecord(previous) && previous < from.id)) {
+        return Answer.NO;
+      } else if (previous == from.id) {
+        return Answer.YES;
+      }
+      at = mayAsk ? graph.find(previous, Walk.OWN, from.clock) : graph.peek(previous);
+      if (at == null && mayAsk && !graph.isLost(previous, from.clock)) {
+        return Answer.NO;
+      }
+    }
+    return Answer.UNKNOWN;
   }
 
   /** An entity is known by its id, whose form may have changed between the two records. */
