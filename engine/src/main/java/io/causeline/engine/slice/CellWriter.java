@@ -138,8 +138,9 @@ final class CellWriter {
    *
    * @param earlierThrough no record of an earlier slice has a later clock
    */
-  void complete(Records records, long earlierThrough) {
+  void complete(Records records, long earlierThrough, long sliceEnd) {
     stepsBack.earlierThrough = earlierThrough;
+    stepsBack.sliceEnd = sliceEnd;
     findFirstReceives(records.table);
     for (int cell = DRAFT_CELL; cell < draftsEnd; ) {
       for (int end = warm(records, cell); cell < end; cell = nextDraft(cell)) {

@@ -110,7 +110,7 @@ final class Linker {
       return null;
     }
     long earlierThrough = lacking.isEmpty() ? sealed.extent().latestEarlier() : Long.MAX_VALUE;
-    cells.complete(records, earlierThrough);
+    cells.complete(records, earlierThrough, Slices.lastMicro(sealed.extent().slice()));
     RecordIndex index = index(table);
     byte[] outline = outline(sealed.extent(), lacking, plan, source.retentionMicros());
     long[][] edges = cells.edges();

@@ -24,6 +24,9 @@ final class StepsBack {
   /** No record of an earlier slice has a later clock than this. */
   long earlierThrough;
 
+  /** A piece may hold records after this time, and their causes may lie in later slices. */
+  long sliceEnd;
+
   /** Returns the use with its witnesses. {@code parent} is a position, or is elsewhere. */
   long addTo(long use, Records records, int position, int steps, int parent) {
     int at = position;
@@ -57,6 +60,8 @@ final class StepsBack {
     long since = records.clock(other);
     if (records.clock(step) < since) {
       return true;
+    } else if (records.clock(step) > sliceEnd) {
+      return false;
     }
     open.clear();
     seen.clear();
