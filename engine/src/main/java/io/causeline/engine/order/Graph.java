@@ -9,6 +9,7 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.IntPredicate;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -256,7 +257,13 @@ public final class Graph {
     }
     if (slice == 0 && latest > moment.horizon()) {
       long from = Math.max(notBefore, moment.horizon() + 1);
-      Directory.Cover cover = cover(firstReaching(from), moment.lastSlice(), Long.MAX_VALUE);
+      // Only its own node's missing pieces can hold it.
+      Directory.Cover cover =
+          cover(
+              firstReaching(from),
+              moment.lastSlice(),
+              Long.MAX_VALUE,
+              node -> node == Stamp.node(id));
       directoryLacksSlices |=
           !cover.whole() && !coverage.lacksRecords(notBefore, moment.frontier());
       if (!isOld(notBefore)) {
@@ -366,9 +373,12 @@ public final class Graph {
   }
 
   private Directory.Cover cover(long first, long last, long clock) {
-    long from = Math.max(first, firstSlice());
-    Directory.Cover cover =
-        directory.cover(from, last, clock, node -> coverage.counts(node, Slices.firstMicro(from)));
+    long from = Slices.firstMicro(Math.max(first, firstSlice()));
+    return cover(first, last, clock, node -> coverage.counts(node, from));
+  }
+
+  private Directory.Cover cover(long first, long last, long clock, IntPredicate counts) {
+    Directory.Cover cover = directory.cover(Math.max(first, firstSlice()), last, clock, counts);
     if (cover.unknown().isEmpty()) {
       return cover;
     }
