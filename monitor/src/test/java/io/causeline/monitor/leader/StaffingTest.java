@@ -127,7 +127,7 @@ class StaffingTest {
   void afterAnOutageTheFirstThreeToReturnDoNotTakeAllTheWork() {
     ALL.forEach(name -> live.put(name, Standing.STARTING));
     staffing.choose(workers, live, strain, now);
-    var judging = new Standing.Judging(1, 0, 1, 1, 0);
+    var judging = new Standing.Judging(1, 0, 1, 1, 0, 0);
     for (String name : List.of("a", "b", "c")) {
       live.put(name, new Standing(true, true, false, 0, List.of(), judging, ChainTip.NONE_OF_ANY));
     }
