@@ -25,10 +25,12 @@ final class Leaps {
 
   /** {@code clocks} are those of all records, in rising order. */
   Leaps(long[] clocks) {
-    for (int i = 1; i < clocks.length; i++) {
-      if (clocks[i] - clocks[i - 1] > PAUSE_MICROS_MIN) {
-        leaps.add(new Leap(clocks[i - 1] + BEFORE_MICROS, clocks[i] - AFTER_MICROS));
+    long last = RandomRun.START_MICROS;
+    for (long clock : clocks) {
+      if (clock - last > PAUSE_MICROS_MIN) {
+        leaps.add(new Leap(last + BEFORE_MICROS, clock - AFTER_MICROS));
       }
+      last = clock;
     }
   }
 
