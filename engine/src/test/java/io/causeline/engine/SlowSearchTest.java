@@ -7,6 +7,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.host.EngineConfig;
@@ -110,6 +111,25 @@ class SlowSearchTest {
 
     assertThat(scene.reports()).hasSize(1);
     assertThat(scene.gaps()).isEmpty();
+  }
+
+  @Test
+  void theSearchesForOneTriggersSetsOfValuesShareTheirRounds() throws RuleException {
+    Scene scene =
+        new Scene(
+            "rule r { when Payment sends Ack(shipment: s) then Dock sends Release"
+                + " must be caused by Truck sends Confirm }");
+    Scene.Entity dock = scene.east.start("Dock", 1);
+    for (int shipment = 0; shipment < 30; shipment++) {
+      dock.receives(scene.west.start("Payment", shipment).wakes().sends(new Ack(shipment)));
+      scene.pass(ofMillis(200));
+    }
+    scene.delayMessages(ofMillis(200));
+    dock.wakes().sends(new Release(7));
+
+    pass(scene, 8);
+
+    assertThat(scene.reports()).hasSize(30);
   }
 
   @Test

@@ -94,17 +94,29 @@ final class TriggerLifecycle {
     boolean unmatched = true;
     boolean watches = false;
     long lastSettledAt = clock;
+    NotYet asked = null;
     for (int at = 0; at < all.size(); at++) {
       Trial trial = all.get(at);
       trial.watched = !woken && row.useIs(use, Use.WATCHING);
-      judge.judge(trial, ruling);
-      settledAt = ruling.closed ? Math.max(clock, Math.min(frontier, ruling.settledAt)) : frontier;
-      lastSettledAt = Math.max(lastSettledAt, settledAt);
-      long next = act(trial);
+      long next;
+      try {
+        judge.judge(trial, ruling);
+        settledAt =
+            ruling.closed ? Math.max(clock, Math.min(frontier, ruling.settledAt)) : frontier;
+        lastSettledAt = Math.max(lastSettledAt, settledAt);
+        next = act(trial);
+      } catch (NotYet question) {
+        // The other sets of values go on, so that their searches share their rounds.
+        asked = question;
+        continue;
+      }
       due = next == DONE ? due : due == DONE ? next : Math.min(due, next);
       // A pair that has been reported, or left in doubt, need not be looked at again.
       unmatched &= ruling.unmatched || check.relation == Relation.CONCURRENT_WITH;
       watches |= ruling.steps != null;
+    }
+    if (asked != null) {
+      throw asked;
     }
     settledAt = lastSettledAt;
     // An open trigger is passed over until there is news, so no question may interrupt after this.
