@@ -28,6 +28,19 @@ Two of these tests passed on the faulty engine at first. A lost piece starts lat
 key, and so hides any fault of a sleeping one. Those tests now use a declared loss, or a second loss after the copy. A
 third passed because the tests' `isUnderGap` ignored a gap's nodes, so one node's gap covered the other's triggers.
 
+## What a round costs
+
+One random case (seed 942002185) looked like an endless loop. It ended, after 4,900 rounds of answers. Each round judged all the key's triggers
+again, at 10 ms a time, and charged that to their rules' budgets. The times are single runs of that case, on two shared cores.
+
+| Change | The case takes |
+|---|---|
+| None | 44 to 52 s |
+| Until the last round, judge only the triggers that asked | 13 s |
+| Also let one trigger's sets of values ask side by side | 5 s |
+
+The orders within a sequence are still asked one by one: the first that holds usually spares all the others.
+
 ## Options that we did not take
 
 - **Count again after every wait.** It needs no list of watches. But the count is itself a question, so with answers

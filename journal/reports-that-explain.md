@@ -31,9 +31,28 @@ actor. The price is that a message which nobody received has no recipient.
 Whether a match was concurrent could be settled by two more searches, for a report that is due in 10 s. We ask for none.
 "Before" and "after" come from the chain's links, and "concurrent" only where the verdict has proved it. The rest is said to be by the clock.
 
-Our first fork was the latest common event by time. The verifier found cases with tied clocks where it was not the latest, so it now goes by
-links. It also found that a report which had gained three matches dropped a fork's link. An entity whose id is withheld, or was hashed in
-mid-run, gets no fork: its records are not known to be one actor's.
+Our first fork was the latest common event by time. The verifier found cases with tied clocks where it was not the latest. Going by the chain's
+links left about one in a million, since an actor's own order is not among them. So a search now decides, but only between candidates whose
+clocks tie or could have fallen, and which no links order. The verifier also found that a report which had gained three matches dropped a fork's link.
+
+An entity whose id is withheld gets no fork: its records are not known to be one actor's. One that was hashed in mid-run got none either, in
+19 of 700 such cases. Its records still name each other, so the fork is found by following up to 200 of them. Past that the chain is incomplete.
+
+## The rarest short chains
+
+Each of these failed a few random cases in a million, or was found by reading beside one that did.
+
+| The report lacked | Why | Now |
+|---|---|---|
+| `no outside order` | Roots were sought by a second walk, which stopped at an old wait where the chain went on | The chain's own walk finds them |
+| The same | The root lay past the chain's end, and an assumption cannot be added later | A cut counts as a root. The report may assume more than it needs |
+| An unordered match | A second visit forgot which events were related, and those took the three places | They are looked at again |
+| A later match, in a crowd | A late pass had three nearer ones, which the stored report could not gain | A late pass, or a crowd of up to 256, also shows the first three after the verdict |
+| An added match's fork | The trigger's causes were gone by then, but the report stays complete | The match is marked `causesCutShort` |
+| An actor's steps | Their search was given up, and the chain claimed to be complete | It does not |
+
+Letting every crowd's report grow by three would need no case for late passes, but would double a hot key's reports with other requests' events.
+So a larger crowd can still lack a later match, if a takeover and not a late pass brings the nearer ones.
 
 ## Groups
 
