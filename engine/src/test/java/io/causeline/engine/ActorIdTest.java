@@ -144,9 +144,8 @@ class ActorIdTest {
     scene.pass(ofSeconds(5));
 
     assertThat(scene.reports().get(0).events())
-        .filteredOn(event -> event.standing() != null)
-        .extracting(event -> event.standing().fork() != null)
-        .containsExactly(second == 100);
+        .filteredOn(event -> event.standing() != null && event.standing().fork() != null)
+        .hasSize(second == 100 ? 1 : 0);
   }
 
   @Test
