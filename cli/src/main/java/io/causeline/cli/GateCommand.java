@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
@@ -49,6 +50,11 @@ final class GateCommand implements Callable<Integer> {
       description = "The monitor's heap. Default: 1g.")
   long heapBytes = 1L << 30;
 
+  @Option(
+      names = "--strict",
+      description = "Also fail on a name that no agent saw, such as a misspelt one under 'never'.")
+  boolean strict;
+
   @Mixin ClasspathOption classpath;
 
   @Parameters(paramLabel = "COMMAND", arity = "1..*", description = "What to run, after --.")
@@ -85,9 +91,13 @@ final class GateCommand implements Callable<Integer> {
     Incident.of(client.gaps()).stream()
         .limit(SHOWN_MOST)
         .forEach(gap -> Out.paragraph(ReportText.of(gap)));
-    Out.paragraph(StatusText.of(status));
-    CheckedRules.warn(checked.unseenNames(client.catalog()));
-    List<String> failures = GateResult.failures(exit, status, ended);
+    Out.paragraph(StatusText.ofNodesAndRules(status));
+    List<RuleException.Problem> unseen = checked.unseenNames(client.catalog());
+    CheckedRules.warn(unseen);
+    List<String> failures = new ArrayList<>(GateResult.failures(exit, status, ended));
+    if (strict && !unseen.isEmpty()) {
+      failures.add(Text.count(unseen.size(), "name") + " that no agent saw");
+    }
     failures.forEach(failure -> Out.line("FAILED: " + failure));
     if (failures.isEmpty()) {
       Out.line("PASSED: every rule held, and each but a 'never' was triggered");

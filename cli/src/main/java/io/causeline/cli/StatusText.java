@@ -36,6 +36,14 @@ final class StatusText {
     return String.join("\n", text.lines);
   }
 
+  /** For a monitor that served one command, and is of no interest itself. */
+  static String ofNodesAndRules(Status status) {
+    StatusText text = new StatusText(status);
+    text.nodes();
+    text.rules();
+    return String.join("\n", text.lines).strip();
+  }
+
   static String name(Switch target) {
     return switch (target.scope()) {
       case RULE -> "rule " + target.name();

@@ -46,19 +46,25 @@ class GateIT {
 
   @Test
   void passesWhenEveryRuleWasTriggeredAndHeld() throws Exception {
-    assertThat(gate(HOLDS + "rule lost { never dead letter Ship }").succeeded()).contains("PASSED");
+    assertThat(gate(HOLDS + "rule lost { never dead letter Ship }").succeeded())
+        .contains("PASSED")
+        .doesNotContain("Warning");
   }
 
   @Test
-  void failsOnAViolationAndOnARuleThatNeverTriggered() throws Exception {
+  void failsOnAViolationAnIdleRuleAndUnseenNames() throws Exception {
     Packaged.Result result =
         gate(
             HOLDS.replace("must be caused", "must not be caused")
-                + HOLDS.replace("paid", "idle").replace("Ship", "Refund"));
+                + HOLDS.replace("paid", "idle").replace("Ship", "Refund")
+                + "rule misspelt { never Tll fails }");
 
     assertThat(result.exit()).isEqualTo(Exit.FAILED);
     assertThat(result.out().lines().filter(line -> line.startsWith("FAILED")))
-        .containsExactly("FAILED: 1 violation", "FAILED: rule idle was never triggered");
+        .containsExactly(
+            "FAILED: 1 violation",
+            "FAILED: rule idle was never triggered",
+            "FAILED: 2 names that no agent saw");
     assertThat(result.out()).contains("<== trigger", "[Shop.java:10]");
     assertThat(result.err()).contains("no agent has seen a message 'Refund'");
   }
@@ -66,6 +72,7 @@ class GateIT {
   private Packaged.Result gate(String rules) throws Exception {
     return Packaged.run(
         "gate",
+        "--strict",
         "--rules",
         Files.writeString(dir.resolve("shop.rules"), rules),
         "--",
