@@ -58,6 +58,7 @@ def flood(trial: Trial) -> None:
     """Beside the reference rules, one that every shipment breaks: about 4,000 times a second."""
     rules = trial.cluster.folder / "flood.rules"
     rules.write_text(REFERENCE_RULES.read_text() + FLOOD_RULE)
+    trial.watcher_counts = True
     trial.load(40, "--rules", str(rules))
     trial.fault(-math.inf, math.inf)
     trial.judge()

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Self
 
 from .client import Json
+from .digest import fingerprint
 from .recorder import FORMAT
 
 
@@ -75,6 +76,8 @@ class History:
         self.versions = {line["version"]: line for line in self.calls["version"]}
         self.reports = self.sightings("report")
         self.gaps = self.sightings("gap")
+        self.watched: dict[str, float] = {}
+        """When the simulator's watcher first saw each report, if its log has been added."""
         self.healthy = [call for call in self.answered("status") if not call.get("problem")]
         self.cluster_ahead: float = statistics.median(
             [unix(call["now"]) - call["got"] for call in self.healthy] or [self.wall]
@@ -89,6 +92,20 @@ class History:
     def read(cls, path: Path) -> Self:
         with path.open() as lines:
             return cls([json.loads(line) for line in lines if line.endswith("\n")])
+
+    def add_watcher(self, path: Path) -> None:
+        """Takes the times of one more client, for a run whose feed the recorder cannot follow."""
+        ahead = 0
+        with path.open() as lines:
+            for line in map(json.loads, lines):
+                ahead = line.get("clusterAhead", ahead)
+                got = (line["at"] + ahead) / 1e6 - self.cluster_ahead
+                if "report" in line:
+                    self.watched.setdefault(line["report"]["id"], got)
+                elif gap := line.get("gap"):
+                    sightings = self.gaps.setdefault(gap["id"], [])
+                    seen = Sighting("the watcher", got, got, fingerprint(gap), gap)
+                    bisect.insort(sightings, seen, key=lambda each: each.got)
 
     def answered(self, *ops: str) -> list[Json]:
         return [call for op in ops for call in self.calls[op] if call["code"] == 200]

@@ -10,6 +10,7 @@ import re
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import quote
 
@@ -60,9 +61,14 @@ class Recorder:
         self.stopping.set()
         for thread in self.threads:
             thread.join()
-        for monitor in self.monitors:
-            for op, path in SWEEPS.items():
-                self.sweep(self.connect(monitor), op, path)
+        with ThreadPoolExecutor(len(self.monitors) * len(SWEEPS)) as pool:
+            sweeps = [
+                pool.submit(self.sweep, self.connect(monitor), op, path)
+                for monitor in self.monitors
+                for op, path in SWEEPS.items()
+            ]
+        for sweep in sweeps:
+            sweep.result()
         self.write({"op": "end", "got": self.now()})
         self.file.close()
 

@@ -39,8 +39,9 @@ class Timing:
         for report_id, sightings in self.history.reports.items():
             first = sightings[0]
             settled = self.history.time(first.item["settledAt"])
-            if settled > 0 and first.got - settled > PROMISED_SECONDS:
-                told = min(first.got, self.history.first_covered(first.item))
+            got = min(first.got, self.history.watched.get(report_id, math.inf))
+            if settled > 0 and got - settled > PROMISED_SECONDS:
+                told = min(got, self.history.first_covered(first.item))
                 if told - settled > PROMISED_SECONDS and not self.excused(settled, told):
                     yield f"report {report_id} settled at {settled:.1f}, told at {told:.1f}"
 

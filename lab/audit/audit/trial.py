@@ -5,6 +5,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 from .checker import Outcome, check, check_no_gap, check_share_reported
 from .client import Json
@@ -34,6 +35,8 @@ class Trial:
         self.began = 0.0
         self.simulator_options = ""
         self.figures: Json = {}
+        self.watcher_counts = False
+        """The recorder reads every report five times, so in a flood it is itself far behind."""
 
     def load(self, seconds: int, *options: str) -> None:
         """Starts what is not running, and returns when the simulator's nodes are live."""
@@ -88,6 +91,8 @@ class Trial:
         cluster.spawn("verify.log", command, "-Xmx8g").wait()
         self.recorder.finish()
         self.history = History.read(self.record)
+        for log in Path(self.truth).glob("seen-*.jsonl") if self.watcher_counts else []:
+            self.history.add_watcher(log)
         timing = Timing(self.history, self.outages, self.faults, RECOVERY_SECONDS, WINDOW_SECONDS)
         self.outcome = check(timing, self.last_line("verify.log"))
         ended = [i for i, process in cluster.monitors.items() if process.poll() is not None]
