@@ -142,7 +142,10 @@ public final class ApiClient {
   private long readFeed(String feed, long after, Consumer<Change> consumer) {
     Page page = new Page(List.of(), after, true);
     while (page.more()) {
-      page = read("/api/v1/" + feed + "?after=" + page.next(), Page.class);
+      page =
+          read(
+              "/api/v1/" + feed + "?limit=" + ReadRoutes.PAGE_MOST + "&after=" + page.next(),
+              Page.class);
       page.changes().forEach(consumer);
     }
     return page.next();

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 final class ReadRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(ReadRoutes.class);
   private static final int PAGE_USUAL = 100;
-  private static final int PAGE_MOST = 500;
+  static final int PAGE_MOST = 500;
   private static final int WAIT_MILLIS_MOST = 20_000;
   private static final int FOLLOWERS_MOST = 100;
   private static final List<String> NOT_CAUGHT_UP = List.of("starting", "catching up");

@@ -20,6 +20,8 @@ final class Watcher implements AutoCloseable {
   private static final Duration LINGER = Duration.ofSeconds(12);
   private static final Duration POLL = Duration.ofMillis(100);
 
+  private static final Duration QUIET = Duration.ofMillis(500);
+
   private final ApiClient client;
   private final SightingLog log;
   private final Thread follower;
@@ -60,6 +62,7 @@ final class Watcher implements AutoCloseable {
     try (log) {
       try {
         awaitChecked(client, client.status().now(), LINGER);
+        awaitFollower();
         client.readChanges(position.get(), this::note);
       } catch (Refusal down) {
         System.err.println(
@@ -70,6 +73,15 @@ final class Watcher implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * Reading page by page is slower than following, and would trail it for as long as it is busy.
+   */
+  private void awaitFollower() throws InterruptedException {
+    for (long reached = -1; reached < position.get(); Thread.sleep(QUIET.toMillis())) {
+      reached = position.get();
     }
   }
 

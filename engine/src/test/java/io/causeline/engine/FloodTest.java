@@ -19,12 +19,15 @@ import org.junit.jupiter.api.Test;
 class FloodTest {
   private final EngineConfig config = new EngineConfig(256 << 20);
 
-  private static Instant breakIt(Scene scene, int firstShipment, int times) {
+  private static void breakIt(Scene scene, int firstShipment, int times) {
     Entity dock = scene.east.start("Dock", firstShipment);
     for (int shipment = firstShipment; shipment < firstShipment + times; shipment++) {
       dock.wakes().sends(new Release(shipment));
     }
-    return scene.now();
+  }
+
+  private static int listedKeys(Scene scene) {
+    return scene.gaps().stream().mapToInt(gap -> requireNonNull(gap.keys()).size()).sum();
   }
 
   @Test
@@ -43,31 +46,24 @@ class FloodTest {
   }
 
   @Test
-  void aMonitorThatIsLateMakesFewAndListsTheRest() throws RuleException {
+  void aMonitorThatIsLateMakesFewListsTheRestAndReportsThoseLater() throws RuleException {
     config.skipsWhenLate = true;
     Scene scene = new Scene(config, PAID);
     scene.pass(ofSeconds(1));
 
     scene.judgesNothing = true;
-    Instant last = breakIt(scene, 1, 3_000);
+    breakIt(scene, 1, 3_000);
     scene.pass(ofSeconds(4));
     scene.judgesNothing = false;
     scene.pass(ofSeconds(1));
 
-    assertThat(scene.reports()).hasSizeBetween(700, 1_000);
     assertThat(scene.gaps()).allMatch(gap -> gap.keys() != null);
-    assertThat(
-            scene.isUnderGap("paid", 3_000, last)
-                || Freight.shipments(scene.reports()).contains(3_000L))
-        .isTrue();
-    assertThat(
-            scene.gaps().stream().mapToInt(gap -> gap.keys() == null ? 0 : gap.keys().size()).sum()
-                + scene.reports().size())
-        .isEqualTo(3_000);
+    assertThat(listedKeys(scene)).isBetween(2_000, 2_300);
+    assertThat(scene.reports()).hasSize(3_000).allMatch(Report::complete);
   }
 
   @Test
-  void aFloodThatMakesAMonitorLateIsNotSearchedAndOtherRulesAre() throws RuleException {
+  void aFloodThatMakesAMonitorLateLeavesOtherRulesChecked() throws RuleException {
     config.skipsWhenLate = true;
     Scene scene =
         new Scene(config, PAID + "rule silent { never Truck sends Confirm(shipment: s) }");
@@ -83,15 +79,41 @@ class FloodTest {
     }
     truck.wakes().sends(new Freight.Confirm(7));
     scene.pass(ofSeconds(4));
-    long asked = scene.engine.questions();
     scene.judgesNothing = false;
     scene.pass(ofSeconds(1));
 
-    assertThat(scene.engine.questions() - asked).isLessThan(100);
     assertThat(scene.reports()).filteredOn(report -> report.rule().equals("silent")).hasSize(1);
     assertThat(scene.gaps()).allMatch(gap -> gap.rules().equals(List.of("paid")));
-    assertThat(scene.gaps().stream().flatMap(gap -> requireNonNull(gap.keys()).stream()))
-        .hasSize(1_000);
+    assertThat(listedKeys(scene)).isEqualTo(1_000);
+  }
+
+  @Test
+  void aTriggerThatWasPutOffUnjudgedIsNotReportedIfItHolds() throws RuleException {
+    config.skipsWhenLate = true;
+    Scene scene = new Scene(config, PAID);
+    scene.pass(ofSeconds(1));
+    Entity dock = scene.east.start("Dock", 1);
+    Entity relay = scene.west.start("Relay", 1);
+    breakIt(scene, 10_001, 2_000);
+    scene.pass(ofMillis(300));
+    scene.judgesNothing = true;
+    relay.receives(scene.west.start("Payment", 7).wakes().sends(new Freight.Ack(7)));
+    scene.west.start("Payment", 8).wakes().sends(new Freight.Ack(8));
+    scene.pass(ofMillis(100));
+    for (int step = 0; step < 50; step++) {
+      relay.wakes();
+    }
+    dock.receives(relay.wakes().sends(new Freight.Confirm(0)));
+    dock.wakes().sends(new Release(7));
+    Instant released = scene.now();
+    dock.wakes().sends(new Release(8));
+    scene.pass(ofSeconds(4));
+    scene.judgesNothing = false;
+
+    scene.pass(ofSeconds(6));
+
+    assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
+    assertThat(Freight.shipments(scene.reports())).contains(8L).doesNotContain(7L);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.causeline.report.Report;
 import io.causeline.wire.Keys;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * What each clause may say on one monitor. Threads share these, and may overspend them a little.
@@ -28,6 +29,10 @@ public final class Limits {
   /** As {@link EngineConfig#crowd}. */
   final int crowd;
 
+  /** A trigger that a flood has put off is kept so long. Its records must still be at hand. */
+  final long postponedMicrosMax;
+
+  private final AtomicInteger retries = new AtomicInteger(Integer.MAX_VALUE);
   private final Map<Integer, OfClause> byCheck = new ConcurrentHashMap<>();
 
   /** Keys that gaps may name. Past it, a gap names only their key ranges. */
@@ -90,6 +95,7 @@ public final class Limits {
 
   public Limits(EngineConfig config) {
     crowd = config.crowd;
+    postponedMicrosMax = config.searchMicros * 3 / 4;
     chainEventsPerSecond = config.chainEventsPerSecond;
   }
 
@@ -100,6 +106,17 @@ public final class Limits {
 
   public void hasTimeToSpare(boolean has) {
     hasTimeToSpare = has;
+  }
+
+  /** Says how many triggers that were put off may be judged again in this turn. */
+  public void allowRetries(int triggers) {
+    retries.set(triggers);
+  }
+
+  boolean takeRetry(Check check, long now) {
+    return retries.get() > 0
+        && !of(check).reports.spare.isSpent(now)
+        && retries.decrementAndGet() >= 0;
   }
 
   /** Whether some clause is broken more often than its assured allowance covers. */

@@ -66,7 +66,10 @@ final class Trial {
 
   /** The code of a note that belongs to this trigger and clause. It is the same on any monitor. */
   long code(NoteKind kind, long subject) {
+    return code(check, record, kind, subject);
+  }
 
+  static long code(Check check, long record, NoteKind kind, long subject) {
     return Keys.combine(Keys.combine(Keys.combine(check.code, record), kind.ordinal()), subject);
   }
 
@@ -91,6 +94,7 @@ final class Trial {
     CHAIN_BEGUN,
     ALL_CAUSES_KNOWN,
     LIVED_ELSEWHERE,
-    SUSPECT_SHOWN
+    SUSPECT_SHOWN,
+    POSTPONED
   }
 }

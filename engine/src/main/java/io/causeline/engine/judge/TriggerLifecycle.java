@@ -39,15 +39,20 @@ final class TriggerLifecycle {
   private final Trials trials;
   private final RelationCounter counter;
   private final Evidence evidence;
+  private final Postponements postponements;
   private final Ruling ruling = new Ruling();
 
   /** When the run settled what is being said of the trigger. Its count goes under this time. */
   private long settledAt;
 
+  /** Whether the trigger has a violation that got no chain for want of time. */
+  private boolean refused;
+
   TriggerLifecycle(Key key, Limits limits) {
     this.key = key;
     this.limits = limits;
     row = key.row;
+    postponements = new Postponements(key, limits);
     Orders orders = new Orders(key);
     StepWindow stepWindow = new StepWindow(key, orders);
     trials = new Trials(key, orders);
@@ -62,18 +67,24 @@ final class TriggerLifecycle {
    * @param woken its actor may have stepped, so it is no longer watched
    */
   long advance(Check check, int use, boolean woken) {
+    if (postponements.holds(check, use)) {
+      return postponements.postpone(check, use);
+    }
     long frontier = key.moment.frontier();
+    refused = false;
     boolean givesWay =
         limits.mustGiveWay(check, key.scope, frontier)
             && !key.hasWaited
             && !TriggerState.of(row.use(use)).isReported();
     try {
-      return judgeTrials(check, use, woken);
+      long due = judgeTrials(check, use, woken);
+      return refused && due == DONE ? postponements.postpone(check, use) : due;
     } catch (NotYet question) {
       if (!givesWay || limits.of(check).reports().admit(frontier)) {
         throw question;
       }
-      return abandon(check, use, Doubt.FLOOD);
+      abandon(check, use, Doubt.FLOOD);
+      return postponements.postpone(check, use);
     }
   }
 
@@ -266,6 +277,7 @@ final class TriggerLifecycle {
         flag(trial, Doubt.UNFETCHED, null);
         return false;
       } else if (report == null && said == Notes.ABSENT) {
+        refused |= flood;
         flag(trial, flood ? Doubt.FLOOD : Doubt.EVIDENCE, null);
         return false;
       }

@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * The rule for a flood of violations. A monitor begins no more chains than it can soon store, and
- * until then lets the slices wait. Once that has made it late, the flooding clauses give way.
+ * until then lets the slices wait. Once that has made it late, the flooding clauses give way. What
+ * they have put off is judged again when it is well in time.
  */
 final class Flood {
   /** Once it is this late, it must still finish and store the chains that it has begun. */
@@ -34,6 +35,7 @@ final class Flood {
     }
     boolean inTime = now - judged <= LAG_MAX;
     limits.hasTimeToSpare(inTime);
+    limits.allowRetries(now - judged <= LAG_MAX / 2 ? (int) (room - waiting) : 0);
     holdsBack = inTime && waiting > room && limits.isAnyFlooding(judged);
   }
 
