@@ -61,6 +61,9 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Option(names = "--awkward", description = "The load with slow hops and long chains.")
   boolean awkward;
 
+  @Option(names = "--hop-delay", description = "Milliseconds that a hop is slower, on average.")
+  int hopMillis;
+
   @Option(names = "--old-acks", description = "A third of the acks are so many seconds old.")
   int oldAckSeconds;
 
@@ -83,14 +86,14 @@ public final class ReferenceCommand implements Callable<Integer> {
             "reference.rules", (flood == null ? RuleFile.REFERENCE : RuleFile.PAID_RELEASE).text());
     Path file =
         tapes.resolve(
-            "%s-%d-%d-%d-%d-%d.tape"
+            "%s-%d-%d-%d-%d-%d-%d.tape"
                 .formatted(
                     flood != null ? flood : awkward ? "awkward" : "reference",
                     rate,
                     nodes,
                     seconds,
                     seed,
-                    oldAckSeconds));
+                    oldAckSeconds, hopMillis));
     if (!Files.exists(file)) {
       Load load =
           new Load(
@@ -100,7 +103,7 @@ public final class ReferenceCommand implements Callable<Integer> {
                   flood == null ? List.of() : List.of(flood),
                   Load.Burst.NONE)
               .with(new Hardships(awkward, oldAckSeconds));
-      Tape.record(file, seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), seconds);
+      Tape.record(file, seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), hopMillis, seconds);
     }
     var config = new EngineConfig(SLICE_BYTES);
     config.stateMemory = Rig::offHeap;

@@ -39,6 +39,7 @@ public final class VirtualRun implements Node.Network {
   private final Queue<Timer> timers =
       new PriorityQueue<>(
           Comparator.comparingLong(Timer::dueMicros).thenComparingLong(Timer::turn));
+  private final List<Queue<Envelope>> delayed = new ArrayList<>();
   private long rounds;
   private long turns;
   private long now = START_MICROS;
@@ -59,6 +60,17 @@ public final class VirtualRun implements Node.Network {
     }
   }
 
+  /**
+   * Makes hops slower by this much on average, as on busy machines. Each node has a delay of its
+   * own, so its messages keep their order. Call it before the run begins.
+   */
+  public VirtualRun withHopDelay(int millis) {
+    while (delayed.size() < 2 * millis) {
+      delayed.add(new ArrayDeque<>());
+    }
+    return this;
+  }
+
   /** Runs on to this second. */
   public void runTo(double seconds) {
     while (rounds * ROUND_MICROS < seconds * 1e6) {
@@ -70,6 +82,10 @@ public final class VirtualRun implements Node.Network {
           (now - START_MICROS) / 1e6,
           Integer.MAX_VALUE,
           (key, message) -> nodes.get(Math.floorMod(World.mix(key), nodes.size())).inject(message));
+      if (!delayed.isEmpty()) {
+        inbox.addAll(delayedBy(0));
+        delayedBy(0).clear();
+      }
       int due = inbox.size();
       for (int at = 0; at < due; at++) {
         now = began + at * ROUND_MICROS / due;
@@ -93,7 +109,15 @@ public final class VirtualRun implements Node.Network {
 
   @Override
   public void post(Envelope envelope) {
-    inbox.add(envelope);
+    if (delayed.isEmpty()) {
+      inbox.add(envelope);
+    } else {
+      delayedBy(1 + Math.floorMod(World.mix(envelope.node()), delayed.size())).add(envelope);
+    }
+  }
+
+  private Queue<Envelope> delayedBy(int moreRounds) {
+    return delayed.get((int) ((rounds + moreRounds) % delayed.size()));
   }
 
   @Override
