@@ -106,8 +106,10 @@ final class Partition {
         plan.checks().stream().filter(check -> check.rule.reachMicros() == Clause.FOREVER).toList();
     long[] oldest = new long[plan.checksEver().size()];
     Arrays.fill(oldest, through);
-    for (long key : lifelong.isEmpty() ? new long[0] : pass.rows.keysWithTrigger()) {
-      pass.rows.load(key, visit.row);
+    long[] keys = lifelong.isEmpty() ? new long[0] : pass.rows.keysWithTrigger();
+    for (int at = 0; at < keys.length; at++) {
+      pass.rows.readAhead(keys, at, keys.length);
+      pass.rows.load(keys[at], visit.row);
       visit.noteOpenTriggers(oldest);
     }
     Map<String, Map<Integer, Long>> byRule = new HashMap<>();

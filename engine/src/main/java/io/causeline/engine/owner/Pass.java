@@ -281,13 +281,7 @@ final class Pass {
   private void addNews(Worker worker, LongSet woken) {
     Row row = worker.visit.row;
     for (int group = 0; group < worker.keyCount; group++) {
-      if (group % Worker.KEYS_AT_ONCE == 0) {
-        rows.warm(
-            worker.keys,
-            group,
-            Math.min(worker.keyCount, group + Worker.KEYS_AT_ONCE),
-            worker.scratch);
-      }
+      rows.readAhead(worker.keys, group, worker.keyCount);
       long key = worker.keys[group];
       rows.load(key, row);
       for (int cell = worker.firsts[group]; cell != 0; cell = worker.nexts[cell]) {
@@ -325,9 +319,7 @@ final class Pass {
 
   private void visitAll(Worker worker, long[] keys, int reasons, boolean onlyIfDue) {
     for (int at = 0; at < keys.length; at++) {
-      if (at % Worker.KEYS_AT_ONCE == 0) {
-        rows.warm(keys, at, Math.min(keys.length, at + Worker.KEYS_AT_ONCE), worker.scratch);
-      }
+      rows.readAhead(keys, at, keys.length);
       if (!onlyIfDue || rows.isDue(keys[at])) {
         rows.load(keys[at], worker.visit.row);
         judge(worker, moment, reasons);

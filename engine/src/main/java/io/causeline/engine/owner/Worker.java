@@ -9,11 +9,7 @@ import java.util.Arrays;
 
 /** One thread's tools for a partition's turn. */
 final class Worker {
-  /** The rows of so many keys are fetched into the cache at once. */
-  static final int KEYS_AT_ONCE = 32;
-
   final Visit visit;
-  final int[] scratch = new int[KEYS_AT_ONCE];
 
   /** A slice's cells for one partition, each after its key. */
   long[] words = new long[1024];

@@ -5,10 +5,10 @@ import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,10 @@ public final class Rows {
   private static final int FAR_SLICES_TOGETHER = 16;
   private static final long SLICES_AHEAD_MAX = 1 << 30;
 
+  private static final int READ_AHEAD = 32;
+
   private final Arena arena;
+  private final int[] ahead = new int[READ_AHEAD];
   private final Long2IntOpenHashMap blocks = new Long2IntOpenHashMap();
   private final Wheel due = new Wheel();
   private final LongArrayList changed = new LongArrayList();
@@ -65,26 +68,40 @@ public final class Rows {
   }
 
   public long[] keysWithTrigger() {
-    return blocks.long2IntEntrySet().stream()
-        .filter(entry -> (arena.get(entry.getIntValue()) & HAS_TRIGGER) != 0)
-        .mapToLong(Long2IntMap.Entry::getLongKey)
-        .toArray();
+    long[] keys = keys();
+    int[] addresses = blocks.values().toIntArray();
+    int count = 0;
+    // With no branch on what it reads, the loop's cache misses overlap.
+    for (int at = 0; at < keys.length; at++) {
+      keys[count] = keys[at];
+      count += (int) (arena.get(addresses[at]) & HAS_TRIGGER);
+    }
+    return Arrays.copyOf(keys, count);
   }
 
-  /** Reads the rows of some keys in short loops, so that their cache misses overlap. */
-  public void warm(long[] keys, int from, int to, int[] scratch) {
+  /**
+   * Call it before each of the first {@code count} keys is loaded. Now and then it reads the next
+   * rows in short loops, so that their cache misses overlap.
+   */
+  public void readAhead(long[] keys, int next, int count) {
+    if (next % READ_AHEAD == 0) {
+      warm(keys, next, Math.min(count, next + READ_AHEAD));
+    }
+  }
+
+  private void warm(long[] keys, int from, int to) {
     for (int at = from; at < to; at++) {
-      scratch[at - from] = blocks.get(keys[at]);
+      ahead[at - from] = blocks.get(keys[at]);
     }
     long sum = 0;
     for (int at = 0; at < to - from; at++) {
-      sum += scratch[at] == Arena.NONE ? 0 : arena.get(scratch[at]);
+      sum += ahead[at] == Arena.NONE ? 0 : arena.get(ahead[at]);
     }
     for (int at = 0; at < to - from; at++) {
-      for (int word = scratch[at] == Arena.NONE ? 0 : Math.min(64, length(arena.get(scratch[at])));
+      for (int word = ahead[at] == Arena.NONE ? 0 : Math.min(64, length(arena.get(ahead[at])));
           word > 0;
           word -= 8) {
-        sum += arena.get(scratch[at] + word);
+        sum += arena.get(ahead[at] + word);
       }
     }
     warmth += sum;
@@ -233,7 +250,10 @@ public final class Rows {
   public void write(ByteWriter out, boolean whole, boolean saves, Row scratch) {
     out.varint(blocks.size());
     out.varint(whole ? 0 : removed.size()).words(removed.elements(), 0, whole ? 0 : removed.size());
-    for (long key : whole ? keys() : changed.toLongArray()) {
+    long[] keys = whole ? keys() : changed.toLongArray();
+    for (int at = 0; at < keys.length; at++) {
+      readAhead(keys, at, keys.length);
+      long key = keys[at];
       int block = blocks.get(key);
       long header = block == Arena.NONE ? 0 : arena.get(block);
       if (whole || (header & CHANGED) != 0) {
