@@ -93,7 +93,8 @@ public final class ReferenceCommand implements Callable<Integer> {
                     nodes,
                     seconds,
                     seed,
-                    oldAckSeconds, hopMillis));
+                    oldAckSeconds,
+                    hopMillis));
     if (!Files.exists(file)) {
       Load load =
           new Load(
@@ -103,7 +104,8 @@ public final class ReferenceCommand implements Callable<Integer> {
                   flood == null ? List.of() : List.of(flood),
                   Load.Burst.NONE)
               .with(new Hardships(awkward, oldAckSeconds));
-      Tape.record(file, seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), hopMillis, seconds);
+      Tape.record(
+          file, seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), hopMillis, seconds);
     }
     var config = new EngineConfig(SLICE_BYTES);
     config.stateMemory = Rig::offHeap;

@@ -24,13 +24,16 @@ final class Tape implements AutoCloseable {
   }
 
   /** Records a run up to a second. The file appears only when it is whole. */
-  static void record(Path file, long seed, int nodes, Load load, CapturePlan plan, int hopMillis, int seconds)
+  static void record(
+      Path file, long seed, int nodes, Load load, CapturePlan plan, int hopMillis, int seconds)
       throws IOException {
     Path unfinished = file.resolveSibling(file.getFileName() + ".part");
     try (DataOutputStream out =
         new DataOutputStream(
             new BufferedOutputStream(Files.newOutputStream(unfinished), BUFFER_BYTES))) {
-      new VirtualRun(seed, nodes, load, plan, batch -> write(batch, out)).withHopDelay(hopMillis).runTo(seconds);
+      new VirtualRun(seed, nodes, load, plan, batch -> write(batch, out))
+          .withHopDelay(hopMillis)
+          .runTo(seconds);
       out.writeInt(0);
     }
     Files.move(unfinished, file);

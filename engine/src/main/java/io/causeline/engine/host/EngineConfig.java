@@ -38,6 +38,9 @@ public final class EngineConfig {
   /** With fewer witnesses that lie in earlier slices, the keys' own questions cost less. */
   public int witnessesWorthAsking = 32;
 
+  /** With more step counts in vain in one partition and second, triggers wait longer for events. */
+  public int stepCountsInVain = 5;
+
   /** False where time is simulated, since its leaps would read as overload. */
   public boolean skipsWhenLate;
 

@@ -40,6 +40,9 @@ public final class Timing {
   /** A trigger waits this long for its event before its actor's steps are counted. */
   public static final long STEPS_COUNTED_AFTER = 2 * Slices.MICROS;
 
+  /** Where hops are slow it waits longer, but no longer than this. */
+  public static final long STEPS_COUNTED_BY = OVERDUE - OVERLOADED;
+
   /** A batch that states a larger error counts as lost, so that one clock cannot stall the rest. */
   public static final long CLOCK_ERROR_MAX = PROMISE / 20;
 

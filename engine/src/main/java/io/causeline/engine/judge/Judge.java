@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
@@ -60,6 +59,9 @@ final class Judge {
     frame(trial);
     ruling.closesAt = trial.to;
     if (counter.count(trial, ruling)) {
+      if (check.hasSteps) {
+        key.scope.stepWait.noteEvent(ruling.settledAt - trial.clock);
+      }
       ruling.verdict = negated ? Ruling.Verdict.VIOLATED : Ruling.Verdict.HELD;
       ruling.closed = true;
       return;
@@ -147,7 +149,7 @@ final class Judge {
   /** Closes the window if step N+1 has begun, and returns why it may have done so unseen. */
   private @Nullable Doubt countSteps(Trial trial, long until, Ruling ruling) {
     // Most events come at once, and then no count is needed.
-    if (!ruling.closed && until < trial.clock + Timing.STEPS_COUNTED_AFTER) {
+    if (!ruling.closed && until < trial.clock + key.scope.stepWait.micros()) {
       return null;
     }
     StepWindow.Count known = stepWindow.noted(trial);

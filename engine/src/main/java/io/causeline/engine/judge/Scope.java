@@ -16,6 +16,7 @@ public final class Scope {
   public final int partition;
   public final Coverage coverage;
   public final Watches watches = new Watches();
+  public final StepWait stepWait = new StepWait();
   public final Output output = new Output();
 
   /** The id of each suspect that has been shown, by its trigger. Late checking may clear them. */

@@ -111,7 +111,7 @@ final class Pass {
 
   /** A trigger waits out the worst error in all the time that it looks back over. */
   long vouchingMargin() {
-    return Timing.STEPS_COUNTED_AFTER + scope.coverage.clocks.skewSince(0);
+    return scope.stepWait.longestMicros() + scope.coverage.clocks.skewSince(0);
   }
 
   /** Every key has been judged, and held against the losses, through this time. */
@@ -231,6 +231,7 @@ final class Pass {
     long frontier =
         Math.max(moment.frontier(), end - scope.coverage.clocks.skewSince(moment.frontier()));
     long kept = Math.min(config.searchMicros, outline.retentionMicros());
+    scope.stepWait.review(moment.frontier(), judgedThrough(), kept / 8, config.stepCountsInVain);
     // Records must not expire in the same step in which they are first judged.
     long horizon =
         Math.max(moment.horizon(), Math.min(frontier, Slices.firstMicro(nextSlice) - 1) - kept);
@@ -397,6 +398,7 @@ final class Pass {
   void restorePosition(boolean afterHole) {
     losses.restore(afterHole);
     unknownStepsUntil = Long.MAX_VALUE;
+    scope.stepWait.restored(moment.frontier());
     oweSweep(Visit.STEPS | Visit.LOSSES);
   }
 }
