@@ -196,4 +196,20 @@ class LimitsTest {
     config.stateMemory = longs -> used.addAndGet(longs) > limit ? null : LongBuffer.allocate(longs);
     return config;
   }
+
+  @Test
+  void aForbiddenOrderWhosePathCostsTooMuchIsNotSaidToHaveExpired() throws RuleException {
+    EngineConfig config = new EngineConfig(256 << 20);
+    config.searchBudget = 1;
+    Scene scene = new Scene(config, Freight.PAID.replace("must be", "must not be"));
+    Scene.Sent ack = scene.west.start("Payment", 7).wakes().sends(new Ack(7));
+    Scene.Entity dock = scene.east.start("Dock", 1).receives(ack);
+    scene.pass(ofSeconds(1));
+    dock.wakes().sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.gaps())
+        .singleElement()
+        .matches(gap -> gap.reason().contains("ran over its budget"));
+  }
 }

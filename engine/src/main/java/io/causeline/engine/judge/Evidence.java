@@ -5,7 +5,9 @@ import io.causeline.engine.chain.Standings;
 import io.causeline.engine.chain.Summary;
 import io.causeline.engine.gap.Ids;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.Order;
 import io.causeline.engine.order.Through;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
@@ -37,6 +39,9 @@ final class Evidence {
   private final Row row;
   private final Orders orders;
   private final Ways ways;
+
+  /** Why the last report that could not be made was not. */
+  Doubt lack = Doubt.EVIDENCE;
 
   Evidence(Key key, Orders orders, Ways ways) {
     this.key = key;
@@ -146,6 +151,7 @@ final class Evidence {
     for (int cell : matches) {
       graph.find(row.id(cell), Walk.CAUSES, 0);
     }
+    lack = Doubt.EVIDENCE;
     List<LongArrayList> paths = forbiddenPaths(trial, ruling);
     List<LongArrayList> sequence = ways.ofSequence(trial);
     Chain.fetch(
@@ -230,11 +236,12 @@ final class Evidence {
         int earlier = relation.backward() ? ruling.counted.getInt(at) : trial.cell;
         int later = relation.backward() ? trial.cell : ruling.counted.getInt(at);
         Through through = Through.of(trial.check.clause.through(), ruling.countedWith.get(at));
-        paths.add(
-            (relation.causal()
-                    ? orders.walkCauses(earlier, later, through)
-                    : orders.search(earlier, later, through))
-                .path());
+        Order order =
+            relation.causal()
+                ? orders.walkCauses(earlier, later, through)
+                : orders.search(earlier, later, through);
+        lack = order.doubt() == Doubt.SEARCH ? Doubt.SEARCH : lack;
+        paths.add(order.path());
       }
     }
     return paths;

@@ -278,7 +278,7 @@ final class TriggerLifecycle {
         return false;
       } else if (report == null && said == Notes.ABSENT) {
         refused |= flood;
-        flag(trial, flood ? Doubt.FLOOD : Doubt.EVIDENCE, null);
+        flag(trial, flood ? Doubt.FLOOD : evidence.lack, null);
         return false;
       }
       row.notes.put(trial.record, code, digest);
