@@ -38,9 +38,6 @@ public final class MemoryNode {
             scribe,
             new Recorder.Lifecycle() {
               @Override
-              public void connect() {}
-
-              @Override
               public boolean awaitPlan(Duration limit) {
                 return true;
               }

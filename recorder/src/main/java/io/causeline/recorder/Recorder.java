@@ -29,7 +29,9 @@ public final class Recorder implements AutoCloseable {
 
   /** The side of a recorder that the sender provides. */
   interface Lifecycle {
-    void connect();
+    default void beginConnecting() {}
+
+    default void connect() {}
 
     boolean awaitPlan(Duration limit);
 
@@ -268,7 +270,12 @@ public final class Recorder implements AutoCloseable {
     scribe.losses.fromNowOn(reason);
   }
 
-  /** Lets a recorder that was {@linkplain Sender#prepare prepared} become a node. */
+  /** Starts in the background on what {@link #connect} waits for. */
+  public void beginConnecting() {
+    lifecycle.beginConnecting();
+  }
+
+  /** Lets a recorder that was {@linkplain ShipperKeeper#prepare prepared} become a node. */
   public void connect() {
     lifecycle.connect();
   }

@@ -38,9 +38,6 @@ public final class Sender implements AutoCloseable {
 
   private record InThisJvm(Application application, LiveNode node) implements Recorder.Lifecycle {
     @Override
-    public void connect() {}
-
-    @Override
     public boolean awaitPlan(Duration limit) {
       return application.awaitPlan(limit);
     }

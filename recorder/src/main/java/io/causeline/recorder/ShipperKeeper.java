@@ -72,15 +72,20 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     return new Recorder(keeper.scribe, keeper);
   }
 
-  /** Returns once there is a segment, so that whatever is missed from then on is noted in it. */
   @Override
-  public void connect() {
+  public void beginConnecting() {
     if (connected.compareAndSet(false, true)) {
       // No event can come before the first actor system, so none has been missed.
       scribe.losses.takeMissed();
       wantedSince = System.nanoTime();
       thread.start();
     }
+  }
+
+  /** Returns once there is a segment, so that whatever is missed from then on is noted in it. */
+  @Override
+  public void connect() {
+    beginConnecting();
     if (!thread.equals(Thread.currentThread())) {
       Application.await(segmentMade, System.nanoTime() + SEGMENT_WAIT);
     }

@@ -36,12 +36,14 @@ public final class SystemHooks {
     /** A JVM with no actor system, such as a tool that inherits the agent's flag, is no node. */
     @OnMethodEnter
     public static void enter() {
-      Node.recorder().connect();
+      Node.recorder().beginConnecting();
       Ticks.start();
     }
 
     @OnMethodExit
     public static void exit(@This Object system) {
+      // No actor runs before the constructor has ended.
+      Node.recorder().connect();
       Class<?> scheduler = Reflect.call(system, "scheduler").getClass();
       if (!Framework.isA(scheduler, TimerHooks.SCHEDULER)
           && !Framework.isA(scheduler, TimerHooks.MANUAL_SCHEDULER)) {
