@@ -94,7 +94,8 @@ abstract class Memory {
 
     @Override
     void set(int word, long value) {
-      bytes.putLong(word * Long.BYTES, value);
+      // The compiler always inlines a handle, and often not the buffer's own putLong.
+      WORDS.set(bytes, word * Long.BYTES, value);
     }
 
     @Override
