@@ -1,6 +1,7 @@
 """The JVMs of a round, and what Linux tells about them."""
 
 import os
+import shutil
 import subprocess
 import sys
 from contextlib import suppress
@@ -20,8 +21,12 @@ class RoundFailed(Exception):
 class Jvm:
     """A JVM that takes lines on standard input, and marks its answers with an equals sign."""
 
-    def __init__(self, cores: list[int], flags: list[str], main: str, *arguments: object) -> None:
-        command = ["taskset", "-c", ",".join(map(str, cores)), "java", *flags, "-cp"]
+    def __init__(
+        self, cores: list[int], flags: list[str], main: str, *arguments: object, chrt: bool = True
+    ) -> None:
+        # An agent that finds no chrt stays at usual priority, as one with no privilege does.
+        java = ["java"] if chrt else ["env", "PATH=/nonexistent", shutil.which("java") or "java"]
+        command = ["taskset", "-c", ",".join(map(str, cores)), *java, *flags, "-cp"]
         command += [str(BENCH_JAR), f"io.causeline.bench.mirror.{main}", *map(str, arguments)]
         self.process = subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True

@@ -4,6 +4,7 @@ import json
 from typing import NamedTuple
 
 PLAIN, CONTROL, LATE, AGENT = "plain", "control", "late", "agent"
+USUAL = "usual"
 WITHOUT_AGENT = (PLAIN, CONTROL, LATE)
 
 

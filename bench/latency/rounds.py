@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from . import processes
 from .processes import Jvm, RoundFailed
-from .results import LATE, WITHOUT_AGENT, Round, Sample
+from .results import LATE, USUAL, WITHOUT_AGENT, Round, Sample
 
 STEADY_RATE = 3750
 MESSAGES_A_FLOW = 6
@@ -135,7 +135,8 @@ class Copies:
             flags += [*more, f"-javaagent:{jar}={options}"]
         port = self.setup.first_port + 3 * copy
         arguments = port + node, port + 1 - node, self.folder / f"{copy}-{node}"
-        return Jvm(self.cores(copy, node), flags, "Driven", self.setup.application, *arguments)
+        cores, chrt = self.cores(copy, node), self.arms[copy] != USUAL
+        return Jvm(cores, flags, "Driven", self.setup.application, *arguments, chrt=chrt)
 
     def age(self) -> float:
         return time.monotonic() - self.born
