@@ -63,7 +63,9 @@ class FloodTest {
   }
 
   @Test
-  void aFloodThatMakesAMonitorLateLeavesOtherRulesChecked() throws RuleException {
+  void aFloodThatMakesAMonitorLateIsNotSearchedAndOtherRulesAre() throws RuleException {
+    // So nothing is kept for long enough to be judged again.
+    config.searchMicros = 2_000_000;
     config.skipsWhenLate = true;
     Scene scene =
         new Scene(config, PAID + "rule silent { never Truck sends Confirm(shipment: s) }");
@@ -79,9 +81,11 @@ class FloodTest {
     }
     truck.wakes().sends(new Freight.Confirm(7));
     scene.pass(ofSeconds(4));
+    long asked = scene.engine.questions();
     scene.judgesNothing = false;
     scene.pass(ofSeconds(1));
 
+    assertThat(scene.engine.questions() - asked).isLessThan(100);
     assertThat(scene.reports()).filteredOn(report -> report.rule().equals("silent")).hasSize(1);
     assertThat(scene.gaps()).allMatch(gap -> gap.rules().equals(List.of("paid")));
     assertThat(listedKeys(scene)).isEqualTo(1_000);

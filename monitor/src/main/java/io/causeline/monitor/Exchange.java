@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
 import io.causeline.monitor.leader.Outages;
@@ -44,6 +45,8 @@ public final class Exchange {
   private final Watchdog watchdog;
   private final Outages outages;
   private long ticks;
+  private long starvedAt;
+  private boolean answerWasSlow;
   private boolean storing;
   private volatile Standing standing = Standing.STARTING;
   private volatile Map<Integer, String> agents = Map.of();
@@ -105,10 +108,29 @@ public final class Exchange {
     stages.intake.tick(view, storing && majorityStores(live));
     lead(view, live, leads && view.health().ready() && clock.known());
     sendHeartbeats(view);
+    protectFromStarving();
+  }
+
+  /**
+   * Overloaded checking takes all the processor time that it can get, and the monitors would lose
+   * touch. It gives way only then, since it also gives way to the machine's other programs.
+   */
+  private void protectFromStarving() {
+    long now = clock.now();
+    Standing.Judging judging = standing.judging();
+    boolean behind = judging.frontier() > 0 && now - judging.frontier() > Timing.RETRY;
+    starvedAt = behind && (answerWasSlow || peers.justPaused()) ? now : starvedAt;
+    answerWasSlow = false;
+    machine.giveWay(isStarved() || now - judging.skippedAt() < Timing.PROMISE);
+  }
+
+  private boolean isStarved() {
+    return starvedAt > 0 && clock.now() - starvedAt < Timing.NODE_SILENT;
   }
 
   void heard(String peer, Heartbeat heartbeat) {
     long roundTrip = peers.heard(peer, heartbeat);
+    answerWasSlow |= roundTrip > Timing.QUICK_RETRY;
     Heartbeat.Times times = heartbeat.times();
     boolean toFollow = !clock.known() || peer.equals(around.ledger().view().health().leader());
     if (roundTrip >= 0 && times.time() != 0 && toFollow) {
@@ -146,7 +168,7 @@ public final class Exchange {
       silence.couldNotListen(monotonic);
     }
     if (!peers.justPaused()) {
-      staffing.tick(around.ledger(), live, leads && peers.inTouchFor(0), monotonic);
+      staffing.tick(around.ledger(), live, leads && peers.inTouchFor(0), isStarved(), monotonic);
     }
     if (peers.inTouchFor(0) && live.values().stream().allMatch(it -> it.judging().held() == 0)) {
       outages.noneIsJudging();

@@ -29,6 +29,9 @@ public interface Machine {
   /** Makes a thread that takes turns once it is started. */
   Loop loop(String name);
 
+  /** Says whether checking must leave the processors to heartbeats, the ledger and the agents. */
+  void giveWay(boolean giving);
+
   SegmentFiles segmentFiles();
 
   ChainFiles chainFiles();

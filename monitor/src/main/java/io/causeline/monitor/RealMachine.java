@@ -96,6 +96,11 @@ final class RealMachine implements Machine, AutoCloseable {
   }
 
   @Override
+  public void giveWay(boolean giving) {
+    workers.giveWay(giving);
+  }
+
+  @Override
   public SegmentFiles segmentFiles() {
     return segments;
   }

@@ -5,7 +5,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -20,17 +22,17 @@ import org.jspecify.annotations.Nullable;
 /** A monitor's threads, apart from the network's. Every failure goes to {@link Counters#bug}. */
 final class Workers implements AutoCloseable {
   /**
-   * Checking takes all the processor time that it can get, so it gives way to heartbeats, the
-   * ledger and the agents, which need little but need it at once. Linking gives way to judging,
-   * since slices that are linked and then put aside are wasted. monitor.options makes these count.
+   * The priorities at which checking runs while it gives way. Linking is the lowest, since slices
+   * that are linked and then put aside are wasted. monitor.options makes priorities count.
    */
-  private static final Map<String, Integer> PRIORITIES =
+  private static final Map<String, Integer> LOWERED =
       Map.of("keys", 3, "judging", 3, "slices", 3, "archive", 3, "checkpoints", 3, "linking", 2);
 
   private final Counters counters;
   private final List<ExecutorService> pools = new ArrayList<>();
   private final List<Thread> loops = new ArrayList<>();
   private volatile boolean closed;
+  private volatile boolean givingWay;
 
   Workers(Counters counters) {
     this.counters = counters;
@@ -56,9 +58,25 @@ final class Workers implements AutoCloseable {
     return pools.get(pools.size() - 1);
   }
 
-  /** Starts every task at once. */
+  /** Starts every task of checking at once. */
   Executor growingPool(String name) {
     pools.add(Executors.newCachedThreadPool(factory(name)));
+    Executor usual = pools.get(pools.size() - 1);
+    Executor lowered = loweredPool(name);
+    // A thread that is started by a lowered one could never be raised.
+    return task ->
+        (givingWay || Thread.currentThread().getPriority() < Thread.NORM_PRIORITY ? lowered : usual)
+            .execute(task);
+  }
+
+  void giveWay(boolean giving) {
+    givingWay = giving;
+  }
+
+  /** Only a privileged process may raise a thread again, so giving way takes other threads. */
+  private Executor loweredPool(String name) {
+    pools.add(
+        Executors.newCachedThreadPool(factory(name, Objects.requireNonNull(LOWERED.get(name)))));
     return pools.get(pools.size() - 1);
   }
 
@@ -73,12 +91,14 @@ final class Workers implements AutoCloseable {
     private static final long AFTER_FAILURE_MICROS = 100_000;
 
     private final String name;
+    private final @Nullable Executor lowered;
     private final BusyTime busy = new BusyTime();
     private final AtomicBoolean woken = new AtomicBoolean();
     private volatile @Nullable Thread thread;
 
     Turns(String name) {
       this.name = name;
+      lowered = LOWERED.containsKey(name) ? loweredPool(name) : null;
     }
 
     @Override
@@ -105,7 +125,7 @@ final class Workers implements AutoCloseable {
       while (!closed) {
         long began = System.nanoTime();
         woken.set(false);
-        long due = began + guarded(turn) * 1_000;
+        long due = began + take(turn) * 1_000;
         while (!closed) {
           long left =
               (woken.get() ? Math.min(due, began + WAKE_NANOS_MIN) : due) - System.nanoTime();
@@ -115,6 +135,12 @@ final class Workers implements AutoCloseable {
           LockSupport.parkNanos(left);
         }
       }
+    }
+
+    private long take(LongSupplier turn) {
+      return givingWay && lowered != null
+          ? CompletableFuture.supplyAsync(() -> guarded(turn), lowered).join()
+          : guarded(turn);
     }
 
     private long guarded(LongSupplier turn) {
@@ -155,9 +181,11 @@ final class Workers implements AutoCloseable {
   }
 
   private ThreadFactory factory(String name) {
-    ThreadFactory named =
-        new DefaultThreadFactory(
-            "causeline-" + name, true, PRIORITIES.getOrDefault(name, Thread.NORM_PRIORITY));
+    return factory(name, Thread.NORM_PRIORITY);
+  }
+
+  private ThreadFactory factory(String name, int priority) {
+    ThreadFactory named = new DefaultThreadFactory("causeline-" + name, true, priority);
     return task -> {
       Thread thread = named.newThread(task);
       thread.setUncaughtExceptionHandler((failed, failure) -> counters.bug(failure));

@@ -66,11 +66,15 @@ public final class Staffing {
    * Every monitor calls it, so that a new leader knows who has been fit.
    *
    * @param live the members that are live, this one among them
+   * @param starved whether this monitor lacks processor time, which shows an overload seconds
+   *     before the first skip does
    * @param now on the monotonic clock
    */
-  public void tick(Ledger ledger, Map<String, Standing> live, boolean leads, long now) {
+  public void tick(
+      Ledger ledger, Map<String, Standing> live, boolean leads, boolean starved, long now) {
     View view = ledger.view();
-    List<String> workers = choose(view.workers(), live, strain(view, live), now);
+    Strain strain = strain(view, live);
+    List<String> workers = choose(view.workers(), live, starved ? Strain.OVERLOADED : strain, now);
     if (leads && !workers.isEmpty() && !workers.equals(view.workers()) && write.isDone()) {
       write = ledger.assign(workers);
       for (String name : view.workers()) {

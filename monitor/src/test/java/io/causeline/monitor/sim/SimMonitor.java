@@ -188,6 +188,10 @@ final class SimMonitor {
       return config;
     }
 
+    /** Here the exchange takes no time, so it cannot be starved. */
+    @Override
+    public void giveWay(boolean giving) {}
+
     @Override
     public long linkingMicros() {
       return linkingMicros;
