@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param message the message's simple class name; built-in messages are in parentheses
  * @param fields those that a rule names or shows, but for any that could not be read
  * @param time for a send that no rule names, the time of the recorded event before it in its step
- * @param causesCutShort true for a match whose causes the chain does not follow to their root
+ * @param causesCutShort true for a match whose causes, or whose fork, the chain may lack
  * @param to for a send, those who are known to have received it: actors, or else threads
  * @param source the line of a send that a rule names, or of a failure, as "Dock.scala:41"
  * @param usualSources without a source: the lines from which this kind of actor sent this class of
