@@ -200,7 +200,7 @@ final class TriggerLifecycle {
     if (ruling.closed || !check.hasSteps) {
       return ruling.closed ? DONE : ruling.closesAt;
     } else if (ruling.steps == null) {
-      return Math.min(ruling.closesAt, trial.clock + Timing.STEPS_COUNTED_AFTER);
+      return Math.min(ruling.closesAt, trial.clock + key.scope.stepWait.micros());
     }
     // With no count and no deadline nothing could ever close the window.
     return ruling.steps.doubt() != null && ruling.closesAt == Rows.NEVER ? DONE : ruling.closesAt;
