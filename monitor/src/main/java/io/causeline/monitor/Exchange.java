@@ -129,12 +129,12 @@ public final class Exchange {
   }
 
   void heard(String peer, Heartbeat heartbeat) {
-    long roundTrip = peers.heard(peer, heartbeat);
-    answerWasSlow |= roundTrip > Timing.QUICK_RETRY;
+    boolean echoes = peers.heard(peer, heartbeat);
     Heartbeat.Times times = heartbeat.times();
+    answerWasSlow |= echoes && machine.monotonic() - times.echo() > Timing.QUICK_RETRY;
     boolean toFollow = !clock.known() || peer.equals(around.ledger().view().health().leader());
-    if (roundTrip >= 0 && times.time() != 0 && toFollow) {
-      clock.measure(times.time(), times.error(), roundTrip);
+    if (echoes && times.time() != 0 && toFollow) {
+      clock.measure(times.time(), times.error(), times.echo());
     }
     heartbeat.marks().forEach(stages.marks::merge);
   }

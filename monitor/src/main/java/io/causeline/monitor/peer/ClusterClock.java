@@ -67,11 +67,11 @@ public final class ClusterClock {
     leading = leads;
   }
 
-  /** Takes another clock's reading, which was made within the last {@code roundTrip}. */
-  public synchronized void measure(long time, long error, long roundTrip) {
+  /** Takes another clock's reading, which was made since {@code since} on the monotonic clock. */
+  public synchronized void measure(long time, long error, long since) {
     age();
     long low = time - error - agedAt;
-    long high = time + error + roundTrip - agedAt;
+    long high = time + error - since;
     long apart = Math.max(low - highOffset, lowOffset - high) + slewWidening;
     if (known && apart > 0 && apart <= (agedAt - measuredAt) / SLEW_DIVISOR) {
       slewMicrosLeft = SLEW_MICROS;

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class Peers {
   private static final long LIVE_MICROS = Timing.MONITOR_SILENT;
   private static final long PAUSE_MICROS = 400_000;
+
+  /** Monitors that are starting can take this long to read a heartbeat. */
+  private static final long DELAY_MICROS_MAX = 500_000;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final String self;
@@ -99,8 +103,8 @@ public final class Peers {
     return since != NEVER && now - since >= micros && now - lastTick <= LIVE_MICROS;
   }
 
-  /** Takes a heartbeat. Returns the round trip that it shows, or -1. */
-  public long heard(String name, Heartbeat heartbeat) {
+  /** Takes a heartbeat. Returns whether it echoes a recent one, and so tells the time. */
+  public boolean heard(String name, Heartbeat heartbeat) {
     long now = monotonic.getAsLong();
     Heartbeat.Times timing = heartbeat.times();
     boolean echoes = timing.echo() != Heartbeat.Times.NO_ECHO && timing.echo() <= now;
@@ -109,7 +113,7 @@ public final class Peers {
     Heartbeat.Details details = before == null ? Heartbeat.Details.NONE : before.details();
     details = Objects.requireNonNullElse(heartbeat.details(), details);
     heard.put(name, new Peer(name, heartbeat, details, now, confirmedAt));
-    return now - confirmedAt <= LIVE_MICROS ? now - timing.echo() : -1;
+    return now - confirmedAt <= LIVE_MICROS;
   }
 
   /** The times for a heartbeat that goes to a peer now. */
@@ -125,7 +129,10 @@ public final class Peers {
     return new Heartbeat.Times(now, echo, heldFor, time, clock.error(), wallClock);
   }
 
-  /** The median of the members' wall clocks, so that a wrong one cannot drag the cluster's time. */
+  /**
+   * The median of the members' wall clocks, so that a wrong one cannot drag the cluster's time. If
+   * that bears this monitor's own clock out, it is the own one, which no message has delayed.
+   */
   public long medianWallClock(long own) {
     long now = monotonic.getAsLong();
     List<Long> readings = new ArrayList<>(List.of(own));
@@ -135,7 +142,8 @@ public final class Peers {
       }
     }
     readings.sort(null);
-    return readings.get((readings.size() - 1) / 2);
+    long median = readings.get((readings.size() - 1) / 2);
+    return own >= median && own - median <= DELAY_MICROS_MAX ? own : median;
   }
 
   /** The other members that are live, in the members' order. */

@@ -21,7 +21,7 @@ class ClusterClockTest {
       monotonic += 100_000 + out;
       long reading = leaderTime();
       monotonic += back;
-      clock.measure(reading, 0, out + back);
+      clock.measure(reading, 0, monotonic - out - back);
 
       assertThat(Math.abs(clock.now() - leaderTime())).isLessThanOrEqualTo(clock.error() + 1);
       assertThat(clock.now()).isGreaterThanOrEqualTo(before);
@@ -32,7 +32,7 @@ class ClusterClockTest {
 
   @Test
   void aNewLeaderCarriesOnAndBecomesTheStandard() {
-    clock.measure(LEADER_AHEAD, 0, 1_000);
+    clock.measure(LEADER_AHEAD, 0, monotonic - 1_000);
     long before = clock.now();
 
     clock.lead(true);
@@ -50,8 +50,21 @@ class ClusterClockTest {
       if (round >= 2) {
         assertThat(Math.abs(clock.now() - leader)).isLessThanOrEqualTo(clock.error());
       }
-      clock.measure(leader, 0, 100);
+      clock.measure(leader, 0, monotonic - 100);
     }
+  }
+
+  @Test
+  void aPauseBeforeAReadingIsTakenInIsNoSlew() {
+    for (long pause : new long[] {0, 5_000, 0}) {
+      long asked = monotonic;
+      long reading = leaderTime();
+      monotonic += 100 + pause;
+      clock.measure(reading, 0, asked);
+      monotonic += 100_000;
+    }
+
+    assertThat(clock.error()).isLessThan(100);
   }
 
   private long leaderTime() {

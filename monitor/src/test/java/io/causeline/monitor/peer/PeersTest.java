@@ -30,6 +30,12 @@ class PeersTest {
   }
 
   @Test
+  void heartbeatsThatWereSlowDoNotSetTheTimeBack() {
+    List.of("b", "c", "d", "e").forEach(name -> hear(name, NOON - 80_000));
+    assertThat(peers.medianWallClock(NOON)).isEqualTo(NOON);
+  }
+
+  @Test
   void aMonitorThatIsNoMemberHasNoSay() {
     hear("removed", NOON - HOUR);
     assertThat(peers.medianWallClock(NOON)).isEqualTo(NOON);
