@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +124,28 @@ class LimitsTest {
 
     assertThat(scene.reports()).isEmpty();
     assertThat(scene.gaps()).anyMatch(gap -> gap.reason().contains("room"));
+  }
+
+  @Test
+  void aRareSearchAgainstTheClocksIsFinished() throws RuleException {
+    Scene scene = new Scene(PAID);
+    Scene.Node job = scene.join("job");
+    Entity relay = scene.east.start("Relay", 1);
+    Entity echo = scene.west.start("Echo", 1);
+    Entity dock = scene.east.start("Dock", 1);
+    Entity payment = scene.west.start("Payment", 7);
+    scene.pass(ofSeconds(2));
+    IntStream.range(0, 2_000).forEach(step -> relay.wakes());
+    dock.receives(relay.sends("go")).sends(new Release(7));
+    echo.receives(payment.wakes().sends(new Ack(7)));
+    IntStream.range(0, 2_000).forEach(step -> echo.wakes());
+    scene.west.statesClockError(ofMillis(10));
+    // An exit may hide an entity's stop, and so a fall of the clock.
+    job.exits();
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(shipments(scene.reports())).containsExactly(7L);
   }
 
   @Test

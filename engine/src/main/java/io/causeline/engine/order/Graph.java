@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,9 @@ public final class Graph {
   /** As they were at its moment. If they grew while it waited, its questions would begin anew. */
   private final ClockErrors clocks;
 
+  /** Grants a search a larger share of the budget at some time, while such requests are rare. */
+  private final LongPredicate extensions;
+
   private final Directory directory;
   private final Long2ObjectMap<Vertex> known = new Long2ObjectOpenHashMap<>();
   private final LongSet lost = new LongOpenHashSet(0);
@@ -72,12 +76,19 @@ public final class Graph {
   private boolean unanswered;
   private boolean directoryLacksSlices;
 
-  public Graph(Directory directory, Roster roster, Coverage coverage, Moment moment, int budget) {
+  public Graph(
+      Directory directory,
+      Roster roster,
+      Coverage coverage,
+      Moment moment,
+      int budget,
+      LongPredicate extensions) {
     this.directory = directory;
     this.roster = roster;
     this.coverage = coverage;
     this.moment = moment;
     this.budget = budget;
+    this.extensions = extensions;
     clocks = coverage.clocks.copy();
   }
 
@@ -277,6 +288,10 @@ public final class Graph {
   /** Whether the slices of a time are sought in the archives. */
   public boolean isOld(long clock) {
     return clock <= moment.horizon();
+  }
+
+  boolean mayExtendSearch() {
+    return extensions.test(moment.frontier());
   }
 
   boolean hasAskedArchivesEnough() {

@@ -35,6 +35,9 @@ public final class Search {
 
   private static final int SHARE_AGAINST_CLOCKS = 256;
 
+  /** That small share is for the many searches that a large skew brings. A few get this one. */
+  private static final int SHARE_WHEN_EXTENDED = 8;
+
   /** Each record of an old time costs reads of every monitor's disk. */
   private static final int OLD_RECORDS_MAX = 2_000;
 
@@ -87,6 +90,7 @@ public final class Search {
   private boolean lostLink;
 
   private boolean handOffInDoubt;
+  private boolean extended;
   private @Nullable Order result;
 
   private Search(Graph graph, Vertex from, Vertex to, @Nullable Through through) {
@@ -279,13 +283,21 @@ public final class Search {
     // Against the clocks only a fall can order the two, and the whole skew must be searched for it.
     share = from.clock > to.clock ? SHARE_AGAINST_CLOCKS : share;
     long work = forward.work + forward.reached.size() + backward.size();
-    if (work > Math.max(graph.budget / share, Math.min(graph.budget, 1000))
+    if (share == SHARE_AGAINST_CLOCKS && nothingLost && !old && isOverBudget(work, share)) {
+      extended = extended || graph.mayExtendSearch();
+      share = extended ? SHARE_WHEN_EXTENDED : share;
+    }
+    if (isOverBudget(work, share)
         || rounds > ROUNDS_MAX
         || oldRecordsAsked > OLD_RECORDS_MAX
         || (old && graph.hasAskedArchivesEnough())) {
       return Order.unknown(nothingLost ? Doubt.SEARCH : missing);
     }
     return exhausted || (crossed && !pastIsWhole) ? Order.unknown(missing) : null;
+  }
+
+  private boolean isOverBudget(long work, int share) {
+    return work > Math.max(graph.budget / share, Math.min(graph.budget, 1000));
   }
 
   /** A second incarnation beside one that the first event reached leaves no mark on that one. */

@@ -67,6 +67,15 @@ public final class PieceIndex {
     return held == null ? List.of() : new ArrayList<>(held.values());
   }
 
+  /** The largest error of a clock that the slice's pieces state, up to a limit. */
+  public synchronized int clockError(long slice, long limit) {
+    return of(slice).stream()
+        .mapToInt(piece -> piece.header().clockErrorMicros())
+        .filter(error -> error <= limit)
+        .max()
+        .orElse(0);
+  }
+
   /** A number that changes whenever more may be known of a slice. */
   public synchronized long changes(long slice) {
     Long2ObjectMap<Piece> pieces = bySlice.get(slice);

@@ -1,5 +1,7 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.pieces.Sealed;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Messages;
@@ -33,6 +35,8 @@ final class ClockFalls {
 
   /** Small errors vary manyfold. This much reaches no further back than the slice before. */
   private static final long SKEW_ALLOWED_MIN = Slices.MICROS / 2;
+
+  private static final int SLICES_WITH_ERRORS = 8;
 
   /** All the slice's starts and stops of entities, as {@link Edges}. */
   private final long[] edges;
@@ -71,6 +75,18 @@ final class ClockFalls {
         !showsAllStops || pairsWithAny(edges)
             ? Finding.POSSIBLE
             : early.isEmpty() ? Finding.NONE_HERE_OR_EARLIER : Finding.NONE_HERE;
+  }
+
+  /** An error that has just shrunk still counts against the slices that it reaches. */
+  static int errorBefore(Sealed sealed, PieceIndex index) {
+    int worst = 0;
+    for (int back = 1; back <= SLICES_WITH_ERRORS; back++) {
+      int error = index.clockError(sealed.extent().slice() - back, Timing.CLOCK_ERROR_MAX);
+      // This monitor lacks some slices, whose errors may have been as large as those before them.
+      boolean reaches = 2L * error >= (back - SLICES_WITH_ERRORS / 2) * Slices.MICROS;
+      worst = reaches ? Math.max(worst, error) : worst;
+    }
+    return worst;
   }
 
   long heapBytes() {

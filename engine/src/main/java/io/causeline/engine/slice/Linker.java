@@ -114,7 +114,8 @@ final class Linker {
     RecordIndex index = index(table);
     byte[] outline = outline(sealed.extent(), lacking, plan, source.retentionMicros());
     long[][] edges = cells.edges();
-    var falls = new ClockFalls(sealed, lacking.isEmpty(), remarks.clockError(), edges);
+    int error = Math.max(remarks.clockError(), ClockFalls.errorBefore(sealed, source.index()));
+    var falls = new ClockFalls(sealed, lacking.isEmpty(), error, edges);
     return new Linked(
         records,
         index,

@@ -21,7 +21,7 @@ class GraphTest {
     Roster roster = new Roster();
     roster.set(List.of(new NodeState(1, "east", 1, NodeState.Status.LIVE, 0)));
     Moment moment = new Moment(102, Slices.lastMicro(102), 0, 0);
-    Graph graph = new Graph(directory, roster, new Coverage(), moment, 100);
+    Graph graph = new Graph(directory, roster, new Coverage(), moment, 100, time -> false);
 
     assertThatThrownBy(() -> graph.firstReaching(late)).isInstanceOf(NotYet.class);
     assertThat(graph.open().get(0).extents).containsExactly(101);

@@ -25,6 +25,7 @@ import io.causeline.rules.RuleException;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.Slices;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,6 +44,7 @@ class ClockFallsTest implements PieceSource, Post, Owners {
   private final Map<Long, Long> noFallWithin = new HashMap<>();
   private final List<Runnable> linking = new ArrayList<>();
   private long now = START;
+  private int errorOfFirstSlice;
   private final MemoryNode node;
   private final SliceOwner owner;
 
@@ -90,6 +92,18 @@ class ClockFallsTest implements PieceSource, Post, Owners {
   }
 
   @Test
+  void aSliceAnswersForALargeErrorOfTheOneBefore() {
+    errorOfFirstSlice = 40_000;
+    recordTwoSlices();
+
+    ask(FIRST);
+    ask(FIRST + 1);
+    linkAll();
+
+    assertThat(noFallWithin.get(FIRST + 1)).isGreaterThanOrEqualTo(2L * errorOfFirstSlice);
+  }
+
+  @Test
   void aSliceWaitsForTheOneBeforeWhileThatIsBeingLinked() {
     recordTwoSlices();
 
@@ -123,7 +137,9 @@ class ClockFallsTest implements PieceSource, Post, Owners {
     node.recorder().start(new Context(), new ActorState("Dock", "" + id, null, () -> ""), 0, 0);
   }
 
-  private void arrives(byte[] batch) {
+  private void arrives(byte[] sent) {
+    boolean errs = errorOfFirstSlice > 0 && BatchHeader.read(sent).slice() == FIRST;
+    byte[] batch = errs ? FinishedBatch.withClockError(sent, errorOfFirstSlice) : sent;
     index.add(new Held(BatchHeader.read(batch), batch));
   }
 
