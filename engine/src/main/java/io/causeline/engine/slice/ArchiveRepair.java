@@ -35,8 +35,8 @@ final class ArchiveRepair {
 
   private static final double FULLNESS_MAX = 0.9;
   private static final int BATCH_SLICES = 1_024;
-  private static final long BATCH_EVERY = 2 * Slices.MICROS;
-  private static final long BATCH_EVERY_WHILE_LATE = Timing.NODE_SILENT;
+  private static final int BYTES_PER_MICRO = 40;
+  private static final int BYTES_PER_MICRO_WHILE_LATE = 2;
   private static final long SLICES_COUNTED_AT_ONCE = 2 * Timing.RETRY / Slices.MICROS;
 
   /** The parts of its talk, each alone in a {@link Messages.Part#ARCHIVE_REPAIR}. */
@@ -92,7 +92,8 @@ final class ArchiveRepair {
       count(now, live);
     }
     sources.retainAll(live);
-    if (archive.fullness() > FULLNESS_MAX) {
+    Holdings wanted = sources.isEmpty() ? new Holdings() : scarce.without(own());
+    if (archive.fullness() > FULLNESS_MAX || !wanted.hasAny(first, last)) {
       sources.clear();
     }
     if (!sources.isEmpty()) {
@@ -100,10 +101,10 @@ final class ArchiveRepair {
       sources.remove(source);
       sources.add(source);
       ByteWriter out = begin(Part.SLICES_WANTED);
-      scarce.without(own()).write(out);
+      wanted.write(out);
       post.toSliceOwner(source, out.toArray());
       askedAt = now;
-      nextAt = now + Timing.ARCHIVE_AWAITED;
+      nextAt = now + (late ? Timing.ARCHIVE_AWAITED : Timing.RETRY);
     }
   }
 
@@ -123,9 +124,7 @@ final class ArchiveRepair {
     counted = theirs.keySet().containsAll(live);
     if (counted) {
       scarce = Holdings.inFewerThan(config.archiveCopies, theirs.values()).within(first, last);
-      if (scarce.without(own()).hasAny(first, last)) {
-        sources.addAll(live);
-      }
+      sources.addAll(live);
       theirs.clear();
     } else {
       byte[] request = begin(Part.HOLDINGS_WANTED).varint(first).varint(last).toArray();
@@ -180,7 +179,7 @@ final class ArchiveRepair {
   }
 
   private void receive(String from, ByteReader in) throws IOException {
-    nextAt = askedAt + (late ? BATCH_EVERY_WHILE_LATE : BATCH_EVERY);
+    nextAt = askedAt + in.remaining() / (late ? BYTES_PER_MICRO_WHILE_LATE : BYTES_PER_MICRO);
     if (in.remaining() == 0) {
       sources.remove(from);
     }
