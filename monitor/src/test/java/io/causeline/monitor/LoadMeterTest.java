@@ -14,7 +14,7 @@ class LoadMeterTest {
     LoadMeter meter = new LoadMeter();
     int percent = meter.percent(0, 0, 0, 0);
     for (int tick = 1; tick <= 20; tick++) {
-      long frontier = (tick < 5 ? 900 : 800) * TICK + pace * tick * TICK;
+      long frontier = (tick < 5 ? 900 : 800) * TICK + TICK * pace * tick;
       percent = meter.percent(tick * TICK, 0, tick * TICK, frontier);
     }
 

@@ -20,8 +20,8 @@ final class Lateness {
   /** Monitors that fall behind together go on from the same slice, so it is linked only once. */
   private static final long SKIPS_TO_MULTIPLE_OF = 2 * Timing.RETRY;
 
-  /** Keys that hold a partition up go without answers before it is so late that all are flagged. */
-  private static final long ANSWERS_OVERDUE = Timing.OVERLOADED - Timing.RETRY;
+  /** Keys that hold a partition up get a gap just before it is so late that all would get one. */
+  private static final long ANSWERS_OVERDUE = Timing.OVERLOADED - Timing.QUICK_RETRY;
 
   private record Sample(long at, long lag) {}
 
@@ -64,9 +64,8 @@ final class Lateness {
     if (gain * (double) timeLeft > (double) (lag - Timing.OVERLOADED)) {
       return 0;
     }
-    // Before its deadline it keeps the last few seconds, so that the gap ends before the outage
-    // did.
-    long time = present - Math.min(timeLeft, Timing.OVERLOADED / 2);
+    // Before its deadline it keeps a few seconds, so that the gap ends before the outage did.
+    long time = present - Math.min(timeLeft, Timing.OVERLOADED / 3);
     if (timeLeft > 0 && skippedTo < resumedAt - Timing.OVERLOADED) {
       startsAfresh(present);
     }

@@ -14,8 +14,8 @@ class LatenessTest {
   private static final long START = 1_000_000_000;
   private static final long TURN = 100_000;
 
-  /** A skip keeps half of the lag that is allowed, and goes on from a multiple of 2 s. */
-  private static final long KEPT_MAX = Timing.OVERLOADED / 2 + 2 * Timing.RETRY;
+  /** A skip keeps a third of the lag that is allowed, and goes on from a multiple of 2 s. */
+  private static final long KEPT_MAX = Timing.OVERLOADED / 3 + 2 * Timing.RETRY;
 
   private final Lateness lateness = new Lateness();
   private long present = START;
