@@ -201,6 +201,10 @@ final class Linker {
         farKeys.add(records.actor(position));
         cells.addIncarnationEdge(records, position);
       }
+      if (!Stamp.isRecord(previous) && !records.onStrand(position)) {
+        // Steps are found by going back from the last, so those before a break need their own.
+        lastStepSeen.clear(records.actorNumber(position));
+      }
       if (withCells && handling.routes.length > 0) {
         events.match(records, position, handling, remarks);
       }
