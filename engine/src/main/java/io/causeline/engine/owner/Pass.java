@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -242,10 +243,7 @@ final class Pass {
     LongLinkedOpenHashSet woken = wake(delivery);
     ByteReader in = delivery.cellsOf(scope.partition);
     int receiveWords = worker.read(in);
-    for (int at = 0; at < receiveWords; at += 4) {
-      long[] words = worker.words;
-      rows.setFirstReceive(words[at], words[at + 1], words[at + 2], words[at + 3]);
-    }
+    setFirstReceives(worker.words, receiveWords / 4);
     worker.group(in, delivery.legend());
     addNews(worker, woken);
     int edgeWords = worker.read(in);
@@ -259,6 +257,16 @@ final class Pass {
     }
     if (outOfRoom) {
       forgetOlderHalf(worker);
+    }
+  }
+
+  /** Each is a key, its send, and the receive's record and actor. */
+  private void setFirstReceives(long[] words, int count) {
+    long[] keys = new long[count];
+    Arrays.setAll(keys, at -> words[4 * at]);
+    for (int at = 0; at < count; at++) {
+      rows.readAhead(keys, at, count);
+      rows.setFirstReceive(keys[at], words[4 * at + 1], words[4 * at + 2], words[4 * at + 3]);
     }
   }
 

@@ -17,6 +17,11 @@ final class CauseWalk {
   /** An event with no parent among so many causes in one slice goes without one. */
   private static final int CAUSES_MAX = 32;
 
+  /** So many walks are read ahead together, each for so many causes. */
+  static final int READ_AHEAD = 64;
+
+  private static final int CAUSES_READ_AHEAD = 8;
+
   final long[] senders = new long[2 * Cell.SENDERS_MAX];
   int senderCount;
   long parent;
@@ -33,6 +38,27 @@ final class CauseWalk {
 
   private long key;
   private int senderRoom;
+
+  /**
+   * Reads the causes of some records, a hop at a time, so that their cache misses overlap. It
+   * overwrites the positions.
+   */
+  void readAhead(Records records, int[] positions, int count) {
+    int walking = count;
+    for (int hop = 0; hop < CAUSES_READ_AHEAD && walking > 0; hop++) {
+      int next = 0;
+      for (int at = 0; at < walking; at++) {
+        int cause = records.causeAt(positions[at]);
+        positions[next] = cause;
+        next += ~cause >>> 31;
+      }
+      walking = 0;
+      for (int at = 0; at < next; at++) {
+        positions[walking] = positions[at];
+        walking += records.mark(positions[at]) - 1 >>> 31;
+      }
+    }
+  }
 
   void begin(Records records, int position, long ofKey, int room) {
     reset(ofKey, Cell.SHARES_PARENTS_CAUSES | Cell.LISTS_ALL_SENDERS, room);

@@ -25,7 +25,6 @@ import java.util.stream.Stream;
  * </pre>
  */
 final class CellWriter {
-  private static final int CAUSES_WARMED = 8;
   private static final int DRAFT_CELL = 2;
   private static final long NEEDS_PARENT = 1L << 32;
   private static final long NEEDS_SENDERS = 1L << 33;
@@ -42,7 +41,7 @@ final class CellWriter {
   private final ByteWriter values = new ByteWriter();
   private final CauseWalk walk = new CauseWalk();
   private final StepsBack stepsBack = new StepsBack();
-  private final int[] warmed = new int[64];
+  private final int[] warmed = new int[CauseWalk.READ_AHEAD];
 
   /** For each receive of a send that has a record of its own: that, its own, and its actor. */
   private final LongArrayList receives = new LongArrayList();
@@ -153,10 +152,7 @@ final class CellWriter {
     return cell + Cell.length(drafts[cell]) + DRAFT_CELL;
   }
 
-  /**
-   * Reads the causes of some drafts, a hop at a time, so that their cache misses overlap. It
-   * returns the first draft that it has left out.
-   */
+  /** Reads ahead for some drafts, and returns the first that it has left out. */
   private int warm(Records records, int first) {
     int walking = 0;
     int cell = first;
@@ -167,19 +163,7 @@ final class CellWriter {
     for (int at = 0; at < walking; at++) {
       warmth += records.mark(warmed[at]) + firstReceives[warmed[at]];
     }
-    for (int hop = 0; hop < CAUSES_WARMED && walking > 0; hop++) {
-      int next = 0;
-      for (int at = 0; at < walking; at++) {
-        int cause = records.causeAt(warmed[at]);
-        warmed[next] = cause;
-        next += ~cause >>> 31;
-      }
-      walking = 0;
-      for (int at = 0; at < next; at++) {
-        warmed[walking] = warmed[at];
-        walking += records.mark(warmed[at]) - 1 >>> 31;
-      }
-    }
+    walk.readAhead(records, warmed, walking);
     return cell;
   }
 

@@ -67,6 +67,10 @@ final class OpenWitnesses {
   static final class Asked {
     private final long[] walks;
     private final long[] sends;
+    private final int[] ahead = new int[CauseWalk.READ_AHEAD];
+
+    /** It keeps the compiler from dropping the reads that warm the cache. */
+    long warmth;
 
     Asked(ByteReader in) {
       walks = Messages.words(in);
@@ -77,6 +81,9 @@ final class OpenWitnesses {
     void reply(@Nullable Records records, Long2LongMap keysOfUnreceived, ByteWriter out) {
       CauseWalk walk = new CauseWalk();
       for (int at = 0; records != null && at + WALK_WORDS <= walks.length; at += WALK_WORDS) {
+        if (at / WALK_WORDS % CauseWalk.READ_AHEAD == 0) {
+          readAhead(records, walk, at);
+        }
         int position = records.table.position(walks[at + 1]);
         if (position != PieceTable.ELSEWHERE && records.has(position)) {
           int room = (int) Math.min(Cell.SENDERS_MAX, walks[at + 2] & ROOM_MASK);
@@ -95,6 +102,19 @@ final class OpenWitnesses {
         }
       }
       out.varint(0);
+    }
+
+    private void readAhead(Records records, CauseWalk walk, int first) {
+      int end = Math.min(walks.length, first + ahead.length * WALK_WORDS);
+      int count = 0;
+      for (int at = first; at + WALK_WORDS <= end; at += WALK_WORDS) {
+        ahead[count] = records.table.position(walks[at + 1]);
+        count += ahead[count] == PieceTable.ELSEWHERE ? 0 : 1;
+      }
+      for (int at = 0; at < count; at++) {
+        warmth += records.has(ahead[at]) ? records.actor(ahead[at]) : 0;
+      }
+      walk.readAhead(records, ahead, count);
     }
   }
 
