@@ -69,7 +69,8 @@ final class Lateness {
     if (timeLeft > 0 && skippedTo < resumedAt - Timing.OVERLOADED) {
       startsAfresh(present);
     }
-    skippedTo = time - time % SKIPS_TO_MULTIPLE_OF;
+    // Under lasting overload, what it keeps shortens the stretch that it checks in one piece.
+    skippedTo = time - time % (timeLeft > 0 ? SKIPS_TO_MULTIPLE_OF : Timing.RETRY);
     return Slices.of(skippedTo);
   }
 
