@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,8 @@ final class RandomRun {
   private final Map<Long, Life> entities = new HashMap<>();
   private final Map<Integer, TruthLog> homes = new HashMap<>();
   private final Map<Long, Life> twins = new HashMap<>();
+  private final Map<Long, Life> latestLives = new HashMap<>();
+  private final Map<Integer, Long> lastEventTimes = new HashMap<>();
   private final List<Life> workers = new ArrayList<>();
   private final List<Long> openKeys = new ArrayList<>();
 
@@ -100,7 +103,8 @@ final class RandomRun {
     int nodes = dice.pick(1, 2, 3, 3, 4) + (twists.contains(Twist.TIES) ? 1 : 0);
     topology = new Topology(nodes, twists, new Dice(seed, "links"));
     for (int left = nodes; left > 0; left--) {
-      logs.add(TruthLog.inMemory(logs.size(), "n" + (logs.size() + 1), words.schema(), this::tick));
+      int node = logs.size();
+      logs.add(TruthLog.inMemory(node, "n" + (node + 1), words.schema(), () -> tick(node)));
     }
     logs.forEach(log -> workers.add(new Life(log, log.start(words.worker(), workers.size()))));
     living.addAll(logs);
@@ -119,8 +123,9 @@ final class RandomRun {
       run.advance();
     }
     try {
-      run.now += AFTERMATH_MICROS;
       run.ended = true;
+      run.showThatTwinsLive();
+      run.now += AFTERMATH_MICROS;
       for (TruthLog log : run.logs) {
         log.close();
       }
@@ -130,7 +135,26 @@ final class RandomRun {
     }
   }
 
-  private long tick() {
+  /** A log with no later event reads as that of a node which had ended before a twin started. */
+  private void showThatTwinsLive() {
+    List<TruthLog> quiet = new ArrayList<>();
+    for (Map<Long, Life> lives : List.of(entities, twins)) {
+      lives.forEach(
+          (id, life) -> {
+            Life latest = Objects.requireNonNull(latestLives.get(id));
+            long lastEventAt = lastEventTimes.getOrDefault(logs.indexOf(life.log), now);
+            if (!life.stopped && !latest.equals(life) && lastEventAt <= latest.startedAt) {
+              quiet.add(life.log);
+            }
+          });
+    }
+    for (TruthLog log : living.stream().filter(quiet::contains).toList()) {
+      now++;
+      log.thread(Surroundings.NONE);
+    }
+  }
+
+  private long tick(int node) {
     // A pause while the logs close would bring deadlines into them that the monitors never reach.
     if (ended) {
       return now;
@@ -150,6 +174,7 @@ final class RandomRun {
     if (twists.contains(Twist.FROZEN_NODES) && events == EVENTS_BEFORE_FREEZE) {
       now += FREEZE_MICROS;
     }
+    lastEventTimes.put(node, now);
     return now;
   }
 
@@ -313,6 +338,7 @@ final class RandomRun {
   private Life startEntity(TruthLog log, long id) {
     var life = new Life(log, log.start(words.entity(), id));
     life.startedAt = now;
+    latestLives.put(id, life);
     return life;
   }
 
