@@ -106,6 +106,25 @@ Two suspects were innocent. When the list of 2,048 late receives overflows, or a
 unchecked and the chain says that it is incomplete. But a chain did claim to be complete when the actor that owed an event lay beyond
 the trigger's nearest 4,000 effects. It no longer does.
 
+## Shortcuts that assumed too much
+
+Each of these read silence as evidence. The first four were found by reading, and have direct tests.
+
+| Kind | Cause | Fix |
+|---|---|---|
+| Miss | An entity's restart on one node had a lower clock than its stop, so it was taken to have left, and a later twin for a move | On one node, the records' order counts |
+| Miss | A twin started within the clocks' error of the other's stop, or of its node's end | That counts as an overlap |
+| Miss | A short restart replaced a stop whose clock was ahead | The same margin covers it |
+| Miss | The entity's partition answered while up to 1 s behind the key's, before it had seen the twin start | It must have taken the same slices |
+| Miss, 962166060 | A step lay past its slice's end, and its cause, in a *later* slice, was taken for an early one | No witness for such a step |
+| False report, 973004748 | A piece's steps were listed back from its last. A record that was lost *after* the window cut the list short | Each unbroken run of steps is indexed |
+
+The margin has a price. An entity that has once moved within the clocks' error counts as overlapped for good. Its old orders across nodes are then
+sought in the archive, and its own stay no longer shows a single incarnation. The cost in a rolling deploy was not measured.
+
+A temporary build drew far more stops and twins, and many twists at once. It ran 75,000 cases on two cores,
+and found no wrong verdict. It did not find 973004748's fault in the 43,000 of them that ran before that fix, so it is no proof.
+
 ## Faults of the test
 
 The first guess for seed 2273769 was a step window with skewed clocks. The report was right.

@@ -42,6 +42,26 @@ Each of these first read as a fault of the engine.
 - Two more false reports in 240,000 cases: a stop that two incarnations followed was joined to only one, and a shortcut passed over values of a sequence that a later visit found.
   The second vanished when the test began to treat some keys as crowded, though nothing had mended it. Rare seeds now run without that twist.
 
+## The long tail
+
+Of ten seeds that failed in recent millions, five ran over a clause's budget with only 300 or 1,000 events. Three gave a wrong reason for a gap,
+and two were never checked late.
+
+| Fault | Change | What lost |
+|---|---|---|
+| A sequence held each first event against each second | `Beginnings` groups events by the values that they give, and seeks one ordered way for each group, back from the trigger | A larger budget only moves the tail |
+| An `unless` read the whole key for each event | It first tries what cut off the last event, and asks for the order against the trigger first, since all events share that answer | |
+| A search over its budget was called an unreadable value, or expired evidence | The search's own doubt is kept | |
+| A late pass waited for a lag of under 1 s, which one slow node can deny until the copy has expired | After 10 s with no lack, a lag of under 2 s will do | Starting at any lag would restore 60 copies in the middle of an overload |
+| `caused by ... through` doubted every thread's record after any loss | The record's own strand is traced back | |
+| A restarted monitor took an old cause for lost if any node's pieces were missing | Only the pieces of the record's own node count | |
+
+With an eighth of the clause's budget and a sixth of a sequence's, none of 500 hot keys and 700 long runs with a sequence of three then had a gap.
+Keys that wait were also judged less often by then, and the gain of each change alone was not measured.
+
+One failure was the test's. The verifier takes a node to end with its last event, so it ordered an idle twin before the other incarnation.
+The run now gives such a node one more event. Changing the verifier would have lost the order after a node's removal, since all logs close together.
+
 ## A clause with no key
 
 The verifier tried each candidate in the window in turn. With no key and 30,000 triggers a second, one rule took 90 s for 1.4 million triggers,
