@@ -11,6 +11,7 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.report.NodeState.Status;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
@@ -148,6 +149,39 @@ class SlowSearchTest {
 
     assertThat(scene.gaps()).isEmpty();
     assertThat(scene.reports()).singleElement().matches(Report::complete);
+  }
+
+  @Test
+  void aSlowSearchAcrossASilenceIsLeftToTheLatePass() throws RuleException {
+    var config = new EngineConfig(256 << 20);
+    config.skipsWhenLate = true;
+    Scene scene = new Scene(config, PAID);
+    scene.east.associatesWith(scene.west);
+    pass(scene, 10);
+    scene.west.fallsSilent();
+    Scene.Sent hop = scene.east.start("Payment", 7).wakes().sends(new Ack(7));
+    for (int hops = 0; hops < 30; hops++) {
+      scene.pass(ofMillis(200));
+      hop = scene.east.start("Relay", hops).receives(hop).sends(new Hop());
+    }
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofMillis(200));
+    scene.delayMessages(ofMillis(200));
+    scene.east.start("Dock", 1).receives(hop).sends(new Release(7));
+    Instant released = scene.now();
+
+    pass(scene, 3);
+
+    assertThat(scene.checkedThrough()).isAfter(released);
+    assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
+
+    scene.engine.useNetwork((from, to, delivery) -> delivery.run());
+    for (int second = 0; second < 10; second++) {
+      pass(scene, 1);
+      scene.showCheckedThrough();
+    }
+
+    assertThat(scene.counts("paid").held()).isEqualTo(1);
   }
 
   /** Returns the dock. Each hop lies in a slice of its own, and each message takes 200 ms. */

@@ -113,6 +113,9 @@ final class LateChecking {
     partition.pass.scope.silenceIsCheckedLate =
         node ->
             copy != null && copy.silent.contains(node) && hasStatus(node, NodeState.Status.LIVE);
+    boolean returned = copy != null && hasJustReturned(copy, frontier);
+    partition.pass.silenceEndedAt = copy != null && returned ? copy.lastLackAt : 0;
+    partition.pass.isBehind = returned && present - partition.pass.judgedThrough() > CALM_MICROS;
     if (copy == null) {
       return;
     } else if (late != null) {
@@ -139,6 +142,13 @@ final class LateChecking {
   private boolean isCalm(long sinceLack, long lag) {
     boolean mayGoOn = !config.skipsWhenLate || lag < 2 * CALM_MICROS;
     return lag <= CALM_MICROS ? sinceLack >= CALM_MICROS : mayGoOn && sinceLack >= Timing.PROMISE;
+  }
+
+  private boolean hasJustReturned(Copy copy, long frontier) {
+    return config.skipsWhenLate
+        && frontier < copy.lastLackAt + Timing.NODE_SILENT
+        && copy.silent.intStream().anyMatch(node -> hasStatus(node, NodeState.Status.LIVE))
+        && copy.silent.intStream().noneMatch(node -> hasStatus(node, NodeState.Status.SILENT));
   }
 
   private boolean hasStatus(int node, NodeState.Status status) {

@@ -59,6 +59,11 @@ final class Pass {
   /** Keys that hold it back to before this time get no more answers. */
   long answersOverdueBefore;
 
+  /** The end of a silence whose node has just returned, so that a late pass will follow; else 0. */
+  long silenceEndedAt;
+
+  boolean isBehind;
+
   private final EngineConfig config;
   private final LossNotes losses;
   private final Long2ObjectLinkedOpenHashMap<Waiting> waiting =
@@ -135,6 +140,14 @@ final class Pass {
     return waiting.size() <= FEW_WAITING
         && !largeRowsWaiting.contains(key.key)
         && moment.frontier() - key.moment.previousFrontier() < config.searchMicros / 8;
+  }
+
+  /**
+   * A node that was frozen takes up all its flows at once. Each then needs a search across the
+   * silence, which would hold up the present, and which the late pass must make again.
+   */
+  boolean leavesToLatePass(Waiting key) {
+    return key.since < silenceEndedAt && (isBehind || waiting.size() > FEW_WAITING);
   }
 
   int waitingKeys() {
@@ -354,7 +367,9 @@ final class Pass {
     }
     Graph asked = visit.run(scope, at, reasons, null);
     if (asked != null) {
-      Waiting key = new Waiting(this, visit.row.key, at, reasons, asked);
+      visit.row.parse();
+      long since = visit.row.cellCount == 0 ? at.frontier() : visit.row.clock(visit.row.cellAt(0));
+      Waiting key = new Waiting(this, visit.row.key, at, reasons, asked, since);
       key.watched.addAll(visit.watched());
       waiting.put(key.key, key);
       asking.add(key);

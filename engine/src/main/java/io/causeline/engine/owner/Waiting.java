@@ -13,6 +13,9 @@ final class Waiting {
   final int reasons;
   final Graph graph;
 
+  /** The time of the key's first event. */
+  final long since;
+
   /** The reasons for visits that have come up meanwhile. */
   int laterReasons;
 
@@ -30,12 +33,13 @@ final class Waiting {
   /** All its triggers have a gap, so it holds nothing up while it waits on for their verdicts. */
   boolean underGap;
 
-  Waiting(Pass pass, long key, Moment moment, int reasons, Graph graph) {
+  Waiting(Pass pass, long key, Moment moment, int reasons, Graph graph, long since) {
     this.pass = pass;
     this.key = key;
     this.moment = moment;
     this.reasons = reasons;
     this.graph = graph;
+    this.since = since;
   }
 
   /** Whether it holds its partition up for too long. */
@@ -45,6 +49,6 @@ final class Waiting {
 
   /** Whether it must go without the answers that it still lacks. */
   boolean isOverdue() {
-    return (underGap || holdsUp()) && !pass.mayWaitUnderGap(this);
+    return pass.leavesToLatePass(this) || ((underGap || holdsUp()) && !pass.mayWaitUnderGap(this));
   }
 }
