@@ -39,6 +39,7 @@ def long_pause(trial: Trial) -> None:
     """One application node is frozen for 70 s."""
     trial.load(110, "--pause", "7=20", "--pause-seconds", "70")
     trial.fault(20, 90)
+    trial.watcher_counts = True  # Late checking gives 7,000 reports in about 10 s.
     trial.judge_after_late_checking()
 
 
