@@ -54,7 +54,7 @@ In 12 s of that first run, about 50,000 reports of 8.4 KB took these core-second
 
 | Stage | Core-seconds | Done |
 |---|---|---|
-| Applying entries | 13.3 | Keys are written in order. Finding their places in RocksDB fell from 2.0 to 0.5, and sorting them costs about half of that gain |
+| Applying entries | 13.3 | Keys are written in order. Finding their places in RocksDB was a fifth of applying and is a tenth, but sorting them takes most of that gain back |
 | Searches, chains and answers | 10 | Nothing |
 | RocksDB's flushes and compactions | 9.2 | Nothing. Files of their own for large values would avoid most, but the check of a copied database does not cover those |
 | Packing | 9.0 | A report of plain values is not read back, which was 2.9. Times are written without the general formatter, which was 0.6 |

@@ -15,7 +15,7 @@ Every figure here is one run with the audit's recorder attached, on a host whose
 | Each monitor, and each partition, skipped at its own moment | 160,000 messages a second were linked for 800 triggers | All that are late follow the first skip |
 | Twenty slices were asked for ahead | At a tenth of the pace only eight are taken between two skips | After a skip, only those within reach are asked for |
 | Each read of the API added a Raft entry, up to twenty a second | With checking at a low priority, readers and the ledger took two fifths of the core | While checking is 2 s late, reads join the next round |
-| Large checkpoints, which carry the copy for late checking | A tenth of two cores | They wait for up to 20 s after a skip |
+| Large checkpoints, which carry the copy for late checking | 7% of two cores | They wait for up to 20 s after a skip |
 | A collection took 0.5 to 0.9 s of a shared core | A monitor was dropped 3 s into a burst. The takeover renewed every deadline, so the first skip came at 17 s | A leader that is itself starved waits 5 s |
 
 ## Who gives way
@@ -28,7 +28,7 @@ Without privileges a thread can be lowered, and never raised.
 | Checking and the compiler at nice 7 to 12, always | No election | Cold monitors skipped where they had not before |
 | At nice 4 to 6, always | Up to 9.0 s, and 6 s to recover | Not measured |
 | Only checking, and only after a skip or a pause | Monitors were dropped before either came | |
-| **Checking at nice 4 to 6 after a skip or a slow heartbeat, on other threads; the compiler always at 4** | Up to 10.1 s, at about fifteen times their capacity | The audit's cold scenarios that were run since pass |
+| **Checking at nice 4 to 6 after a skip or a slow heartbeat, on other threads; the compiler always at 4** | Up to 10.1 s, at about fifteen times their capacity | `all-killed` and `unrelated-killed` pass |
 
 A lowered thread delays every safepoint, by up to 0.7 s here, so the JVM's tidying each second is now rare.
 
