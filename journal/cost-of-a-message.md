@@ -66,8 +66,8 @@ now count against the slices' memory.
 
 ## What is left
 
-No single part is large. Reaching a million messages a core-second would take all of these, and they are each a new design:
+[The roofline](roofline.md) has each stage's distance from the hardware's limit. No single part is large. Reaching a million messages a core-second would take all of these, and they are each a new design:
 
 - Every record is decoded, indexed and archived, though three quarters of them fit no pattern and few are ever asked for.
 - Checkpoints move about 33 bytes a message, since a row that gains one cell is written whole.
-- Slow hops bring the step windows' questions back. When the simulators' machines were saturated, the monitors' cost trebled.
+- [Slow hops](slow-hops.md) bring the step windows' questions back. When the simulators' machines were saturated, the monitors' cost trebled.

@@ -1,0 +1,84 @@
+# The hardware's limit for one message
+
+## The problem
+
+Five monitors spend over 3,000 ns on a message, the engine's benchmark under 1,000, and the goal is 1,000 in all. [Earlier work](cost-of-a-message.md) tuned the engine
+without knowing what the whole path must cost, or which part is furthest from that.
+
+## What the hardware takes
+
+Small C loops, once each, in CPU time on an AMD EPYC virtual machine that other work kept busy.
+
+| Operation | Cost |
+|---|---|
+| A cache miss in 512 MB, that the next read depends on; among independent reads | 240 ns; 12 ns |
+| Copying from memory | 0.07 ns a byte |
+| A varint of random length, by a loop over its bytes | 6.5 ns |
+| TCP on loopback, both ends: 64 KB at a time; 64 bytes | 0.22 ns a byte; 8 µs |
+| AES-GCM, both ends, from a profile of two monitors' networks | 0.14 ns a byte |
+| Writing a file through the cache; past it | 0.45; 0.06 ns a byte |
+
+## The limit, and the measured cost
+
+A message of the reference load is 21 bytes in a batch. Monitors receive 160 bytes for it, and write 63 to their logs, 50 to checkpoints and 88 to archives. It makes 0.26 cells.
+The counts of varints and misses are estimates from the code. The measured column is `bench/monitors 1500000 400 54` at 9f079570, on a quiet machine of 32 cores, in the better of two runs.
+
+| Stage, and its threads | What it cannot avoid | Limit, ns | Measured | Distance |
+|---|---|---|---|---|
+| Judging, and making checkpoints (`keys`) | 0.36 visits, each with 7 independent misses and two copies of a row | 65 | 766 | 700 |
+| Between monitors (`network`) | 140 bytes, sealed, sent and copied twice; 4,300 wakings a second | 95 | 603 | 510 |
+| Decoding, linking, indexing and answers (`engine`, `slices`) | 10 varints and 2 independent misses | 90 | 592 | 500 |
+| Agents, and holding pieces (`exchange`) | Three small packets a batch; 63 bytes checked and copied | 45 | 451 | 405 |
+| The optimising compiler, in the second minute | | 0 | 168 | 170 |
+| The ledger, the API and the collector | | 0 | 153 | 155 |
+| The archive | 88 bytes, copied twice and written past the cache | 20 | 112 | 90 |
+| Storing checkpoints | 50 bytes through the cache | 25 | 112 | 85 |
+| The log (`store`) | 63 bytes through the cache | 30 | 32 | 0 |
+| **All, with threads that ended** | | **370** | **3,100** | |
+
+So the hardware would allow 2.7 million messages a core-second, and the monitors are eight times away from that. No stage has a quarter of the distance.
+The other run took 4,200 ns, as the machine's first: its checkpoints, log and collector cost four to eight times as much, which we take for the first use of its memory and disk.
+
+**Much of the cost comes from being five.** One monitor alone, with TLS at 500,000 messages a second from 60 nodes, took 1,260 ns, or 790,000 messages a core-second. It relays nothing,
+has one copy of everything, and its questions cross no socket. Its slices are also a third of the size, so this is no exact comparison.
+
+**The network is paid by the waking as much as by the byte.** Two networks in one process moved large frames for 1.7 to 2.7 ns a byte, of which the cipher was 6%. Real monitors
+pay 4.3. At 20,000 messages a second from 20 nodes, the network and exchange threads still took 0.22 cores. Many of the small messages are questions: the engine asks about 40 for each report.
+
+## What was tried
+
+Variants of the engine shared one core with their baseline, in `bench/run reference --rate 500000 --nodes 140`. Such pairs mostly agree within 2%, where runs on neighbouring cores differed by 20%.
+The rows on whole monitors are single runs of the command above, with no gap but without `verify`. It gave 323,000 before the first two changes and 330,000 after them.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| [Wait longer for slow events](slow-hops.md) | Half, with hops of 200 ms. None on the reference load | Yes |
+| Read rows ahead for the census and for checkpoints | 1.6% of the engine, whose benchmark takes no checkpoints. In monitors, `keys` went from 766 to 748 ns | Yes |
+| Give Netty, the monitor and more of the JDK to the optimising compiler | `network` and `exchange` from 1,050 to 870 ns, and 345,000 in all. But with a somewhat shorter list, at a light load, five monitors took 147 core-seconds for their first 80 s, and not 130 | No: a cold start is when monitors have least to spare |
+| The parallel collector | 357,000 | No: its [pauses](monitor-jvm.md) |
+| A young generation of 256 MB, to stay nearer the cache | 313,000 | No |
+| Replace the judge's tools while they are young, so that G1 needs no fence when a reference is stored in them | 1% or less, even with early tenuring | No |
+| All of `java.lang`, `java.util` and `java.nio` for the optimising compiler | 1% of the engine | No |
+| Netty's pooled allocator | 7% worse, for two networks in one process | No |
+| Hand the engine's messages to it from the network thread, which spares two of a question's eight wakings | `exchange` 11% less in one pair, in which untouched threads took up to 5% less too. Nothing in a pair on saturated cores | No: under 1% of the whole |
+
+With all else that changed in the engine meanwhile, its benchmark on the reference load stayed within 1% of 9f079570.
+
+Two guesses were wrong. We took the parallel collector's gain for G1's fences, and removing those gave nothing. And we expected a few large methods behind the compiler's cost. In a cold cluster's first 85 s, the
+two compilers took 38% of all time, and the code that runs only once a turn was about a seventh of the optimiser's share.
+
+## Worked out and not built
+
+| Idea | Would save |
+|---|---|
+| Pack a checkpoint's words against recent ones | About 65 ns |
+| Send confirmations of pieces in the heartbeat's write | About 15 ns |
+| Turns at most every 10 ms and not 4, so that more questions share a message | Perhaps 100 ns, for a later report |
+
+## What is left
+
+Tuning of this kind can find perhaps a fifth. A million messages a core-second would need all three of these, and each is a new design:
+
+- **Judging compiled for each rule.** A visit now parses a row, interprets each trigger and packs the row again. Even alone, a monitor spends about 590 ns there.
+- **A path between monitors with one thread and no framework.** A question wakes eight threads, and a piece four.
+- **Fewer, larger exchanges with agents.** Each batch costs a ping, a pong and itself, about 170 µs in all, however few messages it holds.
