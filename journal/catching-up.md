@@ -42,7 +42,7 @@ The rule for skipping had three special cases: an outage, a long backlog, and a 
 | Skip a long backlog at once | Rejected on paper: a quiet cluster that restarts after a night replays that in no time, and would get a gap for nothing |
 | Skip when the measured pace misses the deadline | One of 25 simulated restarts skipped needlessly, since a replay stands still until a slow monitor is taken out |
 | The same, but trust it to gain at least 2 s a second, and start the deadline afresh when partitions move | Chosen |
-| Keep 6 s of the backlog at an early skip | Cold monitors reached the deadline before they had made it up, and skipped again. They keep under 4 s |
+| Keep 6 s of the backlog at an early skip | Cold monitors reached the deadline before they had made it up, and skipped again. They keep 2.5 to 4.5 s |
 
 Skipping early is only right because late checking can now be relied on. Its copy travels in the checkpoints, and a further skip pauses
 the late pass where it used to restart it. In `all-killed` the reports rose from 249 of 428 to 422 of 422, on the same five cores.
@@ -78,7 +78,20 @@ because of the loss. It was 88% of a key thread in `all-killed`, half a minute a
 
 A key whose search held its partition up for 7 s went without its answers. That stored reports with short chains, which can never be completed,
 and it came too late: with the clocks' error and the ledger's round, the leader had by then flagged every key. Such a key now gets a gap of its own at
-6.5 s, holds nothing up, and searches on.
+7.2 s, which includes that error, holds nothing up, and searches on.
+
+Such keys in cold monitors were not doing long searches. Those that we logged had taken up to three rounds of 200 to 500 ms, in monitors that were already 6 s behind.
+
+## A frozen node resumes
+
+In `long-pause` the monitors skipped 10 s after the node woke. It takes up 70 s of flows at once, and each of those keys searched across the silence.
+The slices' threads did nothing but answer, and the collector took a third of all time for the keys' graphs. Most of these searches end in doubt,
+and the late pass makes every one of them again.
+
+So for 5 s after a return, a key that began before it goes without answers if its partition is a second behind or has 100 keys waiting.
+The greatest lag after the return went from 7.5 s and a skip to 1.5 s, and the triggers under a gap from 42% to 18%. That is one run each, on 8 cores.
+A second run had no skip either, but 23 gaps for single new keys while the late pass was busy, nearly all with suspects. Their cause is not known.
+Doing the same after a skip was not tried: there it would lower the share that is checked in overload.
 
 ## Saying what was checked after all
 
@@ -107,7 +120,7 @@ In three of six runs of `all-killed`, late checking was still under way long aft
 In the others it took 20 to 35 s. The profile of one slow run shows plain searches for order, on both the key and the slice threads, and no suspects.
 
 Our guess, not tested: correct flows need no search only while their witnesses are found in the decoded slices before them. Those are kept for 7.5 s,
-so a pass that has once become slow may lose its witnesses, and stay slow.
+so a pass that has once become slow may lose its witnesses, and stay slow. In four later runs of it the pass did not crawl, and every violation was reported.
 
 ## Not built
 

@@ -46,3 +46,17 @@ None was reproduced on a cluster.
 
 An exit was sought only among pieces with records, and is now sought in all. That gave no wrong verdict that could be shown, since an exit
 that abandons entities is also a hidden hand-off in the coverage. An exit in an earlier slice needs nothing: that slice itself says that a clock may have fallen.
+
+## Errors that were made up
+
+One run of `all-killed` then had 32 such gaps, in two spells of half a second. The gaps' own width gave the cause away: 220 ms, where 5 ms is usual.
+The monitors' `clockErrorMicros` stood at 15 to 50 ms for 10 s at a time, before the fault too, and on one machine, where no two clocks can differ.
+
+| Cause | Change |
+|---|---|
+| A monitor took a round trip at one moment and placed it at a later one. A pause in between made the reading disagree, which passed for a slewed clock | It is placed by the echo's own time |
+| After a restart of all five, the time came from the median of wall clocks that heartbeats had delayed. We infer that agents took that step for a slew | The leader takes its own clock if the median bears it out |
+| When the error shrank, a slice allowed only for its own, and the key owner still went by the one before | A slice also allows for the errors of the eight before it, as far as they reach |
+| A single search against the clocks had only the share that is meant for thousands | Two a second get an eighth of the budget |
+
+The last change was in that run, and did not save it. With all four the next run had no such gap. The first three were not measured apart.

@@ -81,6 +81,37 @@ What is left is a cold JVM reading 15 million messages. Only a checkpoint that d
   batches that it has settled. In 10 of 500 seeds with long outages gaps remained, nearly all because the feed ran past a node
   whose batches were being fetched again. That needs a backlog larger than the log's memory, and is not mended.
 
+## What the simulation's restarts showed
+
+About one simulated restart in 40 left a gap, and three of 9,375 other seeds did.
+
+| Cause | Change |
+|---|---|
+| The first three monitors to return took all the work, though two of them were slow | For 2 s after an outage nobody counts as colder than the others |
+| A monitor that was given partitions counted as catching up for 2 s, however slow it was | For 1 s, and after that only if it gains |
+| A slow monitor came back after its rest while it was still saturated | It stays out |
+| One lost message cost an archived slice a copy for good | Every 2 s the archives count the copies of the slices that have been checked since |
+| A search gave up on the archives of workers that were still starting | Its second try waits for them |
+| An archive's repair took 10 s for a few kilobytes, after lost messages | It is paced by its bytes, and ends once nothing is wanted |
+| A monitor that returned from a cut took its open questions for unanswered | Only time in which it takes turns counts |
+| A monitor that heard neither holder took an exited node's pieces for lost | It gives up only while it hears every worker |
+
+Waiting for every archive was the first try, and made 13 of 163 restarts fail: a saturated monitor held each round up for 2.5 s. Those are now not asked.
+
+## Cold monitors and the compiler
+
+On 5 cores, in the 24 s after five monitors met 150,000 messages a second, the compilers took 41% of their time, and judging 11%. These are single runs.
+
+| Options | Core-seconds | Greatest age of `checkedThrough` |
+|---|---|---|
+| As released | 122 | 7.2 s |
+| Ten times the thresholds for the engine's code | 123 | 4.4 s, but the simulator fell 13 s behind |
+| About six times all thresholds | 122 | 5.3 s |
+| No optimising compiler | 74 | 1.8 s |
+
+The cores were full in the first three, so those show no gain, and the last would cost a warm monitor its speed. Nothing was changed.
+The simulator's own compilers mattered as much: without them the released options reached 3.1 s. On 8 cores `all-killed` now keeps its limits, with [little to spare](../docs/audit.md#the-scenarios).
+
 ## Not built
 
 | Option | Why not |
