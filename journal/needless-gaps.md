@@ -55,6 +55,7 @@ and two were never checked late.
 | A late pass waited for a lag of under 1 s, which one slow node can deny until the copy has expired | After 10 s with no lack, a lag of under 2 s will do | Starting at any lag would restore 60 copies in the middle of an overload |
 | `caused by ... through` doubted every thread's record after any loss | The record's own strand is traced back | |
 | A restarted monitor took an old cause for lost if any node's pieces were missing | Only the pieces of the record's own node count | |
+| In a hot key, any clean exit with live entities left every open forward window unchecked | It counts only for an order, and only if an entity that the walk reached has started again | Ignoring the last node's exit works only with no clock error |
 
 With an eighth of the clause's budget and a sixth of a sequence's, none of 500 hot keys and 700 long runs with a sequence of three then had a gap.
 Keys that wait were also judged less often by then, and the gain of each change alone was not measured.

@@ -11,6 +11,8 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -82,5 +84,51 @@ class HotKeyTest {
     assertThat(scene.gaps()).isEmpty();
     assertThat(scene.counts("r").held()).isEqualTo(1);
     assertThat(scene.reports()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cause", "be followed by"})
+  void aCleanExitInsideTheWindowLeavesNoGap(String relation) throws RuleException {
+    Scene scene =
+        new Scene(
+            "rule r { when Dock sends Release must "
+                + relation
+                + " Truck sends Confirm within 2s }");
+    scene.east.start("Dock", 1).wakes().sends(new Release(1));
+    Entity truck = scene.west.start("Truck", 2);
+    for (int other = 0; other < 300; other++) {
+      truck.wakes().sends(new Confirm(2));
+    }
+    scene.pass(ofMillis(500));
+    List<Scene.Node> nodes = List.of(scene.east, scene.west);
+    nodes.forEach(Scene.Node::exits);
+    scene.pass(ofMillis(100));
+    nodes.forEach(Scene.Node::hasExited);
+    scene.pass(ofSeconds(4));
+
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.reports()).hasSize(1);
+  }
+
+  @Test
+  void anEntityThatGoesOnElsewhereAfterAnExitGivesNoFalseReport() throws RuleException {
+    Scene scene =
+        new Scene(
+            "rule r { when Dock sends Release must be followed by Truck sends Confirm within 2s }");
+    scene.east.start("Dock", 1).wakes().sends(new Release(1));
+    Entity truck = scene.west.start("Truck", 2);
+    for (int other = 0; other < 300; other++) {
+      truck.receives(scene.west.thread("main").sends("go")).sends(new Confirm(2));
+    }
+    scene.east.exits();
+    scene.pass(ofMillis(100));
+    scene.east.hasExited();
+    scene.pass(ofMillis(400));
+    Entity dock = scene.west.start("Dock", 1).receives(scene.west.thread("main").sends("go"));
+    truck.receives(dock.sends("go")).sends(new Confirm(1));
+    scene.pass(ofSeconds(4));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.counts("r").open()).isZero();
   }
 }

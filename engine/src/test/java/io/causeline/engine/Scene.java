@@ -335,6 +335,11 @@ final class Scene {
       agent.recorder().close();
     }
 
+    /** As a ledger says it, once the last batch has come. */
+    void hasExited() {
+      state = new NodeState(state.id(), state.name(), state.joinedAt(), Status.EXITED, watermark);
+    }
+
     void losesItsHashKey() {
       agent.dropHashKey();
       takePlan();

@@ -236,10 +236,14 @@ public final class Coverage {
     return lacksLinks(clock - skew, Long.MAX_VALUE / 2) ? skew : errors.fallSince(clock);
   }
 
+  /** Whether a record in this time may be missing, or not name its cause. */
+  public boolean lacksCauses(long from, long to) {
+    return lacksRecords(from, to) || known.unknownCauses.overlaps(from, to);
+  }
+
   /** Whether a path in this time may have a link that was not seen. */
   public boolean lacksLinks(long from, long to) {
-    return lacksRecords(from, to)
-        || known.unknownCauses.overlaps(from, to)
+    return lacksCauses(from, to)
         || known.abandonedEntities.overlaps(from, to - 1)
         || idsHideHandOff(from, to);
   }

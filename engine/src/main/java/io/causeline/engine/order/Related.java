@@ -10,6 +10,7 @@ import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -103,10 +104,48 @@ public final class Related {
       return true;
     }
     // What follows a lost record does not name this walk's records, so nothing shows the loss.
-    if (future != null && (future.partial || graph.coverage.lacksLinks(from, to))) {
+    if (future != null && (future.partial || mayLackLinks())) {
       doubt(Doubt.ORDER);
     }
     return false;
+  }
+
+  /** A hand-off passes on no cause, so one that is hidden matters only to an order. */
+  private boolean mayLackLinks() {
+    return graph.coverage.lacksCauses(from, to)
+        || (!relation.causal()
+            && graph.coverage.lacksLinks(from, to)
+            && (graph.coverage.idsHideHandOff(from, to) || mayHaveUnreachedSuccessor()));
+  }
+
+  /** An entity whose node exits may end with no stop, and then no walk crosses to its successor. */
+  private boolean mayHaveUnreachedSuccessor() {
+    long skew = graph.skewSince(from);
+    LongArrayList actors =
+        LongArrayList.toList(
+            reached.inOrder.stream()
+                .map(visit -> visit.record)
+                .filter(record -> !record.onStrand && record.type.role.outlivesIncarnations())
+                .mapToLong(record -> record.actor)
+                .distinct());
+    if (!graph.handOffs.want(actors, from - skew, to + skew)) {
+      throw NotYet.INSTANCE;
+    }
+    return actors
+        .longStream()
+        .anyMatch(
+            actor ->
+                graph.handOffs.isPartial(actor, from - skew, to + skew)
+                    || graph.handOffs.of(actor, from - skew, to + skew).stream()
+                        .anyMatch(edge -> isUnreachedStart(edge, skew)));
+  }
+
+  /** One that is surely before the entity's first reached record does not count. */
+  private boolean isUnreachedStart(Vertex edge, long skew) {
+    Vertex first = Objects.requireNonNull(reached.bestOf(edge.actor)).record;
+    return edge.kind() == RecordKind.START
+        && reached.of(edge.id) == null
+        && (edge.node() == first.node() ? edge.id > first.id : edge.clock >= first.clock - skew);
   }
 
   private void expand(Reached.Visit visit) {
@@ -178,7 +217,7 @@ public final class Related {
       if (other == Stamp.UNKNOWN) {
         doubt(Doubt.HAND_OFF);
       } else if (graph.handOffs.isPartial(edge.record.actor, from - skew, to + skew)
-          || graph.coverage.lacksLinks(from, to)) {
+          || (future == null && graph.coverage.lacksLinks(from, to))) {
         doubt(Doubt.ORDER);
       }
       reach(graph.peek(other), edge);
