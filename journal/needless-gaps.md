@@ -63,6 +63,10 @@ Keys that wait were also judged less often by then, and the gain of each change 
 One failure was the test's. The verifier takes a node to end with its last event, so it ordered an idle twin before the other incarnation.
 The run now gives such a node one more event. Changing the verifier would have lost the order after a node's removal, since all logs close together.
 
+Seed 973116958 still fails: a gap comes after 12.4 s. By its gaps, a pass put time aside, and flagged its open matches only with its next slice.
+That slice waited 8 s for a lost batch of a node which then fell silent. A cluster's leader flags whatever is unchecked after 8.5 s, but the test
+has a stand-in for that only on a slow or lossy network. A sweep at the skip itself would mend it, and has not been tried.
+
 ## A clause with no key
 
 The verifier tried each candidate in the window in turn. With no key and 30,000 triggers a second, one rule took 90 s for 1.4 million triggers,
