@@ -68,6 +68,11 @@ With the new limit nothing was late, but cold monitors reported only 40,000 to 6
 and is judged afresh when the monitor is well in time. Kept for 60 s, 146,203 of 146,221 became reports, and for 90 s all did. Its records are searched in memory for 120 s.
 The oldest are not served first, so a flood that lasts loses some of every age. A hot key keeps none, since it thins out the events that they need.
 
+## Still open
+
+The audit's `flood` adds the 20 rules, TLS and a sudden start. On six crowded cores nothing was skipped, but searches of other rules waited over 6.5 s, and the leader flagged every rule.
+Our guess, not tested: a monitor that is in time again sends a flood's questions to slice owners that are not. Answering other clauses' questions first would then help.
+
 ## Short chains
 
 A key that held its partition up went without its answers, and its report was stored with the chain so far. No report can be completed later, so that violation now gets a gap.
