@@ -133,3 +133,27 @@ gain, and went. The price is bytecode of our own. `HookedMethodTest` has the JVM
 
 Most of what remains is the probe. The agent's process starts beside it, and had the rules before the probe ended. Running the probe beside the
 application's own start was left, because two threads would initialize Scala's mutually dependent objects at once, which can hang.
+
+### Where the start goes
+
+The agent makes the application load 1,105 more classes, on top of 4,225 that take 1.25 s. At that pace the floor of this design is 0.33 s, since the probe and the hooks run in line.
+Its process takes another 0.9 core-seconds to start, over a third of it in the compiler. On 3 cores the application's own compilers leave no core free for that.
+
+| Left out, on a busy machine; medians of 7 | Added, s |
+|---|---|
+| Nothing | 0.86 |
+| The probe | 0.61 |
+| The process, and so all recording | 0.50 |
+| Both, which leaves the set-up before `main` and the weaving | 0.23 |
+| Everything: an empty agent | 0.01 |
+
+| On a machine that ran nine such trials at once; means of 36, ± 0.04 | Added, s | Verdict |
+|---|---|---|
+| As it was | 0.78 | |
+| The shared file is made while the actor system is constructed | 0.74 | Kept. The class-loading log had shown a wait of 38 ms |
+| That, with the process's usual thresholds for compiling | 0.74 | No gain |
+| That too, with its classes not verified | 0.72 | No clear gain |
+| The second row, with the process at nice 5 | 0.75 | No gain |
+| The second row, with the process on other cores | 0.60 | A bound: even a free process would miss 0.5 s |
+
+Weaving the JDK's classes on several threads might save 0.06 s. We left it, because a class that is first loaded while another is being woven goes unhooked, and the present order prevents that.

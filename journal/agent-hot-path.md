@@ -57,3 +57,33 @@ other changes here, the sharded application's p50 went from +7.5% to +4.6%.
 The fix for callbacks on a stream's own thread then put a dozen new stamps on each remote message, since those actors now run with no
 frame and looked like callbacks. No test and no local benchmark showed it. Counting the hooks that fire for one remote message did, and is
 worth repeating after any new hook.
+
+## The roofline
+
+The benchmark's message makes 1.25 records. Each needs one reading of the clock, one compare-and-set, which is also its only fence, and eight stores to one new cache line.
+The stamp needs three stores, three loads and 16 bytes, and the actor's state another line. The virtual machine has no cycle counters, so the least times are
+estimates from the samples on those instructions. The profile is of a message of 400 ns on a busy EPYC, before the change below.
+
+| ns a message | Least | Measured |
+|---|---|---|
+| The clock | 28 | 30 |
+| Claiming and filling the slot | 12 | 55, of which 15 in `putLong` |
+| Plan, links and fields | 5 | 41 |
+| Frames and stamps | 5 | 41 |
+| Inlined into Pekko's methods, by difference | | about 35 |
+| In all | 50 | about 200 |
+
+So the hardware would allow the aim of about 85 ns, and the code is four times above its floor. Beyond the clock no instruction of the agent's has more than 2% of the samples.
+The time is many short dependent loads and checks, so only a second, flat path for plain steps would remove it, as in the prototype.
+
+These trials ran on an idle machine: 18 JVMs each, shuffled, the tenth percentile of each JVM's spurts, with two standard errors.
+
+| ns added | Message | Ask | Verdict |
+|---|---|---|---|
+| As it was | 205 ± 12 | 766 ± 26 | |
+| Plain stores through a `VarHandle` | 187 ± 7 | 746 ± 14 | Kept. `DirectByteBuffer.putLong` had been compiled apart, and called six times a record |
+| That, with no `@DontInline` | 177 ± 6 | 762 ± 25 | Not kept: small, and untried in JVMs a minute old |
+| `Unsafe` for every access to the ring | 171 ± 8 | 721 ± 19 | Not kept: it meets no aim, and a wrong index would corrupt the application |
+| OpenTelemetry | 169 ± 10 | 623 ± 37 | |
+
+`bench/run agent-cost` is too noisy to show that gain. In runs that took turns, the old agent added 254, 256 and 356 ns, and the new one 224, 328 and 221.

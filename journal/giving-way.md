@@ -34,8 +34,53 @@ The local application shows it best, because it hardly compiles. These are each 
 
 The yields and the shorter TLS records cost the process a tenth to a sixth more time.
 
-Idle priority is still a little better, and in the first series it took the local burst's whole p99 from about 710 µs to 516, with 615 for no agent. We did not take it. Java cannot ask for it, so it needs `chrt` in the image.
+Idle priority is still a little better, and in the first series it took the local burst's whole p99 from about 710 µs to 516, with 615 for no agent. We did not take it then. Java cannot ask for it, so it needs `chrt` in the image.
 A process without privileges cannot leave it again, so a saturated node would ship nothing. A second thread at usual priority could take over, but would wait for a lock that the starved one holds.
+
+## Why yielding was not enough
+
+On 2 cores a burst still doubled the local application's p99, while p50 rose by 6%. We traced the scheduler and set each flow beside the threads that were runnable at its time.
+The yields worked: a dispatcher waited over 200 µs behind the sender only once in ten seconds. Yet flows that overlapped the process's work were 11% of all, and 41% of the slowest 1%.
+
+- **Its collector** ran 7 times a second for 1.5 ms, and cannot yield. Each new id was a string that the old cache of actors pointed to, so it was scanned for, copied and promoted.
+- **A yielding thread still makes its core look busy**, for 2 to 5 ms at a stretch. Our reading is that Linux then queues a waking dispatcher behind another, and 61% of two cores is more than one.
+  The trials below fit that: the same work costs nothing in the idle class, whose cores Linux takes for free.
+
+Local burst on 2 cores, 6 rounds with all arms side by side. Each row after the second changes one thing from the second. The range is of single copies; those with no agent ranged from -6 to +11.
+
+| The process | Share of a core | p50 | p99 (range) |
+|---|---|---|---|
+| As it was | 7.8% | +7.3 | +68 (14 to 193) |
+| **Ids and texts copied as bytes, and one copy of a batch fewer** | 6.2% | +6.8 | +31 (6 to 80) |
+| **A young heap of 8 MB, not 2** | 6.0% | +6.2 | +19 (9 to 31) |
+| Spells of 50 µs, with sleeps of 300 µs | 9.0% | +10.4 | +57 (33 to 81) |
+| Spells of 150 µs, with sleeps of 1 ms | 7.5% | +8.8 | +50 (40 to 72) |
+| No yields | 5.2% | +7.7 | +126 (102 to 136) |
+| The optimizing compiler, with AES | 5.0% | +6.7 | +148 (55 to 358) |
+| Nice 19 | 6.0% | +6.1 | +12 (0 to 29) |
+| **Idle class** | 6.0% | +5.7 | +2 (-1 to 9) |
+| Records discarded unread, as a floor | 1.1% | +5.1 | +7 (4 to 11) |
+
+We had expected short spells to cure it, with no risk of starving. They made it worse: each waking costs a switch and cold caches.
+
+### Idle, but never starved
+
+Linux lets any thread enter the idle class, and only a privileged one leave it. So the process first runs `chrt -i 0 chrt -o 0 true`, and uses the class only if that works.
+Only the sender's thread is lowered. The main thread looks ten times a second, and raises it when it is 150 ms late or the ring is a quarter full.
+With 16 busy loops on its 2 cores, at 30,000 messages a second, it was raised within 0.27 s and lost nothing. The longest silence was 0.39 s, against 0.38 s at usual priority.
+
+| 3 more rounds, with the first two changes | p50 | p99 (range) |
+|---|---|---|
+| As built | +4.8 | +0.4 (-5 to 11) |
+| The whole process idle | +4.8 | +3.7 (-6 to 32) |
+| No privilege, so usual priority | +5.7 | +28 (6 to 49) |
+| The batch class, which needs none | +6.0 | +33 (13 to 83) |
+
+In runs that took turns, the old agent's copies added 58% (40 to 79) on 2 cores and 10% (3 to 18) on 3. [agent-cost.md](../docs/agent-cost.md) has the new one's.
+
+We found no safe way without the privilege. A thread of usual priority could take over, but the starved one holds half-written state, and holds up every safepoint.
+That last risk remains in small: a collection that begins while the sender is starved stops the main thread too, until the sender next runs.
+At the steady rate idle priority showed no gain: +11 (4 to 19) at one minute, against -2 (-22 to 23) without it.
 
 ## Compiling the hooks apart
 
@@ -45,7 +90,7 @@ A hook now copies the stamp where the envelope's class is known, and calls one s
 
 We expected this to lower p99 at one minute, and it did not. Late compilation is mostly Pekko's own: 66 of its traps fired after 38 s with no agent, and 68 with it.
 It may cost a hot loop something: +207 ns a message against +171, in overlapping ranges, before one of the calls was inlined again. We kept it, because the agent's branches can no longer discard the application's code.
-That is an argument and not a measured gain, and taking the hints out would be a fair trial.
+That is an argument and not a measured gain. Taking the hints out saved [about 10 ns a message](agent-hot-path.md#the-roofline), and nothing on an ask or in a burst.
 
 **A false lead.** The first profile put 60% of the agent's time on one read of shared memory, which looked like page faults in the ring. It was on threads that never run that code.
 JDK 17 credits stretches of a very large compiled method to one inlined frame. The ring's pages are all touched at the start.
@@ -55,11 +100,11 @@ JDK 17 credits stretches of a very large compiled method to one inlined frame. T
 | Row | Profile | What would be needed |
 |---|---|---|
 | p99 at one minute | The compilers take 1.27% of a core against 0.97%. Two copies with no agent differ by up to a fifth | Unknown. About 60 rounds would resolve 3% |
-| p99 in a burst with a short tail | The process takes 7.5% of a core, in one spell of several milliseconds for each slice. We infer that it is the cause; no arm without it ran on 2 or 3 cores | Draining in smaller spells, a cheaper encoder, or idle priority. None was tried on these cores |
+| p99 in a burst with a short tail, with no privilege | The process takes 6% of a core, about 1.1 µs a record. Copying, TLS, the socket and yielding share it | A process several times cheaper, which the quick compiler does not give |
 | The process at the steady rate | Copying 27%, deflating 20%, TLS and the socket 26%, collection 6%. With nothing to send it takes 0.45% of a core | Fewer pings, and no deflating, which the limit on bytes needs |
 | A message | Of the dispatcher's time: Pekko 52%, the clock 12%, the ring 7%, fields 5%, class look-ups 3%, and frames the rest | The clock and the ring alone take about what the aim allows; see [agent-hot-path.md](agent-hot-path.md) |
 | An ask | Pekko 50%. The time-out's set-up, which opens the callback's strand, 15%; the step 9%; the futures' hooks 15% | Recording the strand only once something follows it |
-| The start | 0.14 s before `main`, 0.33 s in the probe, and the rest in weaving and the process's own start | The probe beside the application's start, which can deadlock Scala's initializers |
+| The start | See [agent-cost.md](agent-cost.md#where-the-start-goes) | The probe beside the application's start, which can deadlock Scala's initializers |
 
 Four of the five race runs with the agent failed `verify`. The one whose output we kept had false links: the verifier had swapped two equal sends of one step. It has since told them apart by
 their receivers, and four runs at a lower rate then passed.
