@@ -63,6 +63,7 @@ The rows on whole monitors are single runs of the command above, with no gap but
 | Hand the engine's messages to it from the network thread, which spares two of a question's eight wakings | `exchange` 11% less in one pair, in which untouched threads took up to 5% less too. Nothing in a pair on saturated cores | No: under 1% of the whole |
 
 With all else that changed in the engine meanwhile, its benchmark on the reference load stayed within 1% of 9f079570.
+[Three runs each](../docs/performance.md#on-one-machine) of whole monitors then differed by up to 17% for one commit, so of the single runs above only the threads' shares say much.
 
 Two guesses were wrong. We took the parallel collector's gain for G1's fences, and removing those gave nothing. And we expected a few large methods behind the compiler's cost. In a cold cluster's first 85 s, the
 two compilers took 38% of all time, and the code that runs only once a turn was about a seventh of the optimiser's share.
