@@ -36,6 +36,7 @@ class EngineAgreesWithVerifierTest {
         20547,
         22135,
         28608,
+        2001686382,
         42147,
         43012931,
         43052597,

@@ -374,9 +374,33 @@ final class ChainDuties {
       recorded--;
     }
     boolean expired = run.time(recorded) < asOf - KEPT_MICROS + desk.tolerance();
-    if (claimsAll || !(expired || isFull() || mayBeLost.test(run.time(event)))) {
+    if (claimsAll || !(expired || isFull() || mayBeLostWithItsRecord(event))) {
       lack(event, what);
     }
+  }
+
+  /** A send with no record of its own hangs on the latest record of its lane. */
+  private boolean mayBeLostWithItsRecord(int event) {
+    for (int at = event; !mayBeLost.test(run.time(at)); at--) {
+      if (run.kind(at) != EventKind.SEND || isSurelyRecorded(at)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isSurelyRecorded(int send) {
+    boolean ofThread = run.kind(run.laneFirst[run.lane(send)]) == EventKind.THREAD;
+    return send == trigger
+        || (ofThread
+            && (!desk.fields().typeOf(send).builtIn() || run.kind(send - 1) == EventKind.THREAD))
+        || (!inquiry.plan.clause().isNever()
+            && !inquiry
+                .plan
+                .targets()
+                .matcher
+                .matches(send, new Object[inquiry.trigger.bindings().length])
+                .isEmpty());
   }
 
   private void lack(int event, String what) {
