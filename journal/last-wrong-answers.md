@@ -134,3 +134,12 @@ The first guess for seed 2273769 was a step window with skewed clocks. The repor
 | 2273769, 5036821, 5590799 | Two logged events fitted one description within the clocks' error, and the verifier chose the wrong one | It prefers the twin with which the chain is true. No duty of a chain was dropped |
 | 5435939 | Two incarnations lay wholly within one clock reading, and the verifier ordered them the wrong way round | The run starts the second a microsecond later |
 | 700933934 | A case with no twist made 167 reports of 25,000 events in half a second. The engine rightly called that a flood and stated a gap | Allowing that gap would have weakened "no twist, no gap". The limit is lifted instead, and set very low where budgets are small, so that floods are tested too |
+
+## The later incarnation's start
+
+Seed 2001506766 gave a false report. An entity began on one node in a moment whose records were lost.
+A twin then began elsewhere, and was the only incarnation that its partition knew. Once the twin's records had expired, the first one's next step passed for a hand-off from it.
+We had doubted a lost start of the earlier record's incarnation, and had assumed that the later record's must lie between the two.
+
+Any loss on the later node now leaves the order unknown, unless the partition saw the incarnation start there before the record. Comparing with the record's clock
+covers a restart after it, which we found by reading. That comparison is coarse by up to 8 ms.

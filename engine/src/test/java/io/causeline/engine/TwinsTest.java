@@ -42,6 +42,23 @@ class TwinsTest {
     assertThat(scene.counts("r").open()).isZero();
   }
 
+  @Test
+  void anIncarnationWhoseStartWasLostIsNotTakenToFollowItsTwin() throws RuleException {
+    Scene scene = new Scene(Freight.PAID);
+    Scene.Entity dock = scene.east.start("Dock", 1);
+    scene.pass(ofSeconds(1));
+    Scene.Entity first = scene.east.start("Shipment", 7);
+    scene.east.losesItsBatch();
+    scene.pass(ofSeconds(5));
+    Scene.Sent ack = scene.west.start("Payment", 7).wakes().sends(new Ack(7));
+    scene.west.start("Shipment", 7).receives(ack);
+    scene.pass(ofMinutes(5));
+    dock.receives(first.wakes().sends("go")).sends(new Release(7));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.counts("paid").unchecked()).isEqualTo(1);
+  }
+
   @ParameterizedTest(name = "monitor {0} lags")
   @ValueSource(ints = {0, 1})
   void aNewTwinIsNotTakenForAMoveWhileItsPartitionLags(int lagging) throws RuleException {

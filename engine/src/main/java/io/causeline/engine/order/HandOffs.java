@@ -32,7 +32,7 @@ public final class HandOffs {
     }
   }
 
-  private record Overlap(long actor, long since, int earlierNode, int laterNode) {}
+  private record Overlap(long actor, long since, int earlierNode, long later) {}
 
   private final Graph graph;
   private final Long2ObjectMap<List<Asked>> byActor = new Long2ObjectOpenHashMap<>(0);
@@ -178,7 +178,7 @@ public final class HandOffs {
     boolean expired = graph.isOld(earlier.clock) && !endSeen && !overlap(known);
     return expired
             && earlier.clock < (began != 0 ? began : later.clock) - skew
-            && !mayHaveOverlapped(earlier.actor, earlier.clock, earlier.node(), later.node())
+            && !mayHaveOverlapped(earlier.actor, earlier.clock, earlier.node(), later)
         ? Answer.YES
         : Answer.UNKNOWN;
   }
@@ -191,7 +191,7 @@ public final class HandOffs {
     return graph.isOld(to)
         && later.type.role.outlivesIncarnations()
         && to < later.clock - graph.skewSince(from)
-        && !mayHaveOverlapped(later.actor, from, node, later.node());
+        && !mayHaveOverlapped(later.actor, from, node, later);
   }
 
   /** Whether another incarnation may have started while that of a record went on, up to a time. */
@@ -214,18 +214,18 @@ public final class HandOffs {
                         && edge.clock < livedUntil);
   }
 
-  private boolean mayHaveOverlapped(long actor, long since, int earlierNode, int laterNode) {
+  private boolean mayHaveOverlapped(long actor, long since, int earlierNode, Vertex later) {
     var question =
         new Question(
             Question.Kind.OVERLAP,
             Walk.OWN,
             new long[0],
-            new long[] {actor, laterNode, earlierNode},
+            new long[] {actor, later.node(), earlierNode, later.clock},
             since,
             graph.moment.frontier(),
             0);
     return graph
-        .resume(new Overlap(actor, since, earlierNode, laterNode), () -> graph.ask(question))
+        .resume(new Overlap(actor, since, earlierNode, later.id), () -> graph.ask(question))
         .await()
         .partial;
   }

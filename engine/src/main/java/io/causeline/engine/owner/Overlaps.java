@@ -60,18 +60,20 @@ final class Overlaps {
 
   /**
    * A lost stop shows as an overlap once the next start is seen, but a lost start shows nothing.
-   * That of the earlier incarnation may lie at any time before the question's.
+   * That of either incarnation may lie at any time before the question's.
    */
   private static boolean mayHaveOverlapped(Pass pass, Question question) {
     long actor = question.subjects()[0];
     int node = (int) question.subjects()[1];
     int earlierNode = (int) question.subjects()[2];
     Coverage coverage = pass.scope.coverage.seenFrom(node);
+    boolean laterStartMayBeLost =
+        coverage.lacksRecords(question.from(), question.to())
+            || coverage.hasLost(node, 0, question.from());
     return pass.residences.hasOverlapped(actor)
         || coverage.hasLost(earlierNode, 0, question.from())
         || coverage.lacksState(0, question.to())
-        || (coverage.lacksRecords(question.from(), question.to())
-            && !pass.residences.livesOn(actor, node));
+        || (laterStartMayBeLost && !pass.residences.livesOn(actor, node, question.subjects()[3]));
   }
 
   /** A stay is known only as far as its stop could not have been missed. */

@@ -148,9 +148,13 @@ public final class Residences {
     return homes.get(actor) == OVERLAPPED;
   }
 
-  public boolean livesOn(long actor, int node) {
+  /** Whether the living incarnation is on this node, and had started by about this time. */
+  public boolean livesOn(long actor, int node, long clock) {
     long home = homes.get(actor);
-    return home != OVERLAPPED && !isLeft(home) && nodeOf(home) == node;
+    return home != OVERLAPPED
+        && !isLeft(home)
+        && nodeOf(home) == node
+        && startOf(home) <= clock + Question.STAY_GRAIN;
   }
 
   /** The one incarnation that lived through all of a time, or null if none is known. */

@@ -54,7 +54,8 @@ class ResidencesTest {
     record(EAST, STOP, 55);
     record(EAST, START, 50);
     endSlice();
-    assertThat(residences.livesOn(ENTITY, EAST)).isTrue();
+    assertThat(residences.livesOn(ENTITY, EAST, at(50))).isTrue();
+    assertThat(residences.livesOn(ENTITY, EAST, at(20))).isFalse();
 
     record(WEST, START, 150);
     endSlice();
