@@ -136,6 +136,18 @@ for needless gaps from one unreadable key applies only where every pattern reads
 The build also runs fewer cases than it did, 600 for 3,000 and 60 seeds for 200, to stay within its time. Large runs make up for that only
 when someone starts them.
 
+### The changes after f9da452
+
+| Change | Finding |
+|---|---|
+| No fork was asked for in an entity whose id was plain in one event and hashed in another | **Looser** than the contract. Without the excuse 19 of 700 such cases failed, and the engine was mended |
+| `caused by ... through` was not owed after a loss | **Looser.** Without the excuse 1 of 800 such cases failed, and that one now passes |
+| A held-up match counted as one of the three that a report gains | **Looser,** and no longer needed: none of 1,500 cases with delays failed without it |
+| A report of a clause that the rule does not have counts as doubtful | **Looser,** even with no edit. The property test now requires that some edition had the clause. `verify` alone still passes it |
+| No fork is asked for where an id is unknown; a single incarnation is owed only from 10 ms after its start; a possible trigger of a sequence may be counted | Within the contract |
+| A case runs on for 13 s, not 20 | Stricter on misses. With 20 s, 3,000 cases showed nothing more |
+| The limits of `node-killed`, and associations in the engine's tests of losses | They ask what the goal and the contract ask |
+
 ### Measuring a capacity on one machine
 
 "Three times their capacity" needs the capacity, which differs by machine and by commit, so a first cluster measures it under a ramp.
