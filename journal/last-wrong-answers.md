@@ -143,3 +143,18 @@ We had doubted a lost start of the earlier record's incarnation, and had assumed
 
 Any loss on the later node now leaves the order unknown, unless the partition saw the incarnation start there before the record. Comparing with the record's clock
 covers a restart after it, which we found by reading. That comparison is coarse by up to 8 ms.
+
+## How fast the tail falls
+
+| Million | Failures | Wrong verdicts among them |
+|---|---|---|
+| At 3c2f03d7 | 40 | 3 silent misses |
+| While those were being fixed, on a moving commit | 15 in a little over a million, of which 6 were only slow | 2 false reports and a silent miss |
+| At ea0f78e3 | 4 | 1 false report |
+
+All three false reports came from runs with entities that lived twice at once, and a loss. Reading that code for siblings found four more misses than the seeds did.
+So the next wrong verdict is most likely there too. A million cases take about 41,000 core-seconds, mostly in turns of idle partitions, and the profile is flat.
+
+The verifier was wrong once in the last million. It asked whether a missing send might be lost at the send's own time, but a send that no rule names is lost with its step's
+earlier record. Our first correction walked back over every send, and would have let one old gap excuse all of a thread's later ones. A second reading refused it.
+The walk now stops at a send that surely has a record.
