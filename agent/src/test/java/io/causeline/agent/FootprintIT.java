@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.RecordKind;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What the agent takes from the application: its memory, and its secrets. */
-@Tag("slow")
 class FootprintIT {
   /** Less than a byte for each actor of the full run. */
   private static final long GROWTH_MAX_BYTES = 2 << 20;

@@ -10,14 +10,12 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Three JVMs in a cluster, while the agent is rolled on to one and off another. The system property
  * {@code peer.framework} puts the node that gains the agent on another version.
  */
-@Tag("slow")
 class RollingIT {
   private final List<App> running = new ArrayList<>();
   private final List<App.Logged> log = new ArrayList<>();

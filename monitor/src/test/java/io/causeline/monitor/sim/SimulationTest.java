@@ -8,6 +8,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -26,6 +27,18 @@ class SimulationTest {
       names = {"BURST", "BACKLOG", "FULL_DISKS", "RESTART", "WIPED_IN_TURN", "REFUSED_WRITES"})
   void degradesGracefully(Scenario scenario) {
     assertPasses(Math.max(1, SEEDS / 20), seed -> Simulation.run(seed, scenario));
+  }
+
+  /** For the seeds that lab/finds lists. */
+  @Test
+  @EnabledIfSystemProperty(named = "seed", matches = ".+")
+  void oneSeed() {
+    String scenario = System.getProperty("scenario");
+    if (scenario == null) {
+      Simulation.run(Long.getLong("seed"));
+    } else {
+      Simulation.run(Long.getLong("seed"), Scenario.valueOf(scenario));
+    }
   }
 
   private static void assertPasses(long seeds, LongConsumer run) {

@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""Three tills get SIGTERM while their actors are at work. CONTROL=1 leaves Pekko's own shutdown hook on."""
+
+import sys
+import time
+
+sys.dont_write_bytecode = True
+from harness import CONTROL, Run, reported
+
+RULES = """
+rule paid-first {
+  when Dock sends Release(k: k)
+  must be preceded by Till sends Paid(k: k) within 5s
+}
+"""
+OPTIONS = [] if CONTROL else ["-Dpekko.jvm-shutdown-hooks=off"]
+
+with Run(RULES, "Exit.java") as run:
+    dock = run.start("dock", "Exit", "dock", run.port + 30)
+    dock.wait_for("ready")
+    for number in range(3):
+        till = run.start(
+            f"till{number}",
+            "Exit",
+            f"till{number}",
+            run.port + 31 + number,
+            run.port + 30,
+            options=OPTIONS,
+        )
+        till.wait_for("ready")
+        time.sleep(6)
+        till.process.terminate()
+        till.process.wait()
+    reports, gaps = run.settle()
+    print(
+        "Nodes:",
+        ", ".join(f"{node['name']} {node['state']}" for node in run.read("status")[0]["nodes"]),
+    )
+    released = dock.lines("released")
+
+false = reported(reports, "paid-first")
+print(f"Of {len(released)} releases, each caused by its payment: {len(false)} false reports")
+sys.exit(1 if false else 0)
