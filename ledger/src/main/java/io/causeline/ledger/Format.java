@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * ones stored, but works only beside monitors of its own format.
  */
 public final class Format {
-  public static final int CURRENT = 2;
+  public static final int CURRENT = 3;
 
   /** Data from a later release, which this one could only misread. */
   static final class TooNew extends RuntimeException {

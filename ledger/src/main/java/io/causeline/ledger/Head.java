@@ -22,6 +22,11 @@ final class Head implements Cloneable {
 
   @Nullable String release;
   long clusterId;
+  Lineage lineage = Lineage.FIRST;
+
+  /** The time that a recovery lost ends only when the ledger next learns the time. */
+  boolean losingTime;
+
   Position applied = Position.NONE;
   long time;
   long sequence;
@@ -90,6 +95,7 @@ final class Head implements Cloneable {
             .skip(Math.max(0, voters.size() - 1) / 2)
             .findFirst()
             .orElse(0L);
-    return new View.Storage(low, fullSince, reportBytes, retention, deletedThrough, missed);
+    return new View.Storage(
+        low, fullSince, reportBytes, retention, deletedThrough, missed, lineage);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Set;
  * @param dismissed lost monitors whose places go to the enlisted
  * @param enlisted empty monitors that were started in their stead
  * @param forced on the operator's word, so acknowledged entries may be missing
+ * @param lossy no majority of the seats has data, so some are taken to be missing
  */
 record Proposal(
     long clusterId,
@@ -20,7 +21,8 @@ record Proposal(
     int emptySeats,
     Set<String> dismissed,
     List<Member> enlisted,
-    boolean forced) {
+    boolean forced,
+    boolean lossy) {
 
   /** Whether one of its lives has ended or gone another way, so that it can never be founded. */
   boolean isBrokenBy(List<Standing> answers) {

@@ -116,7 +116,14 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
             seats - founding.size(),
             absent.keySet().stream().limit(enlisted.size()).collect(Collectors.toSet()),
             enlisted.stream().map(Standing::member).toList(),
-            givenUp != null);
+            givenUp != null,
+            givenUp != null
+                && source.clusterId() != 0
+                && present.stream()
+                        .filter(
+                            one -> one.position().generation() == source.position().generation())
+                        .count()
+                    <= seats / 2);
     return new Recovery(
         true, proposal, "the monitors are starting from the data of " + source.self().name());
   }

@@ -129,7 +129,8 @@ final class State {
   private long execute(Command command, Database.Writing writing) {
     GapWriter gaps = new GapWriter(head, writing);
     if (command instanceof Command.Submit submit) {
-      FindingsWriter.add(submit.findings(), rules, head, writing);
+      FindingsWriter.add(
+          UnheardTime.withoutLostProgress(submit.findings(), head), rules, head, writing);
     } else if (command instanceof Command.Reports found) {
       found.reports().forEach(new ReportWriter(head, writing, gaps)::add);
     } else if (command instanceof Command.Suspect suspect) {

@@ -81,6 +81,9 @@ final class Store implements AutoCloseable {
       head.sequence += LOST_CHANGES;
       state.rules = state.rules.skipping(LOST_IDS);
     }
+    if (proposal.lossy()) {
+      UnheardTime.beginLineage(head, proposal.generation());
+    }
     head.applied = new Position(proposal.generation(), 0, -1);
     Membership membership = head.membership.without(proposal.dismissed());
     for (Member monitor : proposal.enlisted()) {
@@ -104,7 +107,7 @@ final class Store implements AutoCloseable {
     } else if (entry.hasStateMachineLogEntry()) {
       byte[] json = entry.getStateMachineLogEntry().getLogData().toByteArray();
       Command.Entry commands = Entries.read(json);
-      commands.batches().forEach(batch -> apply(batch, commands.time(), writing));
+      commands.batches().forEach(batch -> apply(batch, commands, writing));
     }
     state.head.applied =
         new Position(state.head.applied.generation(), entry.getTerm(), entry.getIndex());
@@ -170,7 +173,7 @@ final class Store implements AutoCloseable {
     database.close();
   }
 
-  private void apply(Command.Batch batch, long leaderTime, Database.Writing writing) {
+  private void apply(Command.Batch batch, Command.Entry entry, Database.Writing writing) {
     Receipt last = state.head.sessions.get(batch.session());
     if (last != null && last.number() >= batch.number() && batch.number() > 0) {
       return;
@@ -181,7 +184,8 @@ final class Store implements AutoCloseable {
       if (command instanceof Command.Barrier) {
         continue;
       }
-      state.head.time = Math.max(state.head.time + 1, leaderTime);
+      UnheardTime.flagUpTo(entry, state, writing);
+      state.head.time = Math.max(state.head.time + 1, entry.time());
       Outcome outcome = state.apply(command, writing);
       if (outcome.value() != 0 || outcome.refusal() != null) {
         outcomes.put(i, outcome);

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,21 @@ public record View(
     Storage storage,
     Health health) {
 
+  /** Which of the cluster's histories this is. */
+  public Lineage lineage() {
+    return storage.lineage();
+  }
+
+  /**
+   * The mark of everything that is kept outside the ledger: nodes' identities, batches, checkpoints
+   * and archives. What bears another mark is never used. It is 0 while the cluster's id is.
+   */
+  public long lineageId() {
+    return lineage().generation() == 0
+        ? clusterId
+        : new SplittableRandom(clusterId ^ lineage().generation()).nextLong(1, Long.MAX_VALUE);
+  }
+
   /** The node with this id, if it is in the roster. Ids rise, but may skip numbers. */
   public @Nullable NodeState node(int id) {
     int at =
@@ -74,6 +90,7 @@ public record View(
    * @param reportBytes about how much of each voter's disk the reports take
    * @param deletedThrough the latest time of any report or gap that has been deleted; else 0
    * @param missed by consumer, what was deleted before its cursor had passed it
+   * @param lineage the history that they keep
    */
   public record Storage(
       List<String> lowMonitors,
@@ -81,9 +98,10 @@ public record View(
       long reportBytes,
       Retention retention,
       long deletedThrough,
-      Map<String, Missed> missed) {
+      Map<String, Missed> missed,
+      Lineage lineage) {
     public static final Storage ROOMY =
-        new Storage(List.of(), 0, 0, Retention.EVERYTHING, 0, Map.of());
+        new Storage(List.of(), 0, 0, Retention.EVERYTHING, 0, Map.of(), Lineage.FIRST);
 
     public Missed missedBy(String consumer) {
       return missed.getOrDefault(consumer, new Missed(0, 0));

@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import io.causeline.report.OpenSince;
 import io.causeline.wire.Keys;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +18,11 @@ final class Views {
 
   static final View.Health STARTING =
       new View.Health(null, List.of(), "this monitor is starting", null);
+
+  /** A recovery can set the ledger's time back. */
+  private static final Comparator<View> ORDER =
+      Comparator.<View>comparingLong(view -> view.lineage().generation())
+          .thenComparingLong(View::rosterTime);
 
   private final List<Consumer<View>> listeners = new CopyOnWriteArrayList<>();
   private volatile View shown;
@@ -59,7 +65,7 @@ final class Views {
   /** What an old disk holds stays hidden until the monitor has caught up once. */
   void onStored(View state, boolean caughtUp) {
     if (caughtUp || shown.clusterId() != 0) {
-      show(state.rosterTime() >= shown.rosterTime() ? state : shown, shown.health());
+      show(ORDER.compare(state, shown) >= 0 ? state : shown, shown.health());
     }
   }
 
@@ -70,7 +76,7 @@ final class Views {
   private void show(View state, View.Health health) {
     View old = shown;
 
-    if (state.rosterTime() == old.rosterTime()
+    if (ORDER.compare(state, old) == 0
         && state.members().equals(old.members())
         && health.equals(old.health())) {
       return;

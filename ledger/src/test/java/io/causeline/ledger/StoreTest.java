@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Committed entries that no sound monitor would write. */
 class StoreTest {
   private static final long INSTALLED = Times.micros(Samples.START);
-  private static final long NOW = INSTALLED + 60_000_000;
+  private static final long NOW = INSTALLED + UnheardTime.OUTAGE_MICROS;
 
   @TempDir Path dir;
   private DataFolder folder;
@@ -38,7 +38,9 @@ class StoreTest {
     store = new Store(folder.store(), true);
     Voter self = new Voter("m", "life", "");
     store.beginGeneration(
-        new Proposal(1, 1, self, List.of(self), 0, Set.of(), List.of(), false), List.of(), 1);
+        new Proposal(1, 1, self, List.of(self), 0, Set.of(), List.of(), false, false),
+        List.of(),
+        1);
     var rules = List.of(new RuleSet.Definition("even", ""), new RuleSet.Definition("odd", ""));
     apply(INSTALLED, Codec.write(new Command.ApplyRules("", rules)));
   }
@@ -99,9 +101,9 @@ class StoreTest {
   @ParameterizedTest
   @ValueSource(strings = {"[]", "\"of another shape\""})
   void anEntryOfALaterFormatIsRefusedByName(String batches) {
-    String entry = "{\"format\":3,\"release\":\"9.9\",\"batches\":" + batches + "}";
+    String entry = "{\"format\":4,\"release\":\"9.9\",\"batches\":" + batches + "}";
     assertThatThrownBy(() -> applyEntry(entry.getBytes(UTF_8)))
-        .hasMessageContaining("has stored format 3, from release 9.9");
+        .hasMessageContaining("has stored format 4, from release 9.9");
     assertThat(store.summary().applied().index()).isEqualTo(index - 1);
   }
 
@@ -110,12 +112,12 @@ class StoreTest {
     Path copy = folder.scratch();
     try (Database later = new Database(copy, true)) {
       Database.Writing writing = later.write();
-      writing.put(Layout.HEAD, Map.of("format", 3, "release", "9.9", "applied", "another shape"));
+      writing.put(Layout.HEAD, Map.of("format", 4, "release", "9.9", "applied", "another shape"));
       writing.commit();
     }
     try (Replica replica = new Replica(folder, summary -> {})) {
       assertThatThrownBy(() -> replica.adopt(copy))
-          .hasMessageContaining("has stored format 3, from release 9.9");
+          .hasMessageContaining("has stored format 4, from release 9.9");
     }
   }
 

@@ -72,7 +72,7 @@ class StoredFormatTest {
       cluster.startAll().assertAllServe(2);
       assertThat(cluster.get(0).archive().report(Samples.id(1)).orElseThrow().bindings())
           .containsEntry("s", new BigDecimal("9223372036854775808"));
-      assertThat(cluster.dir(0).resolve("format-2")).as("so 0.1.0 refuses it from now on").exists();
+      assertThat(cluster.dir(0).resolve("format-3")).as("so earlier releases refuse it").exists();
     }
   }
 
@@ -88,16 +88,16 @@ class StoredFormatTest {
           .satisfies(
               e ->
                   assertThat(FormatCheck.mismatch("m0", e))
-                      .contains("m0 runs release " + Release.NAME + " with ledger format 2"));
+                      .contains("m0 runs release " + Release.NAME + " with ledger format 3"));
     }
   }
 
   @Test
   void aNewerFormatIsRefusedByName() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1)) {
-      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-3"), "9.9");
+      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-4"), "9.9");
       assertThatThrownBy(() -> cluster.start(0))
-          .hasMessageContaining("has stored format 3, from release 9.9");
+          .hasMessageContaining("has stored format 4, from release 9.9");
     }
   }
 

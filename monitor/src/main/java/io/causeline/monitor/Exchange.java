@@ -83,6 +83,10 @@ public final class Exchange {
 
   void tick() {
     View view = around.ledger().view();
+    if (!peers.worksIn(view.lineageId())) {
+      // All that these stages hold is of a history that is lost. New ones take their place.
+      return;
+    }
     if (!view.members().isEmpty()) {
       List<String> members = view.members().stream().map(Member::name).toList();
       List<String> voters = view.health().voters();
@@ -130,6 +134,9 @@ public final class Exchange {
 
   void heard(String peer, Heartbeat heartbeat) {
     boolean echoes = peers.heard(peer, heartbeat);
+    if (peers.isForeign(peer)) {
+      return;
+    }
     Heartbeat.Times times = heartbeat.times();
     answerWasSlow |= echoes && machine.monotonic() - times.echo() > Timing.QUICK_RETRY;
     boolean toFollow = !clock.known() || peer.equals(around.ledger().view().health().leader());
@@ -223,7 +230,8 @@ public final class Exchange {
         detailed
             ? stages.marks.ofRunningNodes(view)
             : agents.keySet().stream().map(stages.marks::of).toList();
-    ByteWriter common = Heartbeat.common(standing, marks, detailed ? details() : null);
+    ByteWriter common =
+        Heartbeat.common(peers.lineage(), standing, marks, detailed ? details() : null);
     for (String member : peers.members()) {
       if (!member.equals(peers.self())) {
         Heartbeat.Times times = peers.timesFor(member, clock, machine.wallClock());

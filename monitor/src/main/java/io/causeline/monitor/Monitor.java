@@ -6,17 +6,9 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.RaftLedger;
 import io.causeline.ledger.RenewedCredentials;
-import io.causeline.monitor.net.AgentConnection;
-import io.causeline.monitor.net.Delivery;
-import io.causeline.monitor.net.PeerNetwork;
-import io.causeline.monitor.net.Transport;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters;
-import io.causeline.monitor.peer.PeerLinks;
-import io.causeline.monitor.peer.Peers;
-import io.causeline.monitor.peer.Surroundings;
-import io.causeline.monitor.peer.Topic;
-import io.causeline.monitor.store.PieceStore;
+import java.io.IOError;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -25,17 +17,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One running monitor: it gives the {@link Stages} a real machine, network and ledger. */
 public final class Monitor implements AutoCloseable {
-  private static final int SEGMENT_BYTES = 8 << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
 
   private final MonitorConfig config;
   private final MemoryPlan memory = MemoryPlan.ofThisProcess();
   private final Counters counters = new Counters();
   private final ClusterClock clock = new ClusterClock(RealMachine::monotonicMicros);
   private final Workers workers = new Workers(counters);
+  private volatile @Nullable RunningStages stages;
+  private boolean closed;
   private final ArrayDeque<AutoCloseable> opened = new ArrayDeque<>();
   private volatile LongSupplier timeBeforeClock = RealMachine::wallClockMicros;
 
@@ -56,8 +55,18 @@ public final class Monitor implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
-    workers.stopLoops();
+  public void close() {
+    synchronized (this) {
+      closed = true;
+      if (stages != null) {
+        stages.close();
+      }
+      closeAll(opened, counters);
+    }
+    workers.close();
+  }
+
+  static void closeAll(ArrayDeque<AutoCloseable> opened, Counters counters) {
     while (!opened.isEmpty()) {
       try {
         opened.pop().close();
@@ -65,7 +74,6 @@ public final class Monitor implements AutoCloseable {
         counters.bug(e);
       }
     }
-    workers.close();
   }
 
   private void open() throws IOException {
@@ -75,44 +83,38 @@ public final class Monitor implements AutoCloseable {
     RenewedCredentials tls = credentials == null ? null : new RenewedCredentials(credentials);
     // The ledger comes first, since it says where Netty unpacks its native code.
     Ledger ledger = openLedger();
-    Transport transport =
-        keep(
-            new Transport(
-                tls, Transport.defaultThreads(), workers.pool("handshakes", 1), counters));
-    Peers peers =
-        new Peers(
-            config.self().toString(),
-            config.members().stream().map(MonitorAddress::toString).toList(),
-            RealMachine::monotonicMicros);
-    PeerNetwork network =
-        new PeerNetwork(
-            transport, peers.self(), Topic.PROTOCOL_VERSION, workers.pool("names", 2), counters);
-    PeerLinks links = links(network);
-    var around =
-        new Surroundings(RealMachine::monotonicMicros, clock, ledger, peers, links, counters);
-    var figures = new Figures(config.dir(), tls, transport);
-    var machine = keep(new RealMachine(config, memory, workers, transport, figures, counters));
-    Stages stages = new Stages(around, machine, limits());
-
-    String host = config.bindHost();
-    AgentConnection.listen(transport, host, config.self().agentPort(), stages.intake());
-    network.listen(
-        host,
-        config.self().peerPort(),
-        (peer, type, body) -> stages.received(peer, Topic.of(type), body));
-    transport.repeat(
-        Exchange.TICK_MICROS,
-        () -> {
-          network.follow(peers.members(), peer -> peers.live(peer) != null);
-          stages.tick();
-        });
-    Runnable stopListening = ledger.onChange(view -> stages.ledgerChanged());
+    stages = new RunningStages(config, memory, tls, ledger, clock, counters);
+    Executor renewal = workers.droppingWhenBehind("renewal", 1);
+    Runnable stopListening =
+        ledger.onChange(
+            view -> {
+              if (stages().areSuperseded()) {
+                renewal.execute(() -> renewStages(tls, ledger));
+              }
+            });
     opened.push(stopListening::run);
-    stages.start();
 
-    var http = new InetSocketAddress(host, config.self().httpPort());
-    var backend = new MonitorBackend(around, new StatusPage(stages, network));
+    var http = new InetSocketAddress(config.bindHost(), config.self().httpPort());
+    var backend = new MonitorBackend(ledger, clock, () -> stages().status());
     keep(ApiServer.start(new ApiConfig(http, credentials, config.webhooks()), backend));
+  }
+
+  /** The ledger runs on meanwhile, since the recovered cluster may need its vote. */
+  private synchronized void renewStages(@Nullable RenewedCredentials tls, Ledger ledger) {
+    if (closed || !stages().areSuperseded()) {
+      return;
+    }
+    LOG.warn("the cluster was recovered from older data, so this monitor drops its working state");
+    stages().close();
+    try {
+      stages = new RunningStages(config, memory, tls, ledger, clock, counters);
+    } catch (IOException | RuntimeException e) {
+      counters.bug(new IOError(e));
+    }
+  }
+
+  private RunningStages stages() {
+    return Objects.requireNonNull(stages);
   }
 
   /** Before anything else touches the folder: a second monitor would cut the first one's files. */
@@ -147,41 +149,6 @@ public final class Monitor implements AutoCloseable {
                 ? ledger.view().rosterTime()
                 : RealMachine.wallClockMicros();
     return ledger;
-  }
-
-  private Stages.Limits limits() {
-    long inMemory = Math.min(memory.batchLogBytes(), config.logBytes());
-    return new Stages.Limits(
-        new PieceStore.Limits(
-            SEGMENT_BYTES,
-            Math.max(2L * SEGMENT_BYTES, inMemory),
-            config.logBytes(),
-            memory.pieces(),
-            config.logAge().toMillis() * 1_000),
-        memory.bufferBytes());
-  }
-
-  private static PeerLinks links(PeerNetwork network) {
-    return new PeerLinks() {
-      @Override
-      public void send(String peer, Topic topic, byte[] body) {
-        network.send(peer, topic.type(), body, delivery(topic));
-      }
-
-      @Override
-      public boolean isBackedUp(String peer) {
-        return network.isBackedUp(peer);
-      }
-    };
-  }
-
-  private static Delivery delivery(Topic topic) {
-    return switch (topic) {
-      case HEARTBEAT, PIECES_HELD -> Delivery.AHEAD;
-      case PIECE, FETCHED_PIECE -> Delivery.GATHERED;
-      case FETCH_ANSWERED, CHAIN_PART -> Delivery.AT_ONCE;
-      case FETCH, CHAIN_PART_WANTED, FOR_SLICE_OWNER, FOR_KEY_OWNER -> Delivery.PROMPT;
-    };
   }
 
   private <T extends AutoCloseable> T keep(T resource) {

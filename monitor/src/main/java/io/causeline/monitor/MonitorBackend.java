@@ -7,31 +7,34 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
-import io.causeline.monitor.peer.Surroundings;
+import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.report.NodeState;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** What the HTTP API asks of its monitor. */
 final class MonitorBackend implements Backend {
-  private final Surroundings around;
-  private final StatusPage statusPage;
+  private final Ledger ledger;
+  private final ClusterClock clock;
+  private final Supplier<Status> status;
 
-  MonitorBackend(Surroundings around, StatusPage statusPage) {
-    this.around = around;
-    this.statusPage = statusPage;
+  MonitorBackend(Ledger ledger, ClusterClock clock, Supplier<Status> status) {
+    this.ledger = ledger;
+    this.clock = clock;
+    this.status = status;
   }
 
   @Override
   public Ledger ledger() {
-    return around.ledger();
+    return ledger;
   }
 
   @Override
   public Status status() {
-    return statusPage.status();
+    return status.get();
   }
 
   @Override
@@ -71,7 +74,7 @@ final class MonitorBackend implements Backend {
   @Override
   public CompletableFuture<Void> nodeGone(String name) {
     View view = ledger().view();
-    if (!view.health().ready() || !around.clock().known()) {
+    if (!view.health().ready() || !clock.known()) {
       throw Refusal.unavailable("this monitor is not in touch with a majority");
     }
     List<NodeState> runs = view.roster().stream().filter(run -> run.name().equals(name)).toList();
@@ -83,7 +86,7 @@ final class MonitorBackend implements Backend {
     if (silent.isEmpty() && runs.stream().anyMatch(run -> run.status() == NodeState.Status.LIVE)) {
       throw Refusal.badInput("the node \"" + name + "\" is not silent: it was heard just now");
     }
-    long now = around.clock().now();
+    long now = clock.now();
     return CompletableFuture.allOf(
         silent.stream()
             .map(run -> ledger().setNodeStatus(run.id(), NodeState.Status.GONE, now))

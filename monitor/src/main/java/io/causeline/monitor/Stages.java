@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.owner.KeyOwner;
@@ -104,19 +105,12 @@ public final class Stages {
         new OldSlices(
             machine.engineConfig(false),
             store.index(),
-            () -> machine.archiveFiles(around.ledger().view().clusterId()),
+            () -> machine.archiveFiles(around.peers().lineage()),
             post,
             archiveLoop::wake,
             problem -> around.counters().warn(Counters.Count.DISK_ERRORS, problem));
     slices = new SliceStage(around, rulebook, assigned, () -> newSliceOwner(post), bytes);
-    keys =
-        new KeyStage(
-            around,
-            rulebook,
-            assigned,
-            () -> new KeyOwner(machine.engineConfig(true), post),
-            keeper,
-            bytes);
+    keys = new KeyStage(around, rulebook, assigned, () -> newKeyOwner(post), keeper, bytes);
     exchange = new Exchange(this, machine);
   }
 
@@ -133,6 +127,12 @@ public final class Stages {
   /** Call it every {@link Exchange#TICK_MICROS}, on the exchange thread. */
   public void tick() {
     exchange.tick();
+  }
+
+  /** Whether a recovery has begun another history than theirs. Any thread may ask. */
+  public boolean areSuperseded() {
+    long lineage = around.peers().lineage();
+    return lineage != 0 && lineage != around.ledger().view().lineageId();
   }
 
   /** Says that the ledger's view has changed. Any thread may call it. */
@@ -161,6 +161,9 @@ public final class Stages {
 
   /** Call it on the exchange thread. It throws {@link WireException} if the body is malformed. */
   public void received(String peer, Topic topic, byte[] body) {
+    if (topic != Topic.HEARTBEAT && around.peers().isForeign(peer)) {
+      return;
+    }
     switch (topic) {
       case HEARTBEAT -> exchange.heard(peer, Heartbeat.decode(body));
       case PIECE -> relay.received(peer, body);
@@ -220,9 +223,16 @@ public final class Stages {
     return owner;
   }
 
+  private KeyOwner newKeyOwner(Post post) {
+    EngineConfig config = machine.engineConfig(true);
+    config.lostThrough = around.ledger().view().lineage().lostThrough();
+    return new KeyOwner(config, post);
+  }
+
   private long keepStore() {
     View view = around.ledger().view();
-    if (view.clusterId() == 0) {
+    long lineage = around.peers().lineage();
+    if (lineage == 0) {
       return STORE_TICK_MICROS / 4;
     }
     long needed = earlier(view.overallCheckedThrough() - REPLAY_MICROS_MAX, keys.judging());
@@ -231,7 +241,7 @@ public final class Stages {
     }
     // An overloaded monitor reads little of what it writes, and needs the processor.
     machine.segmentFiles().cache(view.rosterTime() - judging().skippedAt() > Timing.PROMISE);
-    boolean more = store.upkeep(view.clusterId(), view.rosterTime(), needed - searchMicros);
+    boolean more = store.upkeep(lineage, view.rosterTime(), needed - searchMicros);
     boolean refilling = refill.tick(view, needed - searchMicros);
     return more
         ? 0

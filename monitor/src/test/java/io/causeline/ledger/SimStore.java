@@ -43,7 +43,7 @@ public final class SimStore implements AutoCloseable {
   /** Starts the cluster, or starts it again as {@code monitors recover} does, skipping node ids. */
   public void found(boolean recovered, long time) {
     store.beginGeneration(
-        new Proposal(1, ++generation, NOBODY, List.of(), 0, Set.of(), List.of(), recovered),
+        new Proposal(1, ++generation, NOBODY, List.of(), 0, Set.of(), List.of(), recovered, false),
         members,
         time);
   }

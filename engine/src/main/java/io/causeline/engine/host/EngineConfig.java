@@ -47,6 +47,9 @@ public final class EngineConfig {
   /** Whether a slice may have been linked by another monitor than its present owner. */
   public boolean slicesMove;
 
+  /** If not 0, nothing is known of this time or any earlier, whatever the roster says. */
+  public long lostThrough;
+
   public StateMemory stateMemory = LongBuffer::allocate;
 
   /** How many tasks each half of the engine may give {@link #executor} at once. */

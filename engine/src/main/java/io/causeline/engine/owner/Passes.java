@@ -37,9 +37,10 @@ final class Passes {
    * Otherwise it starts from where the ledger is, and all before that is a loss.
    */
   Pass begin(int partition, long checkedThrough, long now) {
-    long from = Math.min(Math.max(checkedThrough, Math.min(roster.firstJoin(), now)), now);
-    boolean seesAll = roster.firstJoin() >= from - config.searchMicros / 4;
-    long slice = Slices.of(seesAll ? Math.min(from, roster.firstJoin()) : from);
+    long first = config.lostThrough != 0 ? config.lostThrough : roster.firstJoin();
+    long from = Math.min(Math.max(checkedThrough, first), now);
+    boolean seesAll = first >= from - config.searchMicros / 4;
+    long slice = Slices.of(seesAll ? Math.min(from, first) : from);
     Pass pass =
         make(
             partition,
@@ -47,7 +48,7 @@ final class Passes {
             new Coverage(),
             slice,
             Slices.firstMicro(slice) - 1);
-    if (!seesAll) {
+    if (!seesAll || config.lostThrough != 0) {
       // Nodes that ended long ago have left the roster.
       pass.forget(
           0, Slices.firstMicro(slice) - 1, "no monitor had kept these keys' earlier events");

@@ -32,7 +32,10 @@ final class Situations {
     // The rules are read first, so that they are never later than the view.
     RuleEdition rules = rulebook.current().rules();
     View view = around.ledger().view();
-    if (view.clusterId() != 0 && rules.version() == view.rules().version()) {
+    if (view.clusterId() == 0 || view.lineageId() != around.peers().lineage()) {
+      return null;
+    }
+    if (rules.version() == view.rules().version()) {
       // The roster's time must not pass a change of the rules that is still being compiled.
       rosterTime = view.rosterTime();
     }

@@ -143,13 +143,14 @@ public final class Keeper {
 
   /** Takes one turn, and returns the microseconds until the next is due. */
   public long tick() {
+    long lineage = around.peers().lineage();
     View view = around.ledger().view();
-    if (view.clusterId() == 0) {
+    if (lineage == 0) {
       return RESTORING_TICK_MICROS;
     }
     Chains chains = loaded;
     if (chains == null) {
-      chains = new Chains(files, around, view.clusterId());
+      chains = new Chains(files, around, lineage);
       loaded = chains;
     }
     for (Consumer<Chains> task = tasks.poll(); task != null; task = tasks.poll()) {

@@ -1,10 +1,12 @@
 package io.causeline.monitor.intake;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
 import io.causeline.monitor.check.Rulebook;
+import io.causeline.monitor.leader.Pulse;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters.Count;
 import io.causeline.monitor.peer.NodeMarks;
@@ -23,7 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -212,46 +216,63 @@ public final class Intake implements FetchServer.Spools {
       reject(link, "a node's name must have 1 to " + NAME_LENGTH_MAX + " characters");
       return;
     }
-    if (!started || !around.peers().inTouchFor(0)) {
+    if (!started || !around.peers().inTouchFor(0) || view.lineageId() != around.peers().lineage()) {
       refuse(link, Reason.UNAVAILABLE, "this monitor is starting, or hears too few others");
       return;
     }
     Session session = new Session(link, hello.name());
     sessions.put(link, session);
-    String run = Long.toHexString(hello.token());
+    Ledger ledger = around.ledger();
     if (hello.node() == 0) {
-      register(session, hello, run);
-      return;
-    }
-    NodeState node = view.node(hello.node());
-    if (hello.cluster() == view.clusterId() && node == null) {
-      refuse(link, Reason.UNAVAILABLE, "this monitor has not yet heard of the node");
-    } else if (hello.cluster() != view.clusterId()
-        || node == null
-        || !Integer.valueOf(node.id()).equals(view.nodeByRun().get(run))) {
-      refuse(link, Reason.UNKNOWN_NODE, "the node belongs to another cluster of monitors");
+      whenStored(
+          session,
+          ledger.registerNode(run(hello), hello.name(), hello.keyPrint()),
+          node -> welcome(session, hello, node));
+    } else if (hello.cluster() == view.lineageId() && view.node(hello.node()) != null) {
+      resume(session, hello);
     } else {
-      welcome(session, hello, node);
+      // This view may lag. Once it shows a write of its own, it has all that came before.
+      whenStored(session, ledger.submit(Pulse.NOTHING), done -> resume(session, hello));
     }
   }
 
-  private void register(Session session, Frame.Hello hello, String run) {
+  private void resume(Session session, Frame.Hello hello) {
+    View view = around.ledger().view();
+    Integer id = view.nodeByRun().get(run(hello));
+    NodeState node = id == null || id != hello.node() ? null : view.node(id);
+    Runnable disown =
+        () -> refuse(session.link, Reason.UNKNOWN_NODE, "these monitors do not know the node");
+    if (node == null) {
+      disown.run();
+    } else if (hello.cluster() == view.lineageId()) {
+      welcome(session, hello, node);
+    } else {
+      // It ran through a recovery. The node that takes its place owns up to what it has missed.
+      whenStored(
+          session,
+          around.ledger().setNodeStatus(node.id(), Status.GONE, around.clock().now()),
+          done -> disown.run());
+    }
+  }
+
+  private static String run(Frame.Hello hello) {
+    return Long.toHexString(hello.token());
+  }
+
+  private <T> void whenStored(Session session, CompletableFuture<T> write, Consumer<T> next) {
     var unused =
-        around
-            .ledger()
-            .registerNode(run, hello.name(), hello.keyPrint())
-            .whenCompleteAsync(
-                (node, failure) -> {
-                  if (!sessions.containsKey(session.link)) {
-                    return;
-                  }
-                  if (failure != null) {
-                    refuse(session.link, Reason.UNAVAILABLE, String.valueOf(failure.getMessage()));
-                  } else {
-                    welcome(session, hello, node);
-                  }
-                },
-                thread);
+        write.whenCompleteAsync(
+            (result, failure) -> {
+              if (!sessions.containsKey(session.link)) {
+                return;
+              }
+              if (failure != null) {
+                refuse(session.link, Reason.UNAVAILABLE, String.valueOf(failure.getMessage()));
+              } else {
+                next.accept(result);
+              }
+            },
+            thread);
   }
 
   private void welcome(Session session, Frame.Hello hello, NodeState node) {
@@ -280,7 +301,7 @@ public final class Intake implements FetchServer.Spools {
     List<String> monitors = view.members().stream().map(Member::agentAddress).toList();
     session.link.send(
         new Frame.Welcome(
-            view.clusterId(), node.id(), node.joinedAt(), mark.nextBatch(), monitors));
+            around.peers().lineage(), node.id(), node.joinedAt(), mark.nextBatch(), monitors));
     sendPlan(session, view);
     acknowledge(session);
   }

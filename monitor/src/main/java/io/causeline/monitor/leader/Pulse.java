@@ -17,7 +17,9 @@ public final class Pulse {
   private static final long PERIOD_MICROS = 2 * Slices.MICROS;
   private static final long IDLE_PERIOD_MICROS = 1_000_000;
   private static final int WRITES_MAX = 3;
-  private static final Findings NOTHING =
+
+  /** A write that only moves the ledger's time. */
+  public static final Findings NOTHING =
       new Findings(List.of(), List.of(), List.of(), Map.of(), Map.of());
 
   private final Surroundings around;

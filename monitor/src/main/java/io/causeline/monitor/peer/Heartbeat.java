@@ -10,11 +10,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a monitor tells every other several times a second.
  *
+ * @param lineage the id of the history that the sender works in; 0 until it knows one
  * @param marks those of its own agents, and with {@code details} those of all running nodes
  * @param details sent about once a second
  */
 public record Heartbeat(
-    Times times, Standing standing, List<NodeMarks.Mark> marks, @Nullable Details details) {
+    Times times,
+    long lineage,
+    Standing standing,
+    List<NodeMarks.Mark> marks,
+    @Nullable Details details) {
 
   /**
    * Shows that a link works both ways, and measures the sender's clock.
@@ -42,8 +47,8 @@ public record Heartbeat(
 
   /** Encodes the part that is the same for every peer. */
   public static ByteWriter common(
-      Standing standing, List<NodeMarks.Mark> marks, @Nullable Details details) {
-    ByteWriter out = new ByteWriter(2048);
+      long lineage, Standing standing, List<NodeMarks.Mark> marks, @Nullable Details details) {
+    ByteWriter out = new ByteWriter(2048).int64(lineage);
     standing.write(out);
     out.varint(marks.size());
     marks.forEach(mark -> mark.write(out));
@@ -66,6 +71,7 @@ public record Heartbeat(
     ByteReader in = new ByteReader(body);
     return new Heartbeat(
         new Times(in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64()),
+        in.int64(),
         Standing.read(in),
         in.list(NodeMarks.Mark::read),
         in.remaining() == 0 ? null : readDetails(in));

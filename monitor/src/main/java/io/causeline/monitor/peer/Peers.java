@@ -29,6 +29,7 @@ public final class Peers {
 
   private volatile List<String> members;
   private volatile List<String> voters;
+  private volatile long lineage;
   private volatile long inTouchSince = NEVER;
   private volatile long lastTick = NEVER;
   private volatile long resumedAt = NEVER;
@@ -73,6 +74,27 @@ public final class Peers {
   public void setMembers(List<String> names, List<String> voterNames) {
     members = names;
     voters = voterNames;
+  }
+
+  /** The id of the one history that this monitor's stages work in; 0 until they know it. */
+  public long lineage() {
+    return lineage;
+  }
+
+  /** Takes the ledger's lineage if it is the first, and returns whether it is still the same. */
+  public boolean worksIn(long id) {
+    lineage = lineage == 0 ? id : lineage;
+    return lineage == id;
+  }
+
+  /** Whether a peer works in another history, so that nothing that it says holds in this one. */
+  public boolean isForeign(String name) {
+    Peer peer = heard.get(name);
+    return peer != null && isForeign(peer);
+  }
+
+  private boolean isForeign(Peer peer) {
+    return lineage != 0 && peer.latest().lineage() != 0 && peer.latest().lineage() != lineage;
   }
 
   /** Call it often. */
@@ -160,7 +182,11 @@ public final class Peers {
 
   public @Nullable Peer live(String name) {
     Peer peer = heard.get(name);
-    return peer != null && monotonic.getAsLong() - peer.confirmedAt() <= LIVE_MICROS ? peer : null;
+    return peer != null
+            && !isForeign(peer)
+            && monotonic.getAsLong() - peer.confirmedAt() <= LIVE_MICROS
+        ? peer
+        : null;
   }
 
   /** The members that have been dead here for long enough that the others know it too, if so. */

@@ -26,6 +26,7 @@ public record Surroundings(
   /** Whether this monitor hears a majority, and the view is the cluster's present one. */
   public boolean isCurrent(View view) {
     return view.health().ready()
+        && view.lineageId() == peers.lineage()
         && clock.known()
         && peers.inTouchFor(0)
         && clock.now() - view.rosterTime() < VIEW_AGE_MICROS_MAX;

@@ -1,0 +1,80 @@
+package io.causeline.ledger;
+
+import io.causeline.report.Findings;
+import io.causeline.report.Gap;
+import io.causeline.report.Times;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Flags the time of which the ledger knows nothing: an outage, or what a recovery lost. Nodes may
+ * have run in it that no roster lists, so no engine could. The gap goes in the entry that moves the
+ * ledger's time past it, and so comes before any {@code checkedThrough} does.
+ */
+final class UnheardTime {
+  /** An agent whose application has exited outwaits a shorter outage, and then tells of its run. */
+  static final long OUTAGE_MICROS = 10_000_000;
+
+  /** An earlier release has applied entries of its formats without this, and copies must agree. */
+  private static final int SINCE_FORMAT = 3;
+
+  /** As much as a node's clock may be off. */
+  private static final long MARGIN_MICROS = 500_000;
+
+  private UnheardTime() {}
+
+  /** Notes a recovery from disks that may lack acknowledged entries. */
+  static void beginLineage(Head head, long generation) {
+    head.lineage = new Lineage(generation, head.time);
+    head.losingTime = true;
+  }
+
+  /** Call it before a command of the entry moves the ledger's time. */
+  static void flagUpTo(Command.Entry entry, State state, Database.Writing writing) {
+    Head head = state.head;
+    long passed = entry.time() - head.time;
+    if (entry.format() < SINCE_FORMAT || passed <= (head.losingTime ? 0 : OUTAGE_MICROS)) {
+      return;
+    }
+    List<String> rules =
+        state.rules.current().rules().stream()
+            .filter(RuleSet.Installed::on)
+            .map(RuleSet.Installed::name)
+            .toList();
+    if (!rules.isEmpty()) {
+      new GapWriter(head, writing)
+          .add(
+              new Gap(
+                  "unheard-" + head.time,
+                  rules,
+                  Times.instant(head.time - MARGIN_MICROS),
+                  Times.instant(entry.time() + MARGIN_MICROS),
+                  head.losingTime
+                      ? "the monitors were recovered from older data, which lacks this time"
+                      : "the monitors were down, so a JVM may have run and exited unheard",
+                  null,
+                  null,
+                  null,
+                  List.of()));
+    }
+    if (head.losingTime) {
+      head.lineage = new Lineage(head.lineage.generation(), entry.time());
+      head.losingTime = false;
+    }
+  }
+
+  /**
+   * A monitor that ran through a recovery sends its last write again. Progress from then vouches
+   * for reports that are lost, and would narrow the gaps of the matches that were open.
+   */
+  static Findings withoutLostProgress(Findings findings, Head head) {
+    long lostThrough = head.losingTime ? Long.MAX_VALUE : head.lineage.lostThrough();
+    boolean lost =
+        head.lineage.generation() != 0
+            && findings.checkedThrough().values().stream().anyMatch(time -> time <= lostThrough);
+    return lost
+        ? new Findings(
+            findings.reports(), findings.gaps(), findings.cleared(), Map.of(), findings.counts())
+        : findings;
+  }
+}

@@ -1,0 +1,146 @@
+package io.causeline.monitor;
+
+import io.causeline.api.Status;
+import io.causeline.ledger.Ledger;
+import io.causeline.ledger.RenewedCredentials;
+import io.causeline.monitor.net.AgentConnection;
+import io.causeline.monitor.net.Delivery;
+import io.causeline.monitor.net.PeerNetwork;
+import io.causeline.monitor.net.Transport;
+import io.causeline.monitor.peer.ClusterClock;
+import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.peer.PeerLinks;
+import io.causeline.monitor.peer.Peers;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.monitor.peer.Topic;
+import io.causeline.monitor.store.PieceStore;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A monitor's {@link Stages} with their threads, sockets and files. They belong to one lineage of
+ * the ledger, and are replaced whole when a recovery begins another.
+ */
+final class RunningStages implements AutoCloseable {
+  private static final int SEGMENT_BYTES = 8 << 20;
+
+  private final MonitorConfig config;
+  private final MemoryPlan memory;
+  private final Counters counters;
+  private final Workers workers;
+  private final ArrayDeque<AutoCloseable> opened = new ArrayDeque<>();
+  private final Stages stages;
+  private final StatusPage statusPage;
+
+  RunningStages(
+      MonitorConfig config,
+      MemoryPlan memory,
+      @Nullable RenewedCredentials tls,
+      Ledger ledger,
+      ClusterClock clock,
+      Counters counters)
+      throws IOException {
+    this.config = config;
+    this.memory = memory;
+    this.counters = counters;
+    workers = new Workers(counters);
+    try {
+      Transport transport =
+          keep(
+              new Transport(
+                  tls, Transport.defaultThreads(), workers.pool("handshakes", 1), counters));
+      Peers peers =
+          new Peers(
+              config.self().toString(),
+              config.members().stream().map(MonitorAddress::toString).toList(),
+              RealMachine::monotonicMicros);
+      PeerNetwork network =
+          new PeerNetwork(
+              transport, peers.self(), Topic.PROTOCOL_VERSION, workers.pool("names", 2), counters);
+      PeerLinks links = links(network);
+      var around =
+          new Surroundings(RealMachine::monotonicMicros, clock, ledger, peers, links, counters);
+      var figures = new Figures(config.dir(), tls, transport);
+      var machine = keep(new RealMachine(config, memory, workers, transport, figures, counters));
+      Stages stages = new Stages(around, machine, limits());
+
+      String host = config.bindHost();
+      AgentConnection.listen(transport, host, config.self().agentPort(), stages.intake());
+      network.listen(
+          host,
+          config.self().peerPort(),
+          (peer, type, body) -> stages.received(peer, Topic.of(type), body));
+      transport.repeat(
+          Exchange.TICK_MICROS,
+          () -> {
+            network.follow(peers.members(), peer -> peers.live(peer) != null);
+            stages.tick();
+          });
+      Runnable stopListening = ledger.onChange(view -> stages.ledgerChanged());
+      opened.push(stopListening::run);
+      stages.start();
+
+      this.stages = stages;
+      statusPage = new StatusPage(stages, network);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  boolean areSuperseded() {
+    return stages.areSuperseded();
+  }
+
+  Status status() {
+    return statusPage.status();
+  }
+
+  @Override
+  public void close() {
+    workers.stopLoops();
+    Monitor.closeAll(opened, counters);
+    workers.close();
+  }
+
+  private Stages.Limits limits() {
+    long inMemory = Math.min(memory.batchLogBytes(), config.logBytes());
+    return new Stages.Limits(
+        new PieceStore.Limits(
+            SEGMENT_BYTES,
+            Math.max(2L * SEGMENT_BYTES, inMemory),
+            config.logBytes(),
+            memory.pieces(),
+            config.logAge().toMillis() * 1_000),
+        memory.bufferBytes());
+  }
+
+  private static PeerLinks links(PeerNetwork network) {
+    return new PeerLinks() {
+      @Override
+      public void send(String peer, Topic topic, byte[] body) {
+        network.send(peer, topic.type(), body, delivery(topic));
+      }
+
+      @Override
+      public boolean isBackedUp(String peer) {
+        return network.isBackedUp(peer);
+      }
+    };
+  }
+
+  private static Delivery delivery(Topic topic) {
+    return switch (topic) {
+      case HEARTBEAT, PIECES_HELD -> Delivery.AHEAD;
+      case PIECE, FETCHED_PIECE -> Delivery.GATHERED;
+      case FETCH_ANSWERED, CHAIN_PART -> Delivery.AT_ONCE;
+      case FETCH, CHAIN_PART_WANTED, FOR_SLICE_OWNER, FOR_KEY_OWNER -> Delivery.PROMPT;
+    };
+  }
+
+  private <T extends AutoCloseable> T keep(T resource) {
+    opened.push(resource);
+    return resource;
+  }
+}
