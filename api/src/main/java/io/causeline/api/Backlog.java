@@ -2,13 +2,17 @@ package io.causeline.api;
 
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one leader has still to post to one receiver. Two cursors in the ledger stay behind all of
@@ -22,6 +26,9 @@ final class Backlog {
   /** With these a call stays under 1 MB, which is a common limit. */
   private static final int GAPS_PER_CALL = 400;
 
+  /** With this many set aside the receiver is simply broken, and the rest wait in the ledger. */
+  private static final int ASIDE_MOST = 100;
+
   private static final String GAPS = "-gaps";
 
   private final Ledger ledger;
@@ -30,6 +37,7 @@ final class Backlog {
   private final String gapCursor;
   private final LastingGaps lasting = new LastingGaps();
   private final List<News> waiting = new ArrayList<>();
+  private final Deque<News> aside = new ArrayDeque<>();
   private final long reportsPosted;
   private long read;
 
@@ -66,8 +74,28 @@ final class Backlog {
     waiting.subList(0, count).clear();
   }
 
+  /**
+   * Lets the others pass the first thing, which the cursors stay behind. False if there is no room.
+   */
+  boolean setAside() {
+    return aside.size() < ASIDE_MOST && aside.add(waiting.remove(0));
+  }
+
+  /** The thing that was set aside, or last refused, longest ago. */
+  @Nullable News oldestAside() {
+    return aside.peek();
+  }
+
+  void triedAside(boolean taken) {
+    News tried = aside.remove();
+    if (!taken) {
+      aside.add(tried);
+    }
+  }
+
   void storeCursors() throws InterruptedException, ExecutionException, TimeoutException {
-    long reports = before(waiting.stream().mapToLong(News::position), read);
+    long reports =
+        before(Stream.concat(waiting.stream(), aside.stream()).mapToLong(News::position), read);
     advance(gapCursor, before(lasting.heldPositions(), reports));
     advance(reportCursor, reports);
   }

@@ -6,6 +6,10 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.eclipse.jetty.util.UrlEncoded;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes query parameters. */
@@ -43,8 +47,29 @@ final class Query {
   }
 
   static @Nullable String text(Context http, String name) {
-    String value = http.queryParam(name);
-    return value == null || value.isEmpty() ? null : value;
+    List<String> values = new ArrayList<>();
+    String query = Objects.requireNonNullElse(http.queryString(), "");
+    try {
+      // Javalin would drop a parameter that it cannot decode, and the search would find more.
+      UrlEncoded.decodeUtf8To(
+          query,
+          0,
+          query.length(),
+          (key, value) -> {
+            if (key.equals(name) && !value.isEmpty()) {
+              values.add(value);
+            }
+          },
+          false,
+          false,
+          false);
+    } catch (IllegalArgumentException e) {
+      throw Refusal.badInput("the query is not percent-encoded UTF-8; write % as %25");
+    }
+    if (values.size() > 1) {
+      throw Refusal.badInput(name + " is given more than once");
+    }
+    return values.isEmpty() ? null : values.get(0);
   }
 
   static int limit(Context http, int usual, int most) {

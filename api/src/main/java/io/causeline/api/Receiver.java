@@ -39,6 +39,11 @@ final class Receiver {
       return status >= 400 && !NOT_ABOUT_THE_BODY.contains(status);
     }
 
+    /** The receiver says that the fault is its own, so it may take the same body later. */
+    boolean isOwnFault() {
+      return status >= 500;
+    }
+
     boolean tooLarge() {
       return status == 413;
     }

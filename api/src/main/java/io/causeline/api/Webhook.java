@@ -15,9 +15,10 @@ import org.slf4j.LoggerFactory;
  * Posts reports and gaps to one receiver, at least once, while this monitor leads. Each run makes
  * at most one call.
  *
- * <p>A body that is refused is halved until it is taken or holds one item. That item is given up
- * only if the receiver takes a notice of the refusal and then refuses the item once more, so a
- * receiver that refuses everything loses nothing.
+ * <p>A body that is refused is halved until it is taken or holds one item. If the receiver takes a
+ * notice of the refusal and then refuses the item once more, the others go on without it. It is
+ * given up only if the receiver blames the item. After a server's error it is offered again for
+ * ever.
  */
 final class Webhook implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
@@ -48,6 +49,11 @@ final class Webhook implements Runnable {
 
   private boolean noticeTaken;
 
+  /** When an item that was set aside is next offered. */
+  private long asideDueAt;
+
+  private volatile boolean hasAside;
+
   Webhook(Receiver receiver, Backend backend, LongSupplier nanos) {
     this.receiver = receiver;
     this.backend = backend;
@@ -56,7 +62,7 @@ final class Webhook implements Runnable {
   }
 
   boolean isFailing() {
-    return failing;
+    return failing || hasAside;
   }
 
   long givenUp() {
@@ -68,6 +74,7 @@ final class Webhook implements Runnable {
     try {
       if (!backend.status().monitor().equals(backend.ledger().view().health().leader())) {
         backlog = null;
+        hasAside = false;
         startAfresh();
       } else if (nanos.getAsLong() - resumeAt >= 0) {
         if (backlog == null) {
@@ -76,6 +83,7 @@ final class Webhook implements Runnable {
           backlog.storeCursors();
         }
         deliver(backlog);
+        hasAside = backlog.oldestAside() != null;
         backlog.storeCursors();
       }
     } catch (InterruptedException e) {
@@ -92,7 +100,10 @@ final class Webhook implements Runnable {
   private void deliver(Backlog from)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     List<News> news = from.next(limit, nanos.getAsLong());
-    if (news.isEmpty()) {
+    News aside = from.oldestAside();
+    if (aside != null && nanos.getAsLong() - asideDueAt >= 0) {
+      offerAgain(aside, from);
+    } else if (news.isEmpty()) {
       startAfresh();
     } else if (noticeDue != 0) {
       tellOfRefusal(news.get(0));
@@ -101,12 +112,29 @@ final class Webhook implements Runnable {
       if (answer.accepted()) {
         from.remove(news.size());
         succeed();
-      } else if (answer.mayBlameTheBody() && noticeTaken) {
+      } else if (!answer.mayBlameTheBody() || !noticeTaken) {
+        refused(news.size(), answer);
+      } else if (!answer.isOwnFault()) {
         giveUp(news.get(0), answer);
         from.remove(1);
+      } else if (from.setAside()) {
+        asideDueAt = aside == null ? nanos.getAsLong() + PAUSE_LONGEST.toNanos() : asideDueAt;
+        startAfresh();
       } else {
-        refused(news.size(), answer);
+        fail("HTTP " + answer.status(), answer.retryAfter());
       }
+    }
+  }
+
+  private void offerAgain(News item, Backlog from)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    asideDueAt = nanos.getAsLong() + PAUSE_LONGEST.toNanos();
+    Receiver.Answer answer = receiver.post(Notification.of(List.of(item), receiver.takesValues()));
+    from.triedAside(answer.accepted());
+    if (answer.accepted()) {
+      asideDueAt = nanos.getAsLong();
+    } else {
+      resumeAt = nanos.getAsLong() + answer.retryAfter().toNanos();
     }
   }
 
@@ -119,7 +147,9 @@ final class Webhook implements Runnable {
         failures = 0;
       } else if (believed) {
         limit = 1;
-        noticeDue = answer.status();
+        // One notice is enough while the receiver fails on item after item.
+        noticeTaken = hasAside && answer.isOwnFault();
+        noticeDue = noticeTaken ? 0 : answer.status();
       }
     }
     fail("HTTP " + answer.status(), answer.retryAfter());

@@ -116,7 +116,7 @@ class WebhookTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {400, 413, 500})
+  @ValueSource(ints = {400, 413, 422})
   void oneRefusedReportIsToldOfAndBlocksNoOther(int refusal) {
     int first = refusal * 100;
     status = body -> body.contains(Samples.id(first + 3)) ? refusal : 204;
@@ -127,6 +127,46 @@ class WebhookTest {
     assertThat(taken).filteredOn(it -> it.text().contains("refused a report")).hasSize(1);
     assertThat(webhook.givenUp()).isEqualTo(1);
     assertThat(webhook.isFailing()).isFalse();
+  }
+
+  @ParameterizedTest(name = "another leader takes over: {0}")
+  @ValueSource(booleans = {true, false})
+  void aReportThatTheReceiverFailsOnBlocksNoOtherAndIsKept(boolean takeover) {
+    int first = takeover ? 50_000 : 51_000;
+    status = body -> body.contains(Samples.id(first + 3)) ? 500 : 204;
+    monitor.store(Samples.reports(first, 8, "failing"));
+    run(120);
+    assertThat(ids()).hasSize(7).doesNotContain(Samples.id(first + 3));
+    assertThat(taken).filteredOn(it -> it.text().contains("refused a report")).hasSize(1);
+    run(600);
+    monitor.store(Samples.reports(first + 8, 1, "failing"));
+    run(2);
+    assertThat(ids()).hasSize(8);
+    assertThat(webhook.isFailing()).isTrue();
+
+    status = body -> 204;
+    webhook = takeover ? newLeader("") : webhook;
+    run(60);
+
+    assertThat(ids()).contains(Samples.id(first + 3));
+    assertThat(webhook.givenUp()).isZero();
+    assertThat(webhook.isFailing()).isFalse();
+    assertThat(monitor.ledger().view().cursors())
+        .containsEntry(receiver("").cursor(), monitor.ledger().view().sequence());
+  }
+
+  @Test
+  void aReceiverThatFailsWheneverItHasSomethingToStoreLosesNothing() {
+    status = body -> body.contains("\"ids\"") ? 500 : 204;
+    monitor.store(Samples.reports(52_000, 300, "stored"));
+    run(3_600);
+    assertThat(taken).as("notices").hasSize(1);
+
+    status = body -> 204;
+    run(120);
+
+    assertThat(ids()).hasSize(300).doesNotHaveDuplicates();
+    assertThat(webhook.givenUp()).isZero();
   }
 
   @Test
