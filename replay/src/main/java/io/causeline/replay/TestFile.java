@@ -69,6 +69,7 @@ final class TestFile {
         }
       }
     }
+    names.add(Object.class.getName());
     return names;
   }
 

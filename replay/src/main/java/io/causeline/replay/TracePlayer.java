@@ -192,7 +192,7 @@ final class TracePlayer {
     if (running.containsKey(name) && !entity) {
       throw file.problem(actor.getStart(), actor.getText() + " is running already");
     }
-    String parent = entity ? "/system/sharding/" + name.kind() : "/user";
+    String parent = entity ? "/system/sharding/" + name.kind() + "/0" : "/user";
     ActorClass actorClass = new ActorClass(name.kind(), entity, name.kind(), parent);
     Lane lane = run.start(NODE, actorClass, name.id(), spawn);
     running.put(name, lane);

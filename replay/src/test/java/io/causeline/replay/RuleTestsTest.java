@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.CapturePlan.By;
+import io.causeline.wire.CapturePlan.Kind;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A test that should fail must fail, and say why. */
 class RuleTestsTest {
@@ -20,6 +24,32 @@ class RuleTestsTest {
   private static List<String> failures(String body) throws RuleException {
     String text = "\uFEFFtest \"t\" {\r\n" + body + " }";
     return RuleTests.run(RuleCompiler.compile("r.rules", RULES), "r.tests", text).get(0).failures();
+  }
+
+  @Test
+  void objectIsAnyMessage() throws RuleException {
+    var rules = RuleCompiler.compile("r.rules", "rule quiet { never A sends Object }");
+    String tests = "test \"t\" { A sends Ask(id: 1) expect quiet violated }";
+
+    assertThat(RuleTests.run(rules, "r.tests", tests).get(0).failures()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/system/sharding/C/vip-*", "/system/sharding/C/*/vip-*"})
+  void anEntitysPathMatchesWithItsShardAndWithout(String path) throws RuleException {
+    String rule = "actor Vip = path \"" + path + "\" rule stays { never Vip receives Ban }";
+    String tests =
+        "entity C test \"t\" { outside sends Ban to C(\"vip-1\") expect stays violated }";
+
+    assertThat(
+            RuleTests.run(RuleCompiler.compile("r.rules", rule), "r.tests", tests)
+                .get(0)
+                .failures())
+        .isEmpty();
+    assertThat(
+            new Kind("Vip", By.PATH, path)
+                .fits("vip-1", () -> "/system/sharding/C/17/vip-1", List.of()))
+        .isTrue();
   }
 
   @ParameterizedTest

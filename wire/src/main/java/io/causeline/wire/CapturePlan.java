@@ -24,14 +24,23 @@ public record CapturePlan(
 
   /** A declared kind. {@code pattern} is a glob, or a type name where it goes by class. */
   public record Kind(String name, By by, String pattern) {
+    private static final String SHARDING = "/system/sharding/";
 
     /** Whether an actor is of this kind, given the binary names of its class and supertypes. */
     public boolean fits(String actorName, Supplier<String> path, List<String> classNames) {
       return switch (by) {
         case NAME -> Glob.matches(pattern, actorName);
-        case PATH -> Glob.matches(pattern, path.get());
+        case PATH -> fitsPath(path.get());
         case CLASS -> classNames.stream().anyMatch(type -> TypeNames.matches(pattern, type));
       };
+    }
+
+    /** An entity's shard follows from a hash, so a pattern may leave it out. */
+    private boolean fitsPath(String path) {
+      int type = path.startsWith(SHARDING) ? path.indexOf('/', SHARDING.length()) : -1;
+      int shard = type < 0 ? -1 : path.indexOf('/', type + 1);
+      return Glob.matches(pattern, path)
+          || (shard >= 0 && Glob.matches(pattern, path.substring(0, type) + path.substring(shard)));
     }
   }
 
