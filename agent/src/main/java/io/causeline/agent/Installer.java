@@ -2,6 +2,7 @@ package io.causeline.agent;
 
 import io.causeline.agent.hooks.AllHooks;
 import io.causeline.agent.trace.CallSites;
+import io.causeline.agent.trace.Debt;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.weave.Weaver;
 import io.causeline.recorder.Modules;
@@ -42,7 +43,16 @@ public final class Installer {
     } catch (Throwable failure) {
       Node.unhooked("the hooks could not be installed: " + failure);
     }
-    runLastAtExit(Node.recorder()::close, instrumentation);
+    runLastAtExit(Installer::exit, instrumentation);
+  }
+
+  private static void exit() {
+    try {
+      Debt.settleAll();
+    } catch (Throwable failure) {
+      Node.hookFailed(failure);
+    }
+    Node.recorder().close();
   }
 
   /** A class of the bootstrap loader has no code source, but its file still has an address. */

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
@@ -32,6 +33,9 @@ public class ActorState {
 
   /** Whether its class may yet be replaced. Its children's threads read this too. */
   volatile boolean typePending;
+
+  /** Null unless it has acted while its class is pending. */
+  @Nullable EarlyEvents early;
 
   /** A cache, which continuations may also fill. */
   @Nullable RoleReader reader;
@@ -96,8 +100,13 @@ public class ActorState {
     typePending = true;
   }
 
-  /** Replaces the actor's class, for runtimes that learn it only once the actor is set up. */
-  public final void setType(Class<?> type) {
+  final void noteEarly(EventKind event, @Nullable Object message, long clock) {
+    EarlyEvents known = early == null ? new EarlyEvents() : early;
+    known.add(event, message, clock);
+    early = known;
+  }
+
+  final void setType(Class<?> type) {
     this.type = type;
     reader = null;
     keepType();
@@ -107,6 +116,7 @@ public class ActorState {
   public final void keepType() {
     if (typePending) {
       typePending = false;
+      early = null;
     }
   }
 

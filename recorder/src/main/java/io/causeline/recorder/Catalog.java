@@ -178,7 +178,7 @@ final class Catalog {
   private Role role(RoleKey key) {
     boolean typeKnown = key.type() != Object.class;
     String className = typeKnown ? key.type().getName() : "";
-    String simpleName = typeKnown ? TypeNames.simpleName(className) : "Actor";
+    String simpleName = typeKnown ? kindOf(key.type()) : "Actor";
     String ownKind = key.entityType() != null ? key.entityType() : simpleName;
     Set<String> kinds = new LinkedHashSet<>(List.of(ownKind));
     kinds.addAll(key.kindsByGlob());
@@ -191,6 +191,13 @@ final class Catalog {
     boolean nameless = noRules && key.nature() != Role.Nature.OPAQUE;
     Role.Nature nature = nameless ? Role.Nature.PLAIN : key.nature();
     return new Role(ownKind, List.copyOf(kinds), className, nature, plan.version(), idScheme, true);
+  }
+
+  /** Compilers put a number into the name of a class that is written inside a method. */
+  private static String kindOf(Class<?> type) {
+    return type.isLocalClass()
+        ? type.getSimpleName().replaceFirst("\\$\\d+\\$?$", "")
+        : TypeNames.simpleName(type.getName());
   }
 
   Shape shapeOf(BuiltIn builtIn) {

@@ -31,6 +31,9 @@ final class Losses {
   /** A count, and no flag. */
   private static final int PEERS = Segment.LOSSES + 7;
 
+  /** The time to which {@link #OTHER} reaches back, or 0. */
+  private static final int OTHER_SINCE = Segment.LOSSES + 8;
+
   private static final int OTHER_TEXT = Segment.LOSSES + 16;
   private static final int BLIND_TEXT = OTHER_TEXT + TEXT_WORDS;
   private static final int PEER_TEXT = BLIND_TEXT + TEXT_WORDS;
@@ -97,6 +100,15 @@ final class Losses {
     } finally {
       raise(OTHER);
     }
+  }
+
+  /** For what turns out only later to have been lost. */
+  void since(long clock, String reason) {
+    long known;
+    do {
+      known = memory.getVolatile(OTHER_SINCE);
+    } while ((known == 0 || clock < known) && !memory.compareAndSet(OTHER_SINCE, known, clock));
+    once(reason);
   }
 
   void fromNowOn(String reason) {
@@ -184,7 +196,7 @@ final class Losses {
       notices.add(new Notice.Loss(from, to, scope, "the agent's ring was full"));
     }
     if (other) {
-      notices.add(new Notice.Loss(from, to, Scope.ALL, read(OTHER_TEXT)));
+      notices.add(new Notice.Loss(takeSince(from), to, Scope.ALL, read(OTHER_TEXT)));
     }
     if (blind) {
       notices.add(new Notice.Loss(from, to, Scope.ALL, read(BLIND_TEXT)));
@@ -196,6 +208,14 @@ final class Losses {
     }
     notices.addAll(takeGone());
     return notices;
+  }
+
+  private long takeSince(long latest) {
+    long since;
+    do {
+      since = memory.getVolatile(OTHER_SINCE);
+    } while (!memory.compareAndSet(OTHER_SINCE, since, 0));
+    return since == 0 ? latest : Math.min(since, latest);
   }
 
   List<Notice> takeGone() {

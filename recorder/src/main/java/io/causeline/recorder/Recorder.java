@@ -72,6 +72,11 @@ public final class Recorder implements AutoCloseable {
     }
   }
 
+  /** Replaces the actor's class, for runtimes that learn it only once the actor is set up. */
+  public void retype(ActorState actor, Class<?> type) {
+    scribe.retype(actor, type);
+  }
+
   /** Records that the actor handles a message, and enters that step. */
   public void step(Context context, ActorState actor, Object message, long id, long bits) {
     Activity activity = enter(context, actor);

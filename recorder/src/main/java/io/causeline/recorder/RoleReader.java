@@ -4,6 +4,8 @@ import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What one version of the plan says about the events of all actors of one role. */
@@ -99,14 +101,20 @@ final class RoleReader {
   }
 
   private boolean watches(EventKind event, @Nullable Class<?> type) {
+    return !captures(event, type).isEmpty();
+  }
+
+  /** Those of the plan's captures that fit such an event of this role. */
+  List<CapturePlan.Capture> captures(EventKind event, @Nullable Class<?> type) {
+    List<CapturePlan.Capture> fitting = new ArrayList<>();
     for (CapturePlan.Capture capture : catalog.plan.captures()) {
       String written = capture.type();
       if (capture.event() == event
           && (capture.actorKind() == null || role.kinds().contains(capture.actorKind()))
           && (type == null || written == null || Supertypes.include(type, written))) {
-        return true;
+        fitting.add(capture);
       }
     }
-    return false;
+    return fitting;
   }
 }

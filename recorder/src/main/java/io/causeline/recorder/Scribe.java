@@ -18,6 +18,7 @@ final class Scribe {
   private static final long ROOT_FRESH_MICROS = 1_000;
 
   final Losses losses = new Losses();
+  final Standstill exit = new Standstill();
   final Ties ties = new Ties(Memory.onHeap(Segment.LOSSES));
 
   /** These two are set before anything is recorded, and only for a real application. */
@@ -77,6 +78,27 @@ final class Scribe {
     }
     write(node, context, activity, actor, kind, reading, message, believed, Stamp.index(bits));
     activity.head = activity.latest;
+    if (actor.typePending && (kind == RecordKind.START || kind == RecordKind.FAIL)) {
+      EventKind event = kind == RecordKind.START ? EventKind.START : EventKind.FAIL;
+      actor.noteEarly(event, null, activity.clock);
+    }
+  }
+
+  /** Replaces an actor's class. What a rule has missed for lack of it is a loss. */
+  void retype(ActorState actor, Class<?> type) {
+    EarlyEvents early = actor.early;
+    Recording current = recording;
+    if (early == null || current == null) {
+      actor.setType(type);
+      return;
+    }
+    RoleReader provisional = current.catalog().readerOf(actor);
+    actor.setType(type);
+    RoleReader actual = current.catalog().readerOf(actor);
+    long since = early.firstMisread(provisional, actual);
+    if (since != EarlyEvents.NEVER) {
+      losses.since(since, "a " + actual.role.kind() + " acted before its set-up showed its kind");
+    }
   }
 
   /** Leaves a send's stamp in the context. Only a send that a rule names has a record. */
@@ -101,6 +123,9 @@ final class Scribe {
       write(node, context, activity, actor, kind, located, message, activity.head, Stamp.OWN);
     } else {
       activity.sends++;
+    }
+    if (actor.typePending && !(message instanceof BuiltIn)) {
+      actor.noteEarly(EventKind.SEND, message, activity.clock);
     }
     context.leaveStamp(activity.latest, Stamp.tick(activity.clock, activity.sends));
   }
@@ -192,6 +217,7 @@ final class Scribe {
   private @Nullable Recording recordingOrMiss() {
     Recording current = recording;
     if (current == null) {
+      exit.hold();
       losses.missed();
       return recording;
     }
@@ -272,6 +298,10 @@ final class Scribe {
     }
     long seq =
         node.ring().write(kind, activity, actor, reading, payload, cause, causeIndex, node.clock());
+    if (recording == null) {
+      // The record may have come too late for the last batch, so its event must not take effect.
+      exit.hold();
+    }
     if (seq == Ring.FULL) {
       losses.dropped(reading.watched());
       activity.latest = Stamp.UNKNOWN;

@@ -173,8 +173,16 @@ public final class Sender implements AutoCloseable {
     return due;
   }
 
-  static Thread daemon(Runnable task, String name) {
-    Thread thread = new Thread(null, task, name, 0, false);
+  /**
+   * It is in the JVM's own group, since a launcher may wait for all threads of the application's.
+   */
+  public static Thread daemon(Runnable task, String name) {
+    ThreadGroup top = Thread.currentThread().getThreadGroup();
+    while (top.getParent() != null) {
+      top = top.getParent();
+    }
+    Thread thread = new Thread(top, task, name, 0, false);
+    thread.setContextClassLoader(null);
     thread.setDaemon(true);
     return thread;
   }

@@ -131,7 +131,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     long pause = PAUSE_MIN;
     for (int failedStarts = 0; !isClosed(); ) {
       long startedAt = System.nanoTime();
-      Process started = ShipperCommand.of(classPath, shared.path, config).start();
+      Process started = OwnProcess.start(ShipperCommand.of(classPath, shared.path, config));
       boolean worked = serve(started, follower);
       int status = exitStatus(started);
       if (isClosed()) {
@@ -224,7 +224,10 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     throw new UnsupportedOperationException("only a sender inside a simulation can be suspended");
   }
 
-  /** The process goes on for a while after this JVM, unless they end together in a container. */
+  /**
+   * For the JVM's last moment: any other thread that has an event from now on stands still. The
+   * process goes on for a while after this JVM, unless they end together in a container.
+   */
   @Override
   public void close() {
     Application present = application;
@@ -232,6 +235,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
       return;
     }
     long deadline = System.nanoTime() + LiveNode.CLOSE_LIMIT.toNanos();
+    scribe.exit.begin();
     present.stop();
     closed.countDown();
     Application.await(ended, deadline);

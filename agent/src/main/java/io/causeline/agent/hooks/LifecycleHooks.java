@@ -142,6 +142,17 @@ public final class LifecycleHooks {
     }
   }
 
+  @Hook(in = "actor.typed.internal.RestartSupervisor", method = "restartCompleted")
+  public static final class SetUpAgain {
+    @OnMethodEnter
+    public static void enter() {
+      Cell cell = Frames.current().top().cell();
+      if (cell != null) {
+        cell.beginSetUp();
+      }
+    }
+  }
+
   @Hook(in = "dispatch.sysmsg.Terminate", method = Hook.CONSTRUCTOR, probed = Probed.CLASSIC)
   public static final class StopRequest {
     @OnMethodExit

@@ -8,16 +8,19 @@ import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Ticks;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import io.causeline.recorder.OwnProcess;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** An actor system's start: the checks that say whether this node can be recorded exactly. */
+/** The JVM as a whole: whether this node can be recorded exactly, and the agent's process. */
 public final class SystemHooks {
   /** How long the first actor system waits for the rules, so that no step of it goes unchecked. */
   private static final Duration RULES_WAIT = Duration.ofSeconds(3);
@@ -30,6 +33,17 @@ public final class SystemHooks {
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
   private SystemHooks() {}
+
+  /** An application that waits for all its children would wait for one that waits for it. */
+  @Hook(
+      in = "java.lang.ProcessHandleImpl",
+      method = {"children", "descendants"})
+  public static final class ProcessesListed {
+    @OnMethodExit(replacesResult = true)
+    public static Stream<ProcessHandle> exit(@Return Stream<ProcessHandle> processes) {
+      return processes.filter(process -> !OwnProcess.is(process));
+    }
+  }
 
   @Hook(in = "actor.ActorSystemImpl", method = Hook.CONSTRUCTOR)
   public static final class SystemMade {

@@ -30,6 +30,7 @@ public final class Activation {
   }
 
   private final Frame frame;
+  private final Debt debt = new Debt(this);
   private Owed owed = Owed.NOTHING;
   private boolean inStep;
   private boolean failed;
@@ -177,6 +178,7 @@ public final class Activation {
 
   /** Records a failure, once however many supervisors see it. */
   public void fail(Throwable failure) {
+    cell().setUpFailed = cell().isTypePending();
     if (!failed) {
       open();
       failed = true;
@@ -194,10 +196,10 @@ public final class Activation {
     }
   }
 
-  /** Ends the actor's turn. Its first one has run its set-up, which decides its kind. */
+  /** Ends the actor's turn. It may have run its set-up, which decides its kind. */
   void end() {
     if (cell().isTypePending() && !waitsForSetUp()) {
-      cell().keepType();
+      cell().endSetUp();
     }
     settle();
   }
@@ -309,21 +311,18 @@ public final class Activation {
     failed = false;
     awaitsHandler = false;
     if (cell.mayStash) {
-      owed = Owed.STEP;
+      owe(Owed.STEP);
     } else {
       recordStep();
     }
   }
 
   private void recordStep() {
-    oweNothing();
+    debt.beginPaying();
     Object payload = Objects.requireNonNull(frame.payload);
-    Context context = frame.context;
-    if (Stamps.hasNoPast(frame.record, frame.tick)) {
-      Node.recorder().root(context, FRAMEWORK_THREAD, payload);
-      frame.causelineCarry(context.stampId(), context.stampBits(), payload);
-    }
-    Node.recorder().step(context, cell(), payload, frame.record, frame.tick);
+    owed = Owed.NOTHING;
+    writeStep(frame.context, payload);
+    debt.cancel();
     reached();
     Carrier place = stashed;
     if (place != null) {
@@ -333,18 +332,42 @@ public final class Activation {
     }
   }
 
+  private void writeStep(Context context, Object payload) {
+    cell().endSetUp();
+    if (Stamps.hasNoPast(frame.record, frame.tick)) {
+      Node.recorder().root(context, FRAMEWORK_THREAD, payload);
+      frame.causelineCarry(context.stampId(), context.stampBits(), payload);
+    }
+    Node.recorder().step(context, cell(), payload, frame.record, frame.tick);
+  }
+
   @DontInline
   private void start() {
+    debt.beginPaying();
     owed = Owed.NOTHING;
+    writeStart(frame.context);
+    debt.cancel();
+    reached();
+  }
+
+  private void writeStart(Context context) {
     Cell cell = cell();
     cell.started = true;
     if (!cell.isEntity() && Stamps.hasNoPast(cell.record, cell.tick)) {
-      Node.recorder().root(frame.context, cell.spawner, BuiltIn.SPAWN);
-      cell.causelineCarry(frame.context.stampId(), frame.context.stampBits(), null);
+      Node.recorder().root(context, cell.spawner, BuiltIn.SPAWN);
+      cell.causelineCarry(context.stampId(), context.stampBits(), null);
     }
     long spawn = cell.record == Stamp.NONE ? Stamp.UNKNOWN : cell.record;
-    Node.recorder().start(frame.context, cell(), spawn, cell.tick);
-    reached();
+    Node.recorder().start(context, cell, spawn, cell.tick);
+  }
+
+  /** Records what is owed, for a thread that is still in the application's code as the JVM ends. */
+  void recordAtExit() {
+    if (owed == Owed.START) {
+      writeStart(new Context());
+    } else if (owed == Owed.STEP && stashed == null && !awaitsHandler) {
+      writeStep(new Context(), Objects.requireNonNull(frame.payload));
+    }
   }
 
   /**
@@ -375,22 +398,30 @@ public final class Activation {
     stashed = null;
     inStep = false;
     if (cell().started) {
-      owed = Owed.NOTHING;
+      oweNothing();
       long record = cause.causelineRecord() == Stamp.NONE ? Stamp.UNKNOWN : cause.causelineRecord();
       Node.recorder().enter(frame.context, cell(), BuiltIn.SIGNAL, record, cause.causelineTick());
     } else {
-      owed = Owed.START;
+      oweStart();
     }
   }
 
   void oweStart() {
-    owed = Owed.START;
+    if (owed != Owed.START) {
+      owe(Owed.START);
+    }
+  }
+
+  private void owe(Owed record) {
+    owed = record;
+    debt.incur();
   }
 
   private void oweNothing() {
     if (owed != Owed.NOTHING) {
       owed = Owed.NOTHING;
     }
+    debt.cancel();
   }
 
   private boolean isCurrent(Object content) {

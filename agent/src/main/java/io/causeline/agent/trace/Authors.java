@@ -4,6 +4,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,26 +120,52 @@ public final class Authors {
     return Framework.isA(field.getType(), "actor.typed.Behavior");
   }
 
-  /** The class itself, or for an anonymous one, the application's class that stands for it. */
+  /** The class itself, or the one that stands for it if it has no name in any source. */
   static Class<?> named(Class<?> type) {
     return NAMED.get(type);
   }
 
   private static Class<?> findNamed(Class<?> type) {
-    if (!type.isAnonymousClass()) {
+    Class<?> base = type.getSuperclass();
+    if (!type.isAnonymousClass() && !isGenerated(type)) {
       return type;
     }
+    boolean foreign = Framework.isPlatform(base.getName()) || Framework.owns(base);
+    return foreign ? host(type) : findNamed(base);
+  }
+
+  /**
+   * Whether a tool such as Guice or Spring has made this subclass. They mark it as synthetic, or
+   * name it like a class inside its superclass, which it is not.
+   */
+  private static boolean isGenerated(Class<?> type) {
     Class<?> base = type.getSuperclass();
-    return base == Object.class || Framework.owns(base) ? host(type) : base;
+    return base != null
+        && (type.isSynthetic()
+            || type.isHidden()
+            || (type.getName().matches(Pattern.quote(base.getName()) + "_?\\$.+")
+                && type.getEnclosingClass() == null));
   }
 
   /** The named class in whose source a lambda or an anonymous class stands. */
   private static Class<?> host(Class<?> type) {
     String name = type.getName().replaceFirst("\\$(\\$Lambda|\\$anon|\\d).*", "");
+    for (int end = name.length(); end > 0; end = name.lastIndexOf('$', end - 1)) {
+      Class<?> found = load(name.substring(0, end), type);
+      // A nested Scala object has only the class whose name ends in a dollar sign.
+      found = found != null ? found : load(name.substring(0, end) + "$", type);
+      if (found != null) {
+        return found;
+      }
+    }
+    return type;
+  }
+
+  private static @Nullable Class<?> load(String name, Class<?> beside) {
     try {
-      return Class.forName(name, false, type.getClassLoader());
+      return Class.forName(name, false, beside.getClassLoader());
     } catch (ClassNotFoundException e) {
-      return type;
+      return null;
     }
   }
 
@@ -158,6 +185,7 @@ public final class Authors {
     boolean inlined =
         type.isHidden() && !name.isEmpty() && !Framework.startsWithAny(name, NOT_WRAPPING);
     List<Field> inner = inlined ? innerFields(type) : List.of();
-    return new Layer(host(type), inner.stream().filter(Authors::holdsBehavior).toList());
+    Class<?> author = isGenerated(type) || type.isLocalClass() ? findNamed(type) : host(type);
+    return new Layer(author, inner.stream().filter(Authors::holdsBehavior).toList());
   }
 }

@@ -69,6 +69,9 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   boolean stopped;
   boolean typed;
 
+  /** Whether its latest set-up has thrown, so that the next one decides its kind. */
+  boolean setUpFailed;
+
   /** Whether a step must wait to be recorded until it is known not to be stashed. */
   boolean mayStash;
 
@@ -137,6 +140,7 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
 
   /** Learns a typed actor's first behavior. */
   public void identifyTyped(Object behavior) {
+    beginSetUp();
     if (role != Role.UNIDENTIFIED) {
       return;
     }
@@ -157,7 +161,18 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   /** Learns the class of a behavior object that a typed actor's set-up has made. */
   public void refine(Class<?> type) {
     if (isTypePending() && !Framework.owns(type)) {
-      setType(Authors.named(type));
+      Node.recorder().retype(this, Authors.named(type));
+    }
+  }
+
+  public void beginSetUp() {
+    setUpFailed = false;
+  }
+
+  /** Its kind is final once a set-up has succeeded. */
+  void endSetUp() {
+    if (!setUpFailed) {
+      keepType();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.Sender;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Tells whether a second has passed, without reading the clock as each callback begins. */
@@ -20,10 +21,7 @@ public final class Ticks {
     if (STARTED.getAndSet(true)) {
       return;
     }
-    Thread thread = new Thread(null, Ticks::count, "causeline-ticks", 0, false);
-    thread.setContextClassLoader(null);
-    thread.setDaemon(true);
-    thread.start();
+    Sender.daemon(Ticks::count, "causeline-ticks").start();
   }
 
   static int now() {

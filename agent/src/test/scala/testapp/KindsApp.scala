@@ -1,0 +1,97 @@
+package testapp
+
+import java.util.concurrent.Semaphore
+import java.util.concurrent.TimeUnit.SECONDS
+import java.util.concurrent.atomic.AtomicInteger
+import org.apache.pekko.actor.{AbstractActor, ActorSystem, Props}
+import org.apache.pekko.actor.typed.{Behavior, SupervisorStrategy}
+import org.apache.pekko.actor.typed.scaladsl.{AbstractBehavior, ActorContext, Behaviors}
+import org.apache.pekko.actor.typed.scaladsl.adapter._
+import scala.concurrent.duration._
+
+/** Makes actors of the kind Buyer in many ways. Each takes one step. */
+object KindsApp {
+  val done = new Semaphore(0)
+
+  def main(arguments: Array[String]): Unit = Scene.main { () =>
+    val system = ActorSystem("kinds", Scene.config(""))
+    val guice = Subclasses.of(classOf[Classic.Buyer], "$$EnhancerByGuice$$1234")
+    val spring = Subclasses.of(classOf[Typed.Buyer], "$$SpringCGLIB$$0")
+    val typed = Seq(
+      Nested.Buyer.partial(),
+      Nested.Buyer.anonymous(),
+      Behaviors.setup[String](context => spring.newInstance(context).asInstanceOf[Typed.Buyer]),
+      failsAtFirst(new Typed.Buyer(_)),
+      Functional.Buyer())
+    val classic = Seq(
+      Nested.Buyer.classic(),
+      local(),
+      Props(guice.newInstance().asInstanceOf[Classic.Buyer]))
+    for ((behavior, at) <- typed.zipWithIndex) system.spawn(behavior, s"secret-typed-$at") ! "step"
+    for ((props, at) <- classic.zipWithIndex) system.actorOf(props, s"secret-classic-$at") ! "step"
+    system.spawn(failsAtFirst(_ => Behaviors.receiveMessage(_ => step())), "open") ! "step"
+    system.actorOf(Props(new Throwing.Buyer), "secret-throwing")
+    require(done.tryAcquire(typed.size + classic.size + 2, 60, SECONDS))
+  }
+
+  def step(): Behavior[String] = {
+    done.release()
+    Behaviors.same
+  }
+
+  def failsAtFirst(make: ActorContext[String] => Behavior[String]): Behavior[String] = {
+    val tries = new AtomicInteger
+    Behaviors
+      .supervise(Behaviors.setup[String] { context =>
+        require(tries.incrementAndGet() > 2)
+        make(context)
+      })
+      .onFailure[Exception](SupervisorStrategy.restartWithBackoff(20.millis, 20.millis, 0))
+  }
+
+  def local(): Props = {
+    class Buyer extends Classic.Buyer
+    Props(new Buyer)
+  }
+
+  object Classic {
+    class Buyer extends AbstractActor {
+      def createReceive(): AbstractActor.Receive = receiveBuilder().matchAny(_ => step()).build()
+    }
+  }
+
+  object Throwing {
+    class Buyer extends Classic.Buyer {
+      done.release()
+      require(false)
+    }
+  }
+
+  object Typed {
+    class Buyer(context: ActorContext[String]) extends AbstractBehavior[String](context) {
+      def onMessage(message: String): Behavior[String] = step()
+    }
+  }
+
+  object Functional {
+    object Buyer {
+      def apply(): Behavior[String] = Behaviors.receiveMessage(_ => step())
+    }
+  }
+
+  object Nested {
+    object Buyer {
+      def partial(): Behavior[String] = Behaviors.receiveMessagePartial { case "step" => step() }
+
+      def anonymous(): Behavior[String] = Behaviors.setup { context =>
+        new AbstractBehavior[String](context) {
+          def onMessage(message: String): Behavior[String] = step()
+        }
+      }
+
+      def classic(): Props = Props(new AbstractActor {
+        def createReceive(): AbstractActor.Receive = receiveBuilder().matchAny(_ => step()).build()
+      })
+    }
+  }
+}
