@@ -40,6 +40,15 @@ final class Claims {
     System.out.println(String.join("\t", "CLAIM", note.id(), "is sent by", sender));
   }
 
+  static void recordsAtMost(String actor, int count) {
+    String claim = Scene.newId("records") + "\thas at most\t" + count;
+    System.out.println(String.join("\t", "CLAIM", claim, Scene.named(actor)));
+  }
+
+  static void sent(Note note, int times) {
+    System.out.println(String.join("\t", "CLAIM", note.id(), "is sent", times + " times"));
+  }
+
   static void received(Note note, int times) {
     System.out.println(String.join("\t", "CLAIM", note.id(), "is received", times + " times"));
   }

@@ -25,6 +25,7 @@ final class HttpScenes(shared: Shared) {
     case "answered" => onSuccess(answered())(release)
     case "pending"  => onSuccess(ask())(release)
     case "body"     => entity(as[String])(_ => onSuccess(ask())(release))
+    case "upload"   => entity(as[String])(_ => release(mark()))
     case _          => release(mark())
   }
 
@@ -67,5 +68,9 @@ final class HttpScenes(shared: Shared) {
     Claims.notBefore(second, third)
     val (replyToBody, fifth) = get(server, "body", body = "x" * 200000)
     Claims.causes(replyToBody, fifth)
+    // So large a body is never all there with its headers.
+    val (uploaded, _) = get(server, "upload", body = "x" * 2000000)
+    Claims.notBefore(second, uploaded)
+    Claims.notBefore(fifth, uploaded)
   }
 }

@@ -8,6 +8,7 @@ import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.pattern.Patterns
 import scala.concurrent.{Await, ExecutionContext, Future}
 import scala.concurrent.duration._
+import scala.util.Try
 
 /** Plays the scenarios in which order passes by other ways than a mailbox. */
 object OrderApp {
@@ -16,6 +17,7 @@ object OrderApp {
     val shared = new Shared(system)
     new WaitScenes(system, shared.sink, shared.echo).playAll()
     new ScalaWaitScenes(shared).playAll()
+    new CompositionScenes(shared).playAll()
     new StreamScenes(shared).playAll()
     new HttpScenes(shared).playAll()
   }
@@ -30,6 +32,13 @@ final class Shared(val system: ActorSystem) {
   def play(name: String)(script: => Unit): Unit = WaitScenes.play(name, () => script)
 
   def mark(): Note = Claims.mark(sink)
+
+  /** Runs this as the only step of a new actor. Its result comes back by a way that orders nothing. */
+  def step[T](body: => T): T = {
+    val result = new LinkedBlockingQueue[Try[T]]
+    system.actorOf(Doer.props((_, _) => result.add(Try(body)))) ! Note.root("go")
+    take(result).get
+  }
 
   def ask(): Future[Note] = Patterns.ask(echo, Note.root("question"), patience.toMillis).mapTo[Note]
 

@@ -58,21 +58,28 @@ class OrderIT {
   }
 
   private void check(String[] claim) {
+    if (claim[2].equals("has at most")) {
+      assertThat(byId.values().stream().filter(entry -> entry.actorId().equals(claim[4])).count())
+          .as("the records of " + claim[4])
+          .isBetween(1L, Long.parseLong(claim[3]));
+      return;
+    }
     Entry first = requireNonNull(sends.get(claim[1]), claim[1]);
     String expected = claim[2] + " " + claim[3];
     String found =
         switch (claim[2]) {
           case "is sent by" -> "is sent by " + first.actorId();
-          case "is received" -> "is received " + receives(claim[1]) + " times";
+          case "is sent" -> "is sent " + count(claim[1], true) + " times";
+          case "is received" -> "is received " + count(claim[1], false) + " times";
           default ->
               relation(first, claim[2], requireNonNull(sends.get(claim[3]))) + " " + claim[3];
         };
     assertThat(claim[1] + " " + found).isEqualTo(claim[1] + " " + expected);
   }
 
-  private long receives(String note) {
+  private long count(String note, boolean ofSends) {
     return byId.values().stream()
-        .filter(entry -> !isSend(entry) && Records.idOf(entry).equals(note))
+        .filter(entry -> isSend(entry) == ofSends && Records.idOf(entry).equals(note))
         .count();
   }
 

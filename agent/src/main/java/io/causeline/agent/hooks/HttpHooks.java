@@ -3,6 +3,7 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Hook;
@@ -37,6 +38,24 @@ public final class HttpHooks {
     @OnMethodExit
     public static void exit() {
       Frames.current().top().noteRequest();
+    }
+  }
+
+  /**
+   * A body that is not all there with its headers comes through the connection's stream, which is
+   * after every earlier request. Each of its parts comes from outside too.
+   */
+  @Hook(
+      in = "stream.stage.GraphStageLogic$SubSourceOutlet",
+      method = {"push", "complete", "fail"})
+  public static final class Body extends Leaves {
+    @OnMethodEnter
+    public static @Nullable Frame enter(@FieldValue("name") @Nullable String outlet) {
+      // These are the names that HTTP/1.1 and HTTP/2 give to the source of a body.
+      return outlet != null
+              && (outlet.equals("EntitySource") || outlet.startsWith("substream-out-"))
+          ? Frame.beginRoot(THREAD)
+          : null;
     }
   }
 

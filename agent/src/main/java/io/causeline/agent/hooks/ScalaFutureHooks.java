@@ -30,7 +30,7 @@ public final class ScalaFutureHooks {
     @OnMethodExit
     public static void exit(@This Callback callback, @Argument(1) @Nullable Object function) {
       if (function != null) {
-        callback.causelineSetUp(SetUp.callback(function));
+        callback.causelineSetUp(SetUp.scalaCallback(function));
       }
     }
   }
@@ -53,6 +53,7 @@ public final class ScalaFutureHooks {
     public static @Nullable Frame enter(
         @This Callback callback,
         @FieldValue("_fun") @Nullable Object function,
+        @FieldValue("_xform") int kind,
         @FieldValue("_arg") Object result) {
       SetUp setUp = callback.causelineSetUp();
       if (setUp == null) {
@@ -63,7 +64,8 @@ public final class ScalaFutureHooks {
       callback.causelineSetUp(null);
       callback.causelineSource(null);
       Completion received = source == null ? Completion.UNKNOWN : Promises.completionOf(source);
-      return Continuation.begin(setUp, received, function, result);
+      Object applied = Promises.skips(kind, result) ? Continuation.NOT_APPLIED : function;
+      return Continuation.begin(setUp, received, applied, result);
     }
 
     @OnMethodExit(onThrow = true)

@@ -1,10 +1,14 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Stage;
+import io.causeline.agent.trace.StageCallback;
 import io.causeline.agent.trace.StageCallback.Binary;
+import io.causeline.agent.trace.StageCallback.Manner;
 import io.causeline.agent.trace.StageCallback.Unary;
+import io.causeline.agent.trace.Stages;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.InheritedField;
 import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
@@ -12,6 +16,7 @@ import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +43,7 @@ public final class StageHooks {
     @OnMethodEnter(replacesArgument = 1)
     public static @Nullable Object enter(
         @This @Nullable Object source, @Argument(1) @Nullable Object callback) {
-      return callback == null ? null : new Unary(callback, source, true, false);
+      return callback == null ? null : new Unary(callback, Manner.FOLLOWS, source, null);
     }
   }
 
@@ -49,7 +54,7 @@ public final class StageHooks {
     @OnMethodEnter(replacesArgument = 1)
     public static @Nullable Object enter(
         @This Object source, @Argument(1) @Nullable Object callback) {
-      return callback == null ? null : new Unary(callback, source, true, true);
+      return callback == null ? null : new Unary(callback, Manner.COMPOSES, source, null);
     }
   }
 
@@ -60,7 +65,7 @@ public final class StageHooks {
     @OnMethodEnter(replacesArgument = 1)
     public static @Nullable Object enter(
         @This Object source, @Argument(1) @Nullable Object callback) {
-      return callback == null ? null : new Binary(callback, source);
+      return callback == null ? null : new Binary(callback, source, null);
     }
   }
 
@@ -73,9 +78,7 @@ public final class StageHooks {
         @This Object source,
         @Argument(1) @Nullable Object other,
         @Argument(2) @Nullable Object callback) {
-      return callback == null || other == null
-          ? null
-          : new Binary(callback, new Object[] {source, other});
+      return callback == null || other == null ? null : new Binary(callback, source, other);
     }
   }
 
@@ -89,35 +92,123 @@ public final class StageHooks {
         @This Object source,
         @Argument(1) @Nullable Object other,
         @Argument(2) @Nullable Object callback) {
-      return callback == null || other == null
-          ? null
-          : new Unary(callback, new Object[] {source, other}, method.startsWith("bi"), false);
+      Manner manner = method.startsWith("bi") ? Manner.FOLLOWS : Manner.TAKES_EITHER;
+      return callback == null || other == null ? null : new Unary(callback, manner, source, other);
     }
   }
 
-  /** Others may be waiting for this future already, so it is noted before the callback can run. */
   @Hook(in = FUTURE, method = "completeAsync", arity = 2)
   public static final class CompleteAsync {
     @OnMethodEnter(replacesArgument = 0)
-    public static @Nullable Object enter(
-        @This Object future, @Argument(0) @Nullable Object callback) {
-      if (callback == null) {
-        return null;
-      }
-      Stage stage = new Unary(callback, null, true, false);
-      stage.leadToOld(future);
-      return stage;
+    public static @Nullable Object enter(@Argument(0) @Nullable Object callback) {
+      return callback == null ? null : new Unary(callback, Manner.FOLLOWS, null, null);
     }
   }
 
   @Hook(
-      in = FUTURE,
-      method = {"allOf", "anyOf"})
-  public static final class AfterMany {
+      in = {FUTURE + "$AsyncSupply", FUTURE + "$AsyncRun"},
+      method = "run")
+  public static final class RunAsync {
+    @OnMethodEnter
+    public static void enter(
+        @FieldValue("dep") @Nullable Object dependent,
+        @FieldValue("fn") @Nullable Object function) {
+      if (dependent != null && function instanceof StageCallback callback) {
+        callback.fire(dependent);
+      }
+    }
+  }
+
+  /** The JDK clears the fields of each of these when it has fired. */
+  @Hook(
+      in = {
+        FUTURE + "$UniApply",
+        FUTURE + "$UniAccept",
+        FUTURE + "$UniRun",
+        FUTURE + "$UniWhenComplete",
+        FUTURE + "$UniHandle",
+        FUTURE + "$UniExceptionally",
+        FUTURE + "$UniComposeExceptionally",
+        FUTURE + "$UniCompose",
+        FUTURE + "$BiApply",
+        FUTURE + "$BiAccept",
+        FUTURE + "$BiRun",
+        FUTURE + "$OrApply",
+        FUTURE + "$OrAccept",
+        FUTURE + "$OrRun"
+      },
+      method = "tryFire")
+  public static final class FireCallback extends Fires {
+    @OnMethodEnter
+    public static @Nullable CompletableFuture<?> enter(
+        @InheritedField("dep") @Nullable CompletableFuture<?> dependent,
+        @FieldValue("fn") @Nullable Object function) {
+      RunAsync.enter(dependent, function);
+      return dependent;
+    }
+  }
+
+  @Hook(
+      in = {FUTURE + "$UniRelay", FUTURE + "$AnyOf"},
+      method = "tryFire")
+  public static final class FireFromOne extends Fires {
+    @OnMethodEnter
+    public static @Nullable CompletableFuture<?> enter(
+        @InheritedField("dep") @Nullable CompletableFuture<?> dependent,
+        @InheritedField("src") @Nullable CompletableFuture<?> source) {
+      if (dependent != null && source != null) {
+        Stages.fire(dependent, source, null);
+      }
+      return dependent;
+    }
+  }
+
+  @Hook(in = FUTURE + "$BiRelay", method = "tryFire")
+  public static final class FireFromTwo extends Fires {
+    @OnMethodEnter
+    public static @Nullable CompletableFuture<?> enter(
+        @InheritedField("dep") @Nullable CompletableFuture<?> dependent,
+        @InheritedField("src") @Nullable CompletableFuture<?> first,
+        @InheritedField("snd") @Nullable CompletableFuture<?> second) {
+      if (dependent != null && first != null && second != null) {
+        Stages.fire(dependent, first, second);
+      }
+      return dependent;
+    }
+  }
+
+  /** {@code allOf} makes a tree of futures, each of which waits for two. */
+  @Hook(in = FUTURE, method = "andTree")
+  public static final class AfterSome {
     @OnMethodExit
     public static void exit(
-        @MethodName String method, @Argument(0) Object[] sources, @Return Object dependent) {
-      new Stage(sources.clone(), method.equals("allOf")).leadToOld(dependent);
+        @Argument(0) Object[] sources,
+        @Argument(1) int from,
+        @Argument(2) int through,
+        @Return Object dependent) {
+      Stages.deriveFromAll(dependent, sources, from, through);
+    }
+  }
+
+  @Hook(in = FUTURE, method = "allOf")
+  public static final class AfterAll {
+    @OnMethodExit
+    public static void exit(@Return Object dependent) {
+      Stages.gather(dependent);
+    }
+  }
+
+  @Hook(in = FUTURE, method = "anyOf")
+  public static final class AfterAny {
+    @OnMethodEnter
+    public static @Nullable Object enter(@Argument(0) Object @Nullable [] sources) {
+      return sources == null ? null : Stages.firstDone(sources);
+    }
+
+    @OnMethodExit
+    public static void exit(
+        @Enter @Nullable Object done, @Argument(0) Object[] sources, @Return Object dependent) {
+      Stages.deriveFromAny(dependent, sources, done);
     }
   }
 
@@ -128,7 +219,7 @@ public final class StageHooks {
     @OnMethodExit
     public static void exit(@This Object source, @Return Object copy) {
       if (copy != source) {
-        new Stage(source, true).leadToOld(copy);
+        Stages.derive(copy, source, null);
       }
     }
   }
@@ -144,7 +235,7 @@ public final class StageHooks {
         @FieldValue("result") @Nullable Object earlier,
         @Argument(0) @Nullable Object result) {
       if (earlier == null) {
-        Stage.complete(future, result);
+        Stages.complete(future, result);
       }
     }
   }

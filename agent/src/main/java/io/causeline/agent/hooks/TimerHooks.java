@@ -5,6 +5,7 @@ import io.causeline.agent.trace.ActorHolder;
 import io.causeline.agent.trace.Firing;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Holder;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -19,13 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class TimerHooks {
   static final String SCHEDULER = "actor.LightArrayRevolverScheduler";
   static final String MANUAL_SCHEDULER = "testkit.ExplicitlyTriggeredScheduler";
+  private static final String TIMER = SCHEDULER + "$TaskHolder";
   private static final String CLASSIC_TIMERS = "actor.TimerSchedulerImpl";
   private static final String TYPED_TIMERS = "actor.typed.internal.TimerSchedulerImpl";
 
   private TimerHooks() {}
 
   @Hook(
-      in = {SCHEDULER, MANUAL_SCHEDULER},
+      in = SCHEDULER,
       method = "scheduleOnce",
       arity = 3,
       first = "FiniteDuration",
@@ -33,8 +35,39 @@ public final class TimerHooks {
       probed = Probed.CLASSIC)
   public static final class Once {
     @OnMethodEnter(replacesArgument = 1)
+    public static @Nullable Runnable enter(
+        @Argument(1) @Nullable Runnable task, @Argument(2) @Nullable Object executor) {
+      return task == null || executor == null ? null : Firing.wrapUnlessSeen(task, executor);
+    }
+  }
+
+  /** This scheduler runs its tasks itself. */
+  @Hook(
+      in = MANUAL_SCHEDULER,
+      method = "scheduleOnce",
+      arity = 3,
+      first = "FiniteDuration",
+      runnableAt = 1)
+  public static final class OnceManually {
+    @OnMethodEnter(replacesArgument = 1)
     public static Runnable enter(@Argument(1) Runnable task) {
       return Firing.wrap(task);
+    }
+  }
+
+  @Hook(in = TIMER, method = Hook.CONSTRUCTOR, probed = Probed.CLASSIC)
+  public static final class Arm {
+    @OnMethodExit
+    public static void exit(@This Holder timer, @Argument(0) @Nullable Object task) {
+      timer.causelineHold(task == null ? null : Firing.setUpOf(task));
+    }
+  }
+
+  @Hook(in = TIMER, method = "executeTask", probed = Probed.CLASSIC)
+  public static final class Fire extends Leaves {
+    @OnMethodEnter
+    public static @Nullable Frame enter(@This Holder timer) {
+      return Firing.handOver(timer);
     }
   }
 

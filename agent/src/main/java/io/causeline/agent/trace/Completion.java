@@ -2,6 +2,7 @@ package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.Stamp;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The send that completed a future. A list of them, where a future waited for several. */
@@ -26,15 +27,11 @@ public final class Completion {
   /** Whether no send in the list has a past. */
   final boolean pastless;
 
-  /** An ask's reply as it was sent. */
-  static final class Reply {
-    final Object message;
-    boolean received;
+  /** How many sends the list has. */
+  final int count;
 
-    Reply(Object message) {
-      this.message = message;
-    }
-  }
+  /** Whether a send in the list has a {@link #value}. */
+  private final boolean hasValue;
 
   Completion(
       long record,
@@ -50,6 +47,8 @@ public final class Completion {
     this.thread = thread;
     this.also = also;
     pastless = Stamps.hasNoPast(record, tick) && (also == null || also.pastless);
+    count = also == null ? 1 : also.count + 1;
+    hasValue = (reply != null && !reply.isPart) || (also != null && also.hasValue);
   }
 
   /** Sends the completion of a future from whatever the frame is doing. */
@@ -86,37 +85,50 @@ public final class Completion {
     return result;
   }
 
+  /** Both lists as one, for a future whose value is that of neither. */
+  static @Nullable Completion parts(@Nullable Completion one, @Nullable Completion other) {
+    return one == other ? asParts(one) : both(asParts(one), asParts(other));
+  }
+
+  private static @Nullable Completion asParts(@Nullable Completion sends) {
+    if (sends == null || !sends.hasValue) {
+      return sends;
+    }
+    Completion result = null;
+    for (Completion c = sends; c != null; c = c.also) {
+      Reply part = c.reply == null ? null : c.reply.asPart();
+      result = new Completion(c.record, c.tick, c.turn, part, c.thread, result);
+    }
+    return result;
+  }
+
   /** This one send, at the head of another list. */
-  private Completion before(@Nullable Completion rest) {
+  Completion before(@Nullable Completion rest) {
+    if (rest != null && rest.record == record && rest.tick == tick && rest.reply == reply) {
+      return rest;
+    }
     return rest == also ? this : new Completion(record, tick, turn, reply, thread, rest);
   }
 
-  /** The sends in the list that have a past, in their order. It shares what it can. */
-  @Nullable Completion withPast() {
-    Completion rest = also == null ? null : also.withPast();
-    return hasPast() ? before(rest) : rest;
-  }
-
-  int count() {
-    return also == null ? 1 : 1 + also.count();
+  /** The ask's reply that this send is, if that is also the future's value. */
+  @Nullable Object value() {
+    return reply == null || reply.isPart ? null : reply.message();
   }
 
   /** What a callback receives. */
   Object messageForCallback() {
-    if (reply == null) {
-      return BuiltIn.COMPLETION;
-    }
-    reply.received = true;
-    return reply.message;
+    return Objects.requireNonNullElse(reply == null ? null : reply.receive(), BuiltIn.COMPLETION);
   }
 
   /** What a read receives. A cached future is read again and again, but its reply came once. */
   Object messageForRead() {
-    return awaitsReceiver() ? messageForCallback() : BuiltIn.COMPLETION;
+    boolean first = awaitsReceiver();
+    Object message = messageForCallback();
+    return first ? message : BuiltIn.COMPLETION;
   }
 
   boolean awaitsReceiver() {
-    return reply != null && !reply.received;
+    return reply != null && !reply.isReceived();
   }
 
   boolean hasPast() {

@@ -2,6 +2,7 @@ package io.causeline.agent.trace;
 
 import io.causeline.agent.trace.Frame.Mode;
 import io.causeline.agent.trace.Frame.Relays;
+import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import java.util.Objects;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * leave no record.
  */
 public final class Continuation {
+  /** In place of a function that the callback passes by, and so is not the application's. */
+  public static final Object NOT_APPLIED = new Object();
+
   private final Frame frame;
 
   /** Null while the frame runs no continuation. */
@@ -30,6 +34,9 @@ public final class Continuation {
   private int begunInTick;
   private boolean open;
 
+  /** Whether the frame's payload is an ask's reply that is among the inputs. */
+  private boolean holdsReply;
+
   /**
    * Whether the set-up is all the past that this run has so far. What it sets up or completes then
    * has the same past, and can take the same stamp in place of a record.
@@ -37,7 +44,7 @@ public final class Continuation {
   boolean bare;
 
   /** Whether it has handed its input on unchanged, which makes it transport. */
-  boolean passedOn;
+  private boolean passedOn;
 
   Continuation(Frame frame) {
     this.frame = frame;
@@ -75,8 +82,9 @@ public final class Continuation {
   private Frame enter(SetUp setUp, @Nullable Completion received) {
     boolean hasPast = setUp.hasPast() || (received != null && !received.pastless);
     for (Completion input = received; input != null; input = input.also) {
-      if (input.reply != null) {
-        frame.causelineCarry(input.record, input.tick, input.reply.message);
+      if (input.value() != null) {
+        frame.causelineCarry(input.record, input.tick, input.value());
+        holdsReply = true;
       }
     }
     SetUp.Extras extras = setUp.extras;
@@ -94,9 +102,7 @@ public final class Continuation {
       frame.causelineCarry(relayed.record, relayed.tick, relayed.payload);
       mode = hasPast ? Mode.STRAND : Mode.FRAMEWORK;
     }
-    // A reply that is joined with other results is no longer just being piped on.
-    boolean pipes = frame.payload != null && (received == null || received.also == null);
-    return frame.push(mode, pipes ? Relays.SAME : Relays.NOTHING);
+    return frame.push(mode, frame.payload == null ? Relays.NOTHING : Relays.SAME);
   }
 
   /** Leaves the run that {@code frame} stands for. */
@@ -110,21 +116,33 @@ public final class Continuation {
     }
   }
 
-  /** Makes the running continuation, if there is one, receive another future's completion too. */
-  void alsoReceive(@Nullable Completion more) {
-    if (setUp == null || more == null || frame.mode == Mode.LOST) {
-      return;
-    } else if (more.also == null && setUp.isLike(more) && inputs == null) {
-      return;
-    }
-    inputs = Completion.both(more, inputs);
-    bare &= more.also == null && setUp.isLike(more);
-    frame.relays = Relays.NOTHING;
-    if (open || frame.onOwnStrand) {
-      join(more);
-    } else if (!more.pastless) {
-      frame.mode = Mode.STRAND;
-    }
+  /**
+   * Whether sending the frame's payload passes it on. What the application's own code sends is a
+   * new send, since nobody can tell the reply from a constant that the replier has sent too.
+   *
+   * @param adapted whether the framework sends it, for a function of the application's to adapt
+   */
+  boolean mayPassOn(boolean adapted) {
+    return !holdsReply || adapted || !isApplications();
+  }
+
+  /** Notes that it passes the payload on, and says whether that has all of this run's inputs. */
+  boolean passOnPayload() {
+    passedOn = true;
+    return !holdsReply || (!open && Objects.requireNonNull(inputs).also == null);
+  }
+
+  /** Whether this is the framework's callback, and has only returned the future that it follows. */
+  boolean returnsInput(@Nullable Completion returned) {
+    boolean same =
+        returned != null
+            && returned == inputs
+            && !open
+            && !frame.onOwnStrand
+            && function != null
+            && Framework.owns(function.getClass());
+    passedOn |= same;
+    return same;
   }
 
   SetUp setUp() {
@@ -194,8 +212,14 @@ public final class Continuation {
       return input;
     } else if (!isApplications() && Messages.valueOf(argument) == Messages.valueOf(result)) {
       passedOn = true;
-      return input;
+      SetUp from = setUp();
+      // Others may wait for a promise, who do not come after whoever handed it a future.
+      return from.extras != null && from.extras.completes() && from.hasPast()
+          ? Folds.shorten(Completion.both(from.completion(), input), from.owner)
+          : input;
     }
+    // Scala's own callback has thrown the value away, as that of `failed` does.
+    passedOn = result != null && Messages.isFailure(result) && isScalas();
     return null;
   }
 
@@ -207,16 +231,20 @@ public final class Continuation {
       function = null;
       argument = null;
       open = false;
+      holdsReply = false;
       bare = false;
     }
     passedOn = false;
   }
 
+  private boolean isScalas() {
+    return function != null
+        && Framework.isPlatform(function.getClass().getName())
+        && !isApplications();
+  }
+
   private boolean isApplications() {
-    SetUp.Extras extras = setUp().extras;
-    return function == null
-        || (extras != null && extras.completes())
-        || Authors.isApplication(function);
+    return function == null || Authors.isApplication(function);
   }
 
   /** An application's callback receives a reply even if it does nothing with it. */
@@ -225,7 +253,7 @@ public final class Continuation {
       return;
     }
     for (Completion input = inputs; input != null; input = input.also) {
-      if (input.reply != null && isApplications()) {
+      if (input.reply != null && input.reply.message() != null && isApplications()) {
         open();
         return;
       }
@@ -236,7 +264,9 @@ public final class Continuation {
     Recorder recorder = Node.recorder();
     Context context = frame.context;
     for (Completion input = completions; input != null; input = input.also) {
-      Object message = input.messageForCallback();
+      // Whoever it passes the reply on to receives that.
+      Object message =
+          passedOn && input.value() != null ? BuiltIn.COMPLETION : input.messageForCallback();
       if (!input.hasPast()) {
         recorder.root(context, input.thread, message);
         recorder.join(context, message, context.stampId(), context.stampBits());

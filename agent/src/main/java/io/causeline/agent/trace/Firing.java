@@ -1,11 +1,14 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A timer's task, wrapped so that each firing runs as a continuation. */
 public final class Firing implements Runnable {
@@ -14,6 +17,9 @@ public final class Firing implements Runnable {
 
   /** The interfaces of a task that its scheduler looks for, and that a wrapper must not hide. */
   private static final ClassFacts<Class<?>[]> MARKERS_OF = ClassFacts.from(Firing::markersOf);
+
+  private static final ClassFacts<Boolean> HIDES_TASKS =
+      ClassFacts.from(type -> Framework.isA(type, "dispatch.MessageDispatcher"));
 
   private final SetUp setUp;
   private final Runnable task;
@@ -27,6 +33,28 @@ public final class Firing implements Runnable {
   public static Runnable wrap(Runnable task) {
     SetUp setUp = SetUp.unlessPastless(Frames.current().top(), BuiltIn.TIMER);
     return setUp == null ? task : of(setUp, task);
+  }
+
+  /**
+   * The same, unless the executor could tell. It then gets the application's own task, from a frame
+   * that the scheduler {@linkplain #handOver enters} for it.
+   */
+  public static Runnable wrapUnlessSeen(Runnable task, Object executor) {
+    return Tasks.isApplicationsOwn(task) && !HIDES_TASKS.get(executor.getClass())
+        ? task
+        : wrap(task);
+  }
+
+  /** The set-up of a task that the scheduler takes in, unless a wrapper holds that. */
+  public static @Nullable SetUp setUpOf(Object task) {
+    return Tasks.isApplicationsOwn(task)
+        ? SetUp.unlessPastless(Frames.current().top(), BuiltIn.TIMER)
+        : null;
+  }
+
+  /** Enters the firing in which the scheduler gives such a task to its executor. */
+  public static @Nullable Frame handOver(Holder timer) {
+    return timer.causelineHeld() instanceof SetUp setUp ? Continuation.begin(setUp) : null;
   }
 
   static Runnable of(SetUp setUp, Runnable task) {
@@ -56,16 +84,22 @@ public final class Firing implements Runnable {
 
   private Runnable disguisedAs(Class<?>[] markers) {
     return (Runnable)
-        Proxy.newProxyInstance(
-            markers[0].getClassLoader(),
-            markers,
-            (proxy, method, arguments) -> {
-              try {
-                return method.invoke(method.getName().equals("run") ? this : task, arguments);
-              } catch (InvocationTargetException e) {
-                throw e.getCause();
-              }
-            });
+        Proxy.newProxyInstance(markers[0].getClassLoader(), markers, new Disguise(this));
+  }
+
+  static boolean isDisguised(Object task) {
+    return task instanceof Proxy && Proxy.getInvocationHandler(task) instanceof Disguise;
+  }
+
+  private record Disguise(Firing firing) implements InvocationHandler {
+    @Override
+    public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
+      try {
+        return method.invoke(method.getName().equals("run") ? firing : firing.task, arguments);
+      } catch (InvocationTargetException e) {
+        throw e.getCause();
+      }
+    }
   }
 
   private static void collectMarkers(Class<?> type, Set<Class<?>> found) {

@@ -59,7 +59,7 @@ public final class Frame extends Slot {
   /** The two futures that are being zipped. */
   Object @Nullable [] zipped;
 
-  /** The future whose result is being handed to a promise; the promise itself after a merge. */
+  /** The future whose result is being handed to a promise. */
   private @Nullable Object resultFrom;
 
   /** Whether this is the transport of an ask's reply, which completes a future. */
@@ -257,7 +257,7 @@ public final class Frame extends Slot {
     }
     Kind kind = Messages.kindOf(message);
     if (kind == Kind.APPLICATION) {
-      send(message, true, out);
+      send(message, true, false, out);
     } else if (kind == Kind.LOG) {
       out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
     } else if (kind == Kind.INTERNAL && message instanceof Carrier signal) {
@@ -279,7 +279,7 @@ public final class Frame extends Slot {
     } else if (mode == Mode.FRAMEWORK) {
       Answers.send(this, message, out);
     } else {
-      send(message, false, out);
+      send(message, false, false, out);
     }
   }
 
@@ -331,22 +331,38 @@ public final class Frame extends Slot {
     if (timed != null) {
       content = Messages.unwrap(timed);
     }
-    boolean relayed = passesOn(content);
-    send(content, Messages.kindOf(content) == Kind.APPLICATION, out);
-    if (kind == Kind.ADAPTER && !relayed && !Messages.isDeclared(content)) {
+    boolean adapted = kind == Kind.ADAPTER;
+    boolean relayed = passesOn(content, adapted);
+    send(content, Messages.kindOf(content) == Kind.APPLICATION, adapted, out);
+    if (adapted && !relayed && !Messages.isDeclared(content)) {
       // A future's failure or plain value: only the message made from it has a useful name.
       out.causelineCarry(out.causelineRecord(), out.causelineTick(), null);
     }
   }
 
   boolean passesOn(Object content) {
-    return relays == Relays.ANY || (relays == Relays.SAME && content == payload);
+    return passesOn(content, false);
   }
 
-  private void send(Object content, boolean applications, Slot out) {
-    if (passesOn(content)) {
-      continuation.passedOn = true;
+  private boolean passesOn(Object content, boolean adapted) {
+    return relays == Relays.ANY
+        || (relays == Relays.SAME && content == payload && continuation.mayPassOn(adapted));
+  }
+
+  private void passOn(Object content, Slot out) {
+    if (continuation.passOnPayload()) {
       out.causelineCarry(record, tick, content);
+      return;
+    }
+    // The future waited for more than its reply, which is still sent only once.
+    open();
+    Node.recorder().send(context, BuiltIn.COMPLETION);
+    out.causelineCarry(context.stampId(), context.stampBits(), content);
+  }
+
+  private void send(Object content, boolean applications, boolean adapted, Slot out) {
+    if (passesOn(content, adapted)) {
+      passOn(content, out);
       return;
     }
     if (mode == Mode.FRAMEWORK) {

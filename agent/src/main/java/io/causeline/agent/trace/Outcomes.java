@@ -8,11 +8,15 @@ import java.lang.invoke.VarHandle;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the agent has noted about each future: its {@link Completion}, or where to find that. */
 public final class Outcomes {
   public static final String FIELD = "causelineOutcome";
+
+  /** Some tens of microseconds. A rival needs a few instructions, unless it has lost its core. */
+  private static final int SPINS_MAX = 1000;
 
   /** For the JDK's futures, when their class was loaded too early to be given the fields. */
   private static final IdentityTable<Beside> TABLE = new IdentityTable<>();
@@ -66,21 +70,27 @@ public final class Outcomes {
     return future instanceof Noted own ? own : beside(future);
   }
 
-  /**
-   * What to note of a future that is about to be completed. If another completion has been noted,
-   * the two are racing, and the hook cannot see which will win.
-   */
-  static Completion against(@Nullable Object old, Completion completion) {
-    if (old instanceof Completion rival && rival != completion) {
-      return rival.pastless && completion.pastless ? rival : Completion.UNKNOWN;
+  /** Lets a thread that is about to complete the future go first, and says whether it has. */
+  static boolean awaitRival(Object future, Predicate<Object> isComplete) {
+    for (int left = SPINS_MAX; left > 0 && !isComplete.test(future); left--) {
+      Thread.onSpinWait();
     }
-    return completion;
+    return isComplete.test(future);
+  }
+
+  /** What to note of a future for which two threads race, when no hook can see which will win. */
+  static Completion against(@Nullable Object rival, Object own) {
+    return rival instanceof Completion one
+            && own instanceof Completion other
+            && (one == other || (one.pastless && other.pastless))
+        ? one
+        : Completion.UNKNOWN;
   }
 
   /** Null if the future, which is complete, was born so. */
   static @Nullable Completion of(Object future) {
-    return future instanceof CompletableFuture<?> stage
-        ? Stage.completionOf(stage)
+    return future instanceof CompletableFuture
+        ? Stages.completionOf(future)
         : future instanceof AtomicReference
             ? Promises.completionOf(future)
             : get(future) instanceof Completion completion ? completion : null;

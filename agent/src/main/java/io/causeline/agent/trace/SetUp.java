@@ -33,7 +33,7 @@ public final class SetUp extends Slot {
   /**
    * @param relayed the message that a relay was passing on, as a slow router does
    * @param zipped the two futures that are being zipped
-   * @param completes whether an actor completes a promise by this callback
+   * @param completes whether the callback is a promise, which takes the result
    */
   record Extras(
       @Nullable Slot relayed,
@@ -52,11 +52,15 @@ public final class SetUp extends Slot {
   }
 
   /** Sets up a callback from whatever the thread is doing. */
-  public static SetUp callback(Object function) {
+  static SetUp callback() {
+    return of(Frames.current().top(), BuiltIn.CALLBACK, false);
+  }
+
+  /** The same for a Scala future. With a promise as its function, it is {@code completeWith}. */
+  public static SetUp scalaCallback(Object function) {
     Frame frame = Frames.current().top();
-    // A promise as the callback is completeWith.
-    return of(
-        frame, BuiltIn.CALLBACK, frame.mode == Mode.ACTOR && function instanceof AtomicReference);
+    boolean completes = function instanceof AtomicReference && function instanceof Noted;
+    return of(frame, BuiltIn.CALLBACK, completes && frame.isRecorded());
   }
 
   /** Sets up a timer or a task. Null if its sends would be roots in any case. */
@@ -128,7 +132,7 @@ public final class SetUp extends Slot {
   /** The completion by code that has added nothing to this past. */
   Completion completion() {
     if (completion == null) {
-      completion = new Completion(record, tick, turn, null, "", null);
+      completion = new Completion(record, tick, turn, null, thread, null);
     }
     return completion;
   }

@@ -9,35 +9,106 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stage with a callback, which it stands in for. Like any hook, it lets no error of its own reach
- * the application.
+ * Stands in for a callback on the JDK's futures. Only its sources hold it, as they would hold the
+ * callback. Like any hook, it lets no error of its own reach the application.
  */
 @SuppressWarnings("unchecked")
-public abstract class StageCallback extends Stage {
-  private final boolean composes;
-  private @Nullable Object callback;
-  private @Nullable SetUp setUp;
+public abstract class StageCallback {
+  /** What a callback does with its sources. */
+  public enum Manner {
+    /** It waits for all of them. */
+    FOLLOWS,
+    /** It waits for the first of two. */
+    TAKES_EITHER,
+    /** It returns a future, for which its own then waits. */
+    COMPOSES
+  }
+
+  final Object callback;
+  private final SetUp setUp;
+  private final Manner manner;
+  private final @Nullable Object first;
+  private final @Nullable Object second;
+
+  /** Which of two sources it takes, once that is known. */
+  private volatile @Nullable Object winner;
+
+  /** Its own future; null if the JDK runs the callback before it has handed that out. */
+  private @Nullable Object dependent;
+
+  private @Nullable Object outcome;
+  private volatile boolean begun;
 
   private StageCallback(
-      Object callback, @Nullable Object sources, boolean waitsForAll, boolean composes) {
-    super(sources, waitsForAll);
+      Object callback, Manner manner, @Nullable Object first, @Nullable Object second) {
     this.callback = callback;
-    this.composes = composes;
-    setUp = SetUp.callback(callback);
+    this.manner = manner;
+    this.first = first;
+    this.second = second;
+    setUp = SetUp.callback();
+    choose();
   }
 
-  /** The future keeps its stage, which must not keep what the callback holds. */
-  final Object take() {
-    Object taken = Objects.requireNonNull(callback);
-    callback = null;
-    return taken;
+  /** Notes that the JDK is about to run the callback, hand it to an executor, or pass it by. */
+  public final void fire(Object future) {
+    dependent = future;
+    if (first != null && !begun) {
+      Stages.fire(future, source(), otherSource());
+    }
   }
 
-  final @Nullable Frame begin(Object function, @Nullable Object input) {
+  /** Notes the future that the JDK has made for this callback, which may have run already. */
+  public final void leadTo(Object future) {
+    choose();
+    if (outcome != null) {
+      Stages.lead(future, outcome);
+    } else if (first != null && Stages.isDone(future)) {
+      Stages.derive(future, source(), otherSource());
+    }
+  }
+
+  /** The JDK looks at them in this order too. */
+  private void choose() {
+    if (manner == Manner.TAKES_EITHER && winner == null) {
+      Object done = Stages.isDone(first) ? first : Stages.isDone(second) ? second : null;
+      if (done != null) {
+        winner = done;
+      }
+    }
+  }
+
+  /** The first of the sources that have led to the callback. */
+  private Object source() {
+    choose();
+    Object taken = manner != Manner.TAKES_EITHER ? first : winner == null ? second : winner;
+    return Objects.requireNonNull(taken);
+  }
+
+  private @Nullable Object otherSource() {
+    return manner == Manner.TAKES_EITHER ? null : second;
+  }
+
+  private @Nullable Completion received(@Nullable Object value) {
+    if (first == null) {
+      return null;
+    }
+    Object source = source();
+    // On an executor the JDK looks again, and prefers the first's value if that has come since.
+    boolean overtaken =
+        source != first
+            && value != null
+            && value != Stages.resultOf(source)
+            && value == Stages.resultOf(first);
+    return Stages.received(source, overtaken ? first : otherSource());
+  }
+
+  final @Nullable Frame begin(@Nullable Object input) {
     try {
-      SetUp from = Objects.requireNonNull(setUp);
-      setUp = null;
-      return Continuation.begin(from, received(input), function, input);
+      begun = true;
+      if (dependent != null) {
+        Stages.callBack(dependent);
+      }
+      return Continuation.begin(setUp, received(input), callback, input);
     } catch (Throwable failure) {
       Node.hookFailed(failure);
       return null;
@@ -46,13 +117,21 @@ public abstract class StageCallback extends Stage {
 
   final void end(@Nullable Frame frame, @Nullable Object result) {
     try {
+      Object note = Completion.UNKNOWN;
       try {
-        completion = Completion.UNKNOWN;
-        sources = composes ? result : null;
         if (frame != null) {
-          completion = Completion.send(frame, result);
+          Completion own = Completion.send(frame, result);
+          note =
+              manner == Manner.COMPOSES && result != null
+                  ? Stages.composed(own, frame.owner(), result)
+                  : own;
         }
       } finally {
+        if (dependent == null) {
+          outcome = note;
+        } else {
+          Stages.note(dependent, note);
+        }
         Continuation.end(frame);
       }
     } catch (Throwable failure) {
@@ -66,17 +145,16 @@ public abstract class StageCallback extends Stage {
           Consumer<Object>,
           Supplier<@Nullable Object>,
           Runnable {
-    public Unary(Object callback, @Nullable Object sources, boolean waitsForAll, boolean composes) {
-      super(callback, sources, waitsForAll, composes);
+    public Unary(Object callback, Manner manner, @Nullable Object first, @Nullable Object second) {
+      super(callback, manner, first, second);
     }
 
     @Override
     public @Nullable Object apply(Object value) {
-      Object function = take();
-      Frame frame = begin(function, value);
+      Frame frame = begin(value);
       Object result = null;
       try {
-        result = ((Function<Object, Object>) function).apply(value);
+        result = ((Function<Object, Object>) callback).apply(value);
         return result;
       } finally {
         end(frame, result);
@@ -85,10 +163,9 @@ public abstract class StageCallback extends Stage {
 
     @Override
     public void accept(Object value) {
-      Object function = take();
-      Frame frame = begin(function, value);
+      Frame frame = begin(value);
       try {
-        ((Consumer<Object>) function).accept(value);
+        ((Consumer<Object>) callback).accept(value);
       } finally {
         end(frame, value);
       }
@@ -96,11 +173,10 @@ public abstract class StageCallback extends Stage {
 
     @Override
     public @Nullable Object get() {
-      Object function = take();
-      Frame frame = begin(function, null);
+      Frame frame = begin(null);
       Object result = null;
       try {
-        result = ((Supplier<Object>) function).get();
+        result = ((Supplier<Object>) callback).get();
         return result;
       } finally {
         end(frame, result);
@@ -109,10 +185,9 @@ public abstract class StageCallback extends Stage {
 
     @Override
     public void run() {
-      Object function = take();
-      Frame frame = begin(function, null);
+      Frame frame = begin(null);
       try {
-        ((Runnable) function).run();
+        ((Runnable) callback).run();
       } finally {
         end(frame, null);
       }
@@ -122,17 +197,16 @@ public abstract class StageCallback extends Stage {
   /** For a callback with two arguments. */
   public static final class Binary extends StageCallback
       implements BiFunction<Object, Object, @Nullable Object>, BiConsumer<Object, Object> {
-    public Binary(Object callback, Object sources) {
-      super(callback, sources, true, false);
+    public Binary(Object callback, Object first, @Nullable Object second) {
+      super(callback, Manner.FOLLOWS, first, second);
     }
 
     @Override
     public @Nullable Object apply(Object value, Object other) {
-      Object function = take();
-      Frame frame = begin(function, value);
+      Frame frame = begin(value);
       Object result = null;
       try {
-        result = ((BiFunction<Object, Object, Object>) function).apply(value, other);
+        result = ((BiFunction<Object, Object, Object>) callback).apply(value, other);
         return result;
       } finally {
         end(frame, result);
@@ -141,10 +215,9 @@ public abstract class StageCallback extends Stage {
 
     @Override
     public void accept(Object value, Object other) {
-      Object function = take();
-      Frame frame = begin(function, value);
+      Frame frame = begin(value);
       try {
-        ((BiConsumer<Object, Object>) function).accept(value, other);
+        ((BiConsumer<Object, Object>) callback).accept(value, other);
       } finally {
         end(frame, value);
       }

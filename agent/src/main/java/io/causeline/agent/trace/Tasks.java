@@ -205,6 +205,11 @@ public final class Tasks {
         : null;
   }
 
+  /** Whether the task is of a class that the application may look for, and no wrapper. */
+  static boolean isApplicationsOwn(Object task) {
+    return ORIGINS.get(task.getClass()) == Origin.APPLICATION && !Firing.isDisguised(task);
+  }
+
   private static boolean isApplications(Object task) {
     Origin origin = ORIGINS.get(task.getClass());
     return origin == Origin.APPLICATION
@@ -213,7 +218,8 @@ public final class Tasks {
   }
 
   private static Origin originOf(Class<?> type) {
-    if (Framework.startsWithAny(type.getName(), LIBRARIES)) {
+    // A thread that is given as a task is the application's way to hold one.
+    if (type != Thread.class && Framework.startsWithAny(type.getName(), LIBRARIES)) {
       return Origin.LIBRARY;
     } else if (Adapter.class.isAssignableFrom(type)) {
       return Origin.ADAPTER;

@@ -61,6 +61,13 @@ public final class Advice {
     String value();
   }
 
+  /** A field that it may inherit, read on entry. The parameter has exactly the field's type. */
+  @Retention(RUNTIME)
+  @Target(PARAMETER)
+  public @interface InheritedField {
+    String value();
+  }
+
   /** The hooked method's name. */
   @Retention(RUNTIME)
   @Target(PARAMETER)

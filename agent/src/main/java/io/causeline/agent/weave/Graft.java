@@ -60,6 +60,7 @@ enum Graft {
   HOLDER(
       Holder.class,
       "java.util.concurrent.ForkJoinWorkerThread",
+      "actor.LightArrayRevolverScheduler$TaskHolder",
       "actor.RepointableActorRef",
       "remote.artery.Association"),
   CALLBACK(Callback.class, "scala.concurrent.impl.Promise$Transformation"),

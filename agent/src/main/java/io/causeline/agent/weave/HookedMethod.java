@@ -280,6 +280,9 @@ final class HookedMethod {
       code.load(thisSlot, OBJECT_TYPE);
       code.getfield(owner, field.value(), type.getDescriptor());
       return type;
+    } else if (mark instanceof Advice.InheritedField field) {
+      code.load(thisSlot, OBJECT_TYPE);
+      code.getfield(owner, field.value(), wanted.getDescriptor());
     } else if (mark instanceof Advice.AllArguments) {
       pushArguments(code);
     } else {

@@ -58,7 +58,7 @@ public final class Weaver implements ClassFileTransformer {
         Object.class.getModule(),
         Set.of(Weaver.class.getModule()),
         Map.of(),
-        Map.of(),
+        Map.of("java.util.concurrent", Set.of(Weaver.class.getModule())),
         Set.of(),
         Map.of());
     // Another agent may have loaded these. Their methods can be hooked, but they can gain no field.

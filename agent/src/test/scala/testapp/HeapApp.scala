@@ -1,0 +1,99 @@
+package testapp
+
+import java.lang.management.ManagementFactory
+import java.util.concurrent.{CompletableFuture, CountDownLatch}
+import org.apache.pekko.actor.ActorSystem
+import org.apache.pekko.pattern.Patterns
+import scala.concurrent.{ExecutionContext, Future, Promise}
+
+/** Runs programs that keep one future or a few, and prints by how many bytes each has grown the heap. */
+object HeapApp {
+  private type Stage = CompletableFuture[AnyRef]
+  private implicit val direct: ExecutionContext = ExecutionContext.parasitic
+  private val kept = new java.util.ArrayList[Any]
+
+  private def bulk(): AnyRef = new Array[Byte](20000)
+
+  def main(arguments: Array[String]): Unit = Scene.main { () =>
+    val shared = new Shared(ActorSystem("heap", Scene.config("")))
+    import shared._
+    def measure(name: String)(program: => Any): Unit = {
+      val before = heapInUse()
+      kept.add(step(program))
+      println(s"$name ${heapInUse() - before}")
+    }
+
+    /** Each round makes the next future of the last one, and of one that is completed before or after. */
+    def chain(name: String, rounds: Int = 1000, value: => AnyRef = bulk())(next: (Stage, Stage) => CompletableFuture[_]): Unit =
+      measure(name) {
+        (1 to rounds).foldLeft(CompletableFuture.completedFuture[AnyRef]("first")) { (last, round) =>
+          val fresh = new Stage
+          if (round % 2 == 0) fresh.complete(value)
+          val made = next(last, fresh)
+          fresh.complete(value)
+          made.asInstanceOf[Stage]
+        }
+      }
+
+    step(mark())
+    chain("lastValue")((last, fresh) => fresh.exceptionallyCompose(_ => last))
+    chain("exceptionally")((last, fresh) => fresh.exceptionally(_ => last.join()))
+    chain("allOf")(CompletableFuture.allOf(_, _))
+    chain("longAllOf", 200000, "small")(CompletableFuture.allOf(_, _))
+    chain("anyOf")((last, fresh) => CompletableFuture.anyOf(fresh, last))
+    chain("either")((last, fresh) => fresh.applyToEither[AnyRef](last, value => value))
+    chain("compose")((last, fresh) => fresh.thenCompose[AnyRef] { _ => last.thenApply[AnyRef](_ => bulk()) })
+    chain("copy", 200000, "small")((last, _) => last.copy())
+    chain("failing") { (last, fresh) => fresh.thenApply[AnyRef](_ => throw Planned).thenCombine[AnyRef, AnyRef](last, (a, _) => a) }
+    chain("cancelled") { (last, fresh) =>
+      val never = new Stage().thenApply[AnyRef](_ => (last, fresh))
+      never.cancel(false)
+      never
+    }
+    chain("abandoned") { (last, fresh) => new Stage().thenApply[AnyRef](_ => (last, fresh)) }
+    measure("replies") {
+      val bulky = Doer.spawn(system, "bulky", (got, context) => context.sender() ! (if (got.note.is("ask")) bulk() else ""))
+      List.fill(500) {
+        val all = CompletableFuture.allOf(Patterns.ask(bulky, Note.root("ask"), java.time.Duration.ofSeconds(1)).toCompletableFuture)
+        val done = new CountDownLatch(1)
+        all.whenComplete((_, _) => done.countDown())
+        done.await()
+        all
+      }
+    }
+    measure("scalaLoop") {
+      var gate = Promise[Unit]()
+      // Each callback sets up the next before it waits, so that neither stands for the other.
+      def loop(): Future[Unit] = gate.future.flatMap { _ =>
+        gate = Promise()
+        val next = loop()
+        val read = Promise[Unit]()
+        Future.unit.foreach(_ => read.success(()))
+        read.future.value
+        next
+      }
+      val held = loop()
+      val outer = Future.unit.flatMap(_ => held)
+      for (_ <- 1 to 200000) gate.success(())
+      (outer, held, gate)
+    }
+    measure("scalaQueue") {
+      (1 to 200000).foldLeft(Future.unit) { (last, _) =>
+        val gate = Promise[Unit]()
+        val next = gate.future.flatMap(_ => last)
+        gate.success(())
+        next
+      }
+    }
+  }
+
+  private object Planned extends java.util.concurrent.CompletionException("as planned", null)
+
+  private def heapInUse(): Long = {
+    System.gc()
+    ManagementFactory.getMemoryPoolMXBeans.stream
+      .filter(pool => pool.getType == java.lang.management.MemoryType.HEAP)
+      .mapToLong(_.getCollectionUsage.getUsed)
+      .sum
+  }
+}

@@ -1,0 +1,43 @@
+# Complete futures kept their sources (agent-2, agent-9, agent-11a)
+
+Found by the tester of the agent. The three finds have one cause.
+
+| Id | How it showed |
+|---|---|
+| agent-2 | `load().exceptionallyCompose(e -> last)` and `pending = allOf(pending, write)` ran the application out of memory |
+| agent-9 | `anyOf` and `runAfterEitherAsync` were linked to the future that lost: false reports and silent misses |
+| agent-11a | Each callback on a complete `allOf` of 20,000 parts took about 3 ms |
+
+## Cause
+
+The JDK completes a dependent future in private code, and the agent noted nothing then. It gave the future a `Stage` that named
+its sources and callback, and whoever read the future searched those afterwards. So the sources had to stay alive, the search
+was repeated, and the winner of a race had to be guessed from a value.
+
+## Fix
+
+The agent now hooks `tryFire`, the one place where the JDK fires a dependent. A future names its sources only from that method's entry
+to its exit, and then holds the list of sends that it came from (`Stages`). The source that fires an `anyOf` is its winner. A list of more than 32
+sends is received once by a strand, whose one send stands for them (`Folds`). That strand belongs to the actor that made the future, so that
+`through` still passes it. A future such as `allOf`, whose value is not the reply that it waited for, lets go of that reply at its first receive (`Reply`).
+
+Where two threads complete one future at once, the second now spins for up to some tens of microseconds to let the first go ahead. The past is
+unknown only if that is not enough.
+
+## Tests
+
+`HeapIT` runs 14 programs with and without the agent, and compares the heap that each leaves. Eight failed before, by 10 to 33 MB. In `OrderIT`, `anyOf`,
+`anyOfInAllOf`, `eitherOnExecutor` and `gate` failed before. `gate` counts records and not time: 504 before, and at most 10 now.
+
+## Cost
+
+A callback that waits allocates one more small object and takes up to three more compare-and-sets. This was not timed. The agent opens `java.util.concurrent`
+to itself, to read a future's result without calling a method that a subclass may override. No format changed.
+
+An `allOf` of asks still holds their replies until its first callback or read, because that is their `receives` event. A second callback on it no longer receives them again.
+
+## Designs that lost
+
+- Keep the `Stage`, and drop it at completion. A pending future would still hold its sources, which the JDK's never does: the program `abandoned` shows that leak.
+- Hold the replies weakly. Whether a `receives` event exists would then depend on the collector.
+- Note the sources at `tryFire` only if all are complete. The other source can complete between the hook and the JDK's own look, and this thread then completes the future unseen.
