@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Assign.class),
   @JsonSubTypes.Type(Command.SetRoom.class),
   @JsonSubTypes.Type(Command.AddToCatalog.class),
+  @JsonSubTypes.Type(Command.Change.class),
+  @JsonSubTypes.Type(Command.DeclareGone.class),
+  @JsonSubTypes.Type(Command.NameClauses.class),
   @JsonSubTypes.Type(Command.Lost.class)
 })
 sealed interface Command {
@@ -59,6 +62,15 @@ sealed interface Command {
       requireNonNull(status);
     }
   }
+
+  /** An operator's command, which {@link RecentChanges} may refuse. */
+  record Change(Basis basis, String subject, Command command) implements Command {}
+
+  /** It holds only while the nodes are as given. */
+  record DeclareGone(List<NodeState> silent, long since) implements Command {}
+
+  /** As {@link ApplyRules}, but only while that text is the one installed. */
+  record NameClauses(String text, List<RuleSet.Definition> rules) implements Command {}
 
   record ApplyRules(String text, List<RuleSet.Definition> rules) implements Command {}
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ledger's files.
@@ -24,8 +25,10 @@ import org.apache.ratis.util.FileUtils;
  * format-N          the stored format's version; it holds the release that first wrote it
  * spare             given up when the disk is full
  * promised-N        the highest generation accepted
+ * applied           how far this disk has reached; see {@link AppliedMark}
  * store-N/          the database; the highest N counts, and appears whole or not at all
  * damaged/          a store that failed its checks, kept until the monitor has caught up
+ * replaced-N/       a ledger's folder with what a forced recovery gave up of generation N
  * logs/LIFE/GROUP/  one life's Raft log, kept until a later life has caught up
  * scratch/          copies on their way in or out
  * </pre>
@@ -34,6 +37,7 @@ final class DataFolder implements AutoCloseable {
 
   private final Path dir;
   private final FileChannel lock;
+  private final AppliedMark applied;
 
   DataFolder(Path dir) throws IOException {
     this.dir = Files.createDirectories(dir).toRealPath();
@@ -56,8 +60,13 @@ final class DataFolder implements AutoCloseable {
     Files.createDirectories(dir.resolve("scratch"));
     Files.createDirectories(dir.resolve("logs"));
     NativeLibraries.loadFrom(this.dir.resolve("scratch"));
+    applied = new AppliedMark(dir.resolve("applied"));
     sync(this.dir);
     sync(this.dir.resolve(".."));
+  }
+
+  AppliedMark applied() {
+    return applied;
   }
 
   long promised() throws IOException {
@@ -77,12 +86,8 @@ final class DataFolder implements AutoCloseable {
     return dir.resolve("store-" + highest("store-"));
   }
 
-  /** Makes a closed store in the scratch folder the current one. */
+  /** Makes a closed and synced store in the scratch folder the current one. */
   Path promote(Path copy) throws IOException {
-    for (Path file : list(copy)) {
-      sync(file);
-    }
-    sync(copy);
     Path store = Files.move(copy, dir.resolve("store-" + (highest("store-") + 1)), ATOMIC_MOVE);
     sync(dir);
     return store;
@@ -97,6 +102,37 @@ final class DataFolder implements AutoCloseable {
     FileUtils.deleteFully(dir.resolve("damaged"));
     Files.move(store(), dir.resolve("damaged"), ATOMIC_MOVE);
     sync(dir);
+  }
+
+  /**
+   * Keeps a copy of the store, with its group's logs, as a backup. Gives its place, or null if the
+   * disk has no room for it.
+   */
+  @Nullable Path keepAside(Path copy, UUID group) throws IOException {
+    Path kept = dir.resolve("replaced-" + group.getLeastSignificantBits());
+    Path draft = Files.createDirectories(scratch());
+    try {
+      Files.move(copy, draft.resolve("store-1"));
+      if (Files.exists(kept)) {
+        return kept;
+      }
+      if (dir.toFile().getUsableSpace() < DiskRoom.bytesToLeave(dir)) {
+        return null;
+      }
+      Files.writeString(draft.resolve("format-" + Format.CURRENT), Release.NAME);
+      for (Path log : logsOf(group)) {
+        Path segments = Files.createDirectories(draft.resolve(dir.relativize(log)));
+        for (Path file : list(log)) {
+          Files.copy(file, segments.resolve(file.getFileName()));
+        }
+      }
+      syncAll(draft);
+      Files.move(draft, kept, ATOMIC_MOVE);
+      sync(dir);
+      return kept;
+    } finally {
+      FileUtils.deleteFully(draft);
+    }
   }
 
   boolean damaged() {
@@ -136,12 +172,22 @@ final class DataFolder implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    lock.close();
+    try (lock) {
+      applied.close();
+    }
   }
 
   static List<Path> list(Path dir) throws IOException {
     try (Stream<Path> files = Files.list(dir)) {
       return files.toList();
+    }
+  }
+
+  static void syncAll(Path folder) throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      for (Path path : all.toList()) {
+        sync(path);
+      }
     }
   }
 

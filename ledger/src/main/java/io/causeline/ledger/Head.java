@@ -37,6 +37,13 @@ final class Head implements Cloneable {
   Set<String> openLosses = Set.of();
   int lastNode;
   long rosterChangedAt;
+
+  /** The number of the latest of the {@link RecentChanges}. */
+  long lastChange;
+
+  /** For each forced recovery, by its generation, the position that it went on from. */
+  Map<Long, Position> forcedFrom = Map.of();
+
   long reportBytes;
   long deletedThrough;
   Retention retention = Retention.EVERYTHING;

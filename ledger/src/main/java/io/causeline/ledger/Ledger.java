@@ -14,9 +14,10 @@ import java.util.function.Consumer;
  * each at most once. A future completes once its write is synced on a majority and shows in this
  * monitor's {@link #view()}. It fails with {@link RefusedException} if the request is wrong, and
  * with {@link UnavailableException} if there is no majority for some seconds; the write may then
- * still take effect. Futures and listeners run on the ledger's threads and must not block.
+ * still take effect, so a request from outside goes through {@link #changes}. Futures and listeners
+ * run on the ledger's threads and must not block.
  */
-public interface Ledger extends AutoCloseable {
+public interface Ledger extends Changes, AutoCloseable {
 
   /** This monitor's copy of the small state, at the cost of a field read. It may lag. */
   View view();
@@ -60,19 +61,20 @@ public interface Ledger extends AutoCloseable {
    */
   CompletableFuture<Void> setNodeStatus(int node, NodeState.Status status, long since);
 
-  /** Installs a rule file. Installing the current one again changes nothing. */
-  CompletableFuture<RuleSet> applyRules(String text, List<RuleSet.Definition> rules);
+  /**
+   * Changes that never take effect after a later one was acknowledged. They may also fail with
+   * {@link OvertakenException}, and take 0.4 s longer.
+   */
+  Changes changes(Basis basis);
 
-  /** Off opens a gap for the rule. On closes it, and installs the rule anew. */
-  CompletableFuture<RuleSet> switchRule(String rule, boolean on);
+  /** The number of the latest change, for a {@link Basis}. It blocks as a read does. */
+  long latestChange();
 
-  /** Stores the operator's wish for all runs of the node with this name. */
-  CompletableFuture<Void> switchNode(String name, boolean on);
+  /** The latest change that came before any request that this monitor has yet to read. */
+  long settledChange();
 
-  CompletableFuture<Void> switchFleet(boolean on);
-
-  /** Deletes reports, and gives the number that existed. */
-  CompletableFuture<Long> deleteReports(List<String> ids);
+  /** Gives the installed rules their clauses' names, if this text is still the one installed. */
+  CompletableFuture<Void> nameClauses(String text, List<RuleSet.Definition> rules);
 
   /** Stores how far a consumer, such as a webhook, has read. A cursor only moves forward. */
   CompletableFuture<Void> advanceCursor(String consumer, long sequence);
@@ -83,21 +85,16 @@ public interface Ledger extends AutoCloseable {
   /** Adds to the catalog whichever of these it lacks. */
   CompletableFuture<Void> addToCatalog(List<Sighting> sightings);
 
-  /** Sets what is kept. The leader deletes the rest, from now on. */
-  CompletableFuture<Void> retain(Retention retention);
-
-  /** Admits a monitor. If fewer than five vote, it votes once it has caught up. */
-  CompletableFuture<Void> addMonitor(Member monitor);
-
-  CompletableFuture<Void> removeMonitor(String name);
-
-  /** Admits a monitor that takes the other's vote, in one step, once it has caught up. */
-  CompletableFuture<Void> replaceMonitor(String name, Member replacement);
+  /** Names the present loss of a majority, as this monitor sees it. Refused if there is none. */
+  long outage();
 
   /**
    * After the loss of a majority, tells this monitor to stop waiting for the named ones, whose
    * disks are lost for good. Reports that only they held are lost with them.
    */
+  CompletableFuture<Void> recoverWithout(List<String> lostMonitors, long outage);
+
+  /** The same, in the outage during which the request arrived. */
   CompletableFuture<Void> recoverWithout(List<String> lostMonitors);
 
   @Override

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * The ledger on Apache Ratis. One thread supervises membership and may block; another owns the
  * outbox and the view, and never does.
  */
-public final class RaftLedger implements Ledger {
+public final class RaftLedger extends ChangeCommands implements Ledger {
   static {
     // Ratis logs a stack trace for each message that a dead or stopping monitor misses.
     String ratis = "org.slf4j.simpleLogger.log.org.apache.ratis";
@@ -54,6 +54,7 @@ public final class RaftLedger implements Ledger {
   private final Observer observer;
   private final Supervisor supervisor;
   private final Outbox outbox = new Outbox(new ToLeader(), events, System::nanoTime);
+  private final SettledChanges settled = new SettledChanges(events, System::nanoTime);
 
   /** The life that has seen a write of its own come back, and so has caught up. */
   private @Nullable Life provenLife;
@@ -171,28 +172,38 @@ public final class RaftLedger implements Ledger {
   }
 
   @Override
-  public CompletableFuture<RuleSet> applyRules(String text, List<RuleSet.Definition> rules) {
-    return write(new Command.ApplyRules(text, rules)).thenApply(done -> unconfirmed().rules());
+  public Changes changes(Basis basis) {
+    return new ChangeCommands() {
+      @Override
+      CompletableFuture<Done> change(String subject, Command command) {
+        return vet(command)
+            .thenCompose(sound -> write(new Command.Change(basis, subject, command), WRITE_MILLIS))
+            .thenCompose(RaftLedger.this::acknowledge);
+      }
+    };
   }
 
   @Override
-  public CompletableFuture<RuleSet> switchRule(String rule, boolean on) {
-    return write(new Command.SwitchRule(rule, on)).thenApply(done -> unconfirmed().rules());
+  CompletableFuture<Done> change(String subject, Command command) {
+    return vet(command)
+        .thenCompose(sound -> write(command, WRITE_MILLIS))
+        .thenApply(value -> new Done(value, unconfirmed()));
   }
 
   @Override
-  public CompletableFuture<Void> switchNode(String name, boolean on) {
-    return write(new Command.SwitchNode(name, on));
+  public long latestChange() {
+    await(barrier(Urgency.NOW));
+    return Objects.requireNonNull(latest.get()).lastChange();
   }
 
   @Override
-  public CompletableFuture<Void> switchFleet(boolean on) {
-    return write(new Command.SwitchFleet(on));
+  public long settledChange() {
+    return settled.number();
   }
 
   @Override
-  public CompletableFuture<Long> deleteReports(List<String> ids) {
-    return write(new Command.DeleteReports(ids), WRITE_MILLIS);
+  public CompletableFuture<Void> nameClauses(String text, List<RuleSet.Definition> rules) {
+    return write(new Command.NameClauses(text, rules));
   }
 
   @Override
@@ -211,28 +222,26 @@ public final class RaftLedger implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> retain(Retention retention) {
-    return write(new Command.Retain(retention));
+  public long outage() {
+    return supervisor.outage();
   }
 
   @Override
-  public CompletableFuture<Void> addMonitor(Member monitor) {
-    return admit(monitor, null);
-  }
-
-  @Override
-  public CompletableFuture<Void> removeMonitor(String name) {
-    return write(new Command.Dismiss(name));
-  }
-
-  @Override
-  public CompletableFuture<Void> replaceMonitor(String name, Member replacement) {
-    return admit(replacement, name);
+  public CompletableFuture<Void> recoverWithout(List<String> lostMonitors, long outage) {
+    return CompletableFuture.runAsync(
+        () -> supervisor.consentTo(lostMonitors, outage), supervision);
   }
 
   @Override
   public CompletableFuture<Void> recoverWithout(List<String> lostMonitors) {
-    return CompletableFuture.runAsync(() -> supervisor.consentTo(lostMonitors), supervision);
+    try {
+      if (settled.waking()) {
+        throw new UnavailableException("this monitor has just been paused; ask again");
+      }
+      return recoverWithout(lostMonitors, outage());
+    } catch (RefusedException | UnavailableException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   @Override
@@ -273,11 +282,29 @@ public final class RaftLedger implements Ledger {
     }
   }
 
-  private CompletableFuture<Void> admit(Member monitor, @Nullable String replaces) {
-    if (config.credentials() == null && !Loopback.holds(monitor)) {
-      return CompletableFuture.failedFuture(new RefusedException(Loopback.refusal(monitor.name())));
+  /** Refuses what only a running monitor can tell to be wrong. */
+  private CompletableFuture<?> vet(Command command) {
+    if (command instanceof Command.Admit admit
+        && config.credentials() == null
+        && !Loopback.holds(admit.monitor())) {
+      return CompletableFuture.failedFuture(
+          new RefusedException(Loopback.refusal(admit.monitor().name())));
     }
-    return write(new Command.Admit(monitor, replaces));
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private CompletableFuture<Done> acknowledge(long outcome) {
+    if (outcome == RecentChanges.OVERTAKEN) {
+      throw new OvertakenException();
+    }
+    if (outcome == RecentChanges.OUTDATED) {
+      throw new UnavailableException(
+          "another change was made while this one was under way, so this one was not; ask again");
+    }
+    Store.Summary stored = Objects.requireNonNull(latest.get());
+    return settled
+        .acknowledgement(stored.lastChange())
+        .thenApply(due -> new Done(outcome, stored.view()));
   }
 
   private CompletableFuture<Void> write(Command command) {
@@ -360,6 +387,7 @@ public final class RaftLedger implements Ledger {
             known == null || next.applied().compareTo(known.applied()) >= 0 ? next : known);
     events.execute(
         () -> {
+          settled.onStored(summary.lastChange());
           views.onStored(summary.view(), outbox.isKnownTo(summary.sessions()));
           outbox.onApplied(summary.sessions());
         });
@@ -385,6 +413,7 @@ public final class RaftLedger implements Ledger {
       readyAtNanos = System.nanoTime();
       tellRoom(voters);
     }
+    settled.tick(problem == null);
     String before = view().health().problem();
     if (!Objects.equals(problem, before)) {
       LOG.info("{}", problem == null ? "the ledger is ready" : problem);

@@ -1,5 +1,7 @@
 package io.causeline.ledger;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param problem the state of things, for an operator
  */
 record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
+  private static final Comparator<Standing> REACH =
+      Comparator.comparing(Standing::position)
+          .thenComparing(one -> one.self().name(), Comparator.reverseOrder());
 
   /**
    * Plans from the standings of the monitors that answer, this one's included.
@@ -33,7 +38,11 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
    */
   static Recovery plan(List<Standing> answers, long wallMillis) {
     List<List<String>> consents =
-        answers.stream().map(Standing::consent).filter(Objects::nonNull).toList();
+        answers.stream()
+            .map(Standing::consent)
+            .filter(consent -> consent != null && consent.holdsAmong(answers))
+            .map(Consent::lost)
+            .toList();
     return plan(
         answers,
         consents.isEmpty() ? null : consents.stream().flatMap(List::stream).toList(),
@@ -67,27 +76,36 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
       List<Standing> answers, @Nullable List<String> givenUp, long wallMillis) {
     if (answers.stream().map(Standing::clusterId).filter(id -> id != 0).distinct().count() > 1) {
       return waiting(
-          "the monitors hold the data of different clusters; empty the data folders of those that"
-              + " do not belong");
+          "the monitors hold the data of different clusters; start those that do not belong with"
+              + " other data folders");
     }
     Standing best = best(answers);
     Map<String, Voter> absent = new TreeMap<>();
     best.voters().forEach(voter -> absent.put(voter.name(), voter));
     int seats = absent.size();
-    List<Standing> present =
-        answers.stream().filter(one -> absent.containsKey(one.self().name())).toList();
+    List<Standing> present = new ArrayList<>(answers);
+    present.removeIf(one -> !absent.containsKey(one.self().name()));
     present.forEach(one -> absent.remove(one.self().name()));
     String obstacle =
         best.clusterId() == 0
             ? againstFounding(best, present, absent.keySet())
-            : againstRecovery(present, absent.keySet(), givenUp);
+            : againstRecovery(best, present, absent.keySet(), givenUp);
     if (obstacle != null) {
       return waiting(obstacle);
     }
+    // A backup may have been put on a monitor that had no vote, or is new.
+    boolean fromOutside =
+        givenUp != null
+            && present.stream().noneMatch(one -> one.position().equals(best.position()));
+    if (fromOutside && absent.isEmpty()) {
+      present.remove(Collections.min(present, REACH));
+    }
     List<Standing> enlisted =
         answers.stream()
-            .filter(one -> one.clusterId() == 0 && !present.contains(one))
-            .limit(absent.size())
+            .filter(one -> !Membership.names(best.voters()).contains(one.self().name()))
+            .filter(one -> one.clusterId() == 0 || one.position().equals(best.position()))
+            .sorted(REACH.reversed())
+            .limit(seats - present.size())
             .toList();
     List<Standing> founding = Stream.concat(present.stream(), enlisted.stream()).toList();
     if (founding.size() <= seats / 2) {
@@ -103,7 +121,7 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
         absent.values().stream()
             .skip(enlisted.size())
             .map(seat -> new Voter(seat.name(), "lost", seat.address()));
-    Standing source = best(present);
+    Standing source = best(founding);
     long promised = answers.stream().mapToLong(Standing::promised).max().orElse(0);
     Proposal proposal =
         new Proposal(
@@ -119,7 +137,8 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
             givenUp != null,
             givenUp != null
                 && source.clusterId() != 0
-                && present.stream()
+                && founding.stream()
+                        .filter(one -> !one.lostData() && !enlisted.contains(one))
                         .filter(
                             one -> one.position().generation() == source.position().generation())
                         .count()
@@ -129,11 +148,7 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
   }
 
   static Standing best(List<Standing> answers) {
-    return answers.stream()
-        .max(
-            Comparator.comparing(Standing::position)
-                .thenComparing(one -> one.self().name(), Comparator.reverseOrder()))
-        .orElseThrow();
+    return Collections.max(answers, REACH);
   }
 
   private static @Nullable String againstFounding(
@@ -143,11 +158,11 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
           + " waiting for "
           + String.join(", ", absent);
     }
-    String damaged = names(present, Standing::damaged);
+    String damaged = names(present, one -> one.damaged() || !one.held().equals(Position.NONE));
     if (!damaged.isEmpty()) {
       return "no monitor has readable data, and that of "
           + damaged
-          + " is damaged; restore a backup, or empty their data folders to start a new cluster";
+          + " is damaged; restore a backup, or give them new data folders to start a new cluster";
     }
     Set<String> founders = Membership.names(best.voters());
     String differing = names(present, one -> !Membership.names(one.voters()).equals(founders));
@@ -157,16 +172,21 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
   }
 
   private static @Nullable String againstRecovery(
-      List<Standing> present, Set<String> absent, @Nullable List<String> givenUp) {
-    if (present.isEmpty() || !Objects.requireNonNullElse(givenUp, List.of()).containsAll(absent)) {
+      Standing best, List<Standing> present, Set<String> absent, @Nullable List<String> givenUp) {
+    if (!Objects.requireNonNullElse(givenUp, List.of()).containsAll(absent)) {
       return "there is no majority, so nothing is acknowledged; waiting for "
           + String.join(", ", absent)
           + ". If their disks are lost for good, run `causeline monitors recover --without "
           + String.join(",", absent)
           + "`";
     }
-    Predicate<Standing> bad = one -> one.clusterId() == 0 && (one.promised() == 0 || one.damaged());
-    if (givenUp == null && present.stream().filter(bad).count() > present.size() / 2) {
+    if (givenUp != null) {
+      return null;
+    }
+    Standing source = best(present);
+    Predicate<Standing> bad = one -> one.lostData() || source.clusterId() != best.clusterId();
+    if (present.stream().filter(bad).count() > present.size() / 2
+        || present.stream().anyMatch(one -> one.held().compareTo(source.position()) > 0)) {
       return "nothing is acknowledged, because reports may have been lost with the empty or damaged"
           + " disks of "
           + names(present, bad)

@@ -139,6 +139,7 @@ final class Replica implements AutoCloseable {
         next.beginGeneration(proposal, founders, now);
         next.sync();
       }
+      DataFolder.syncAll(copy);
       promote(copy);
     } catch (RocksDBException e) {
       throw new IOException(e.getMessage(), e);
@@ -150,16 +151,28 @@ final class Replica implements AutoCloseable {
   /** Takes a store from the scratch folder in place of the present one, if it reaches further. */
   void adopt(Path copy) throws IOException {
     try {
+      Position offeredAt;
       try (Store checked = Store.verified(copy)) {
         Store.Summary offered = checked.summary();
         if (clusterId() != 0 && clusterId() != offered.view().clusterId()) {
           throw new IOException("the copied ledger is another cluster's");
         }
-        if (offered.applied().compareTo(applied()) <= 0) {
-          return;
+        offeredAt = offered.applied();
+        if (offeredAt.generation() > applied().generation() && checked.gaveUp(reach().position())) {
+          keepAside();
         }
       }
-      promote(copy);
+      DataFolder.syncAll(copy);
+      // A leader's entries may take the store past the copy at any moment.
+      Lock lock = exchange.writeLock();
+      lock.lock();
+      try {
+        if (offeredAt.compareTo(applied()) > 0) {
+          promote(copy);
+        }
+      } finally {
+        lock.unlock();
+      }
     } catch (RocksDBException | Format.TooNew e) {
       throw new IOException("the copied ledger cannot be opened: " + e.getMessage(), e);
     }
@@ -179,9 +192,14 @@ final class Replica implements AutoCloseable {
     onChange.accept(
         use(
             current -> {
+              if (entry.getIndex() > applied().index() + 1) {
+                throw new IllegalStateException(
+                    "entry " + entry.getIndex() + " does not follow " + applied());
+              }
               current.apply(entry);
               Store.Summary after = current.summary();
               summary = after;
+              folder.applied().advanceTo(after.applied());
               return after;
             }));
     synchronized (applying) {
@@ -221,6 +239,7 @@ final class Replica implements AutoCloseable {
         current -> {
           Position before = applied();
           current.sync();
+          folder.applied().sync();
           return before;
         });
   }
@@ -242,8 +261,18 @@ final class Replica implements AutoCloseable {
     exchange(null);
   }
 
+  private void keepAside() throws IOException {
+    Path kept = folder.keepAside(copy(), group());
+    if (kept == null) {
+      LOG.warn("a recovery gave up entries that this disk held, and there is no room to keep them");
+    } else {
+      LOG.warn("a recovery gave up entries that this disk held; they are kept in {}", kept);
+    }
+  }
+
   private void promote(Path copy) throws IOException, RocksDBException {
     exchange(new Store(folder.promote(copy), false));
+    folder.applied().advanceTo(applied());
     folder.deleteOlderStores();
   }
 

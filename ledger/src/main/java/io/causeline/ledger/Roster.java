@@ -50,6 +50,17 @@ final class Roster {
     }
   }
 
+  /** The operator's word is about the silence that was seen, and not about a node that is back. */
+  void declareGone(List<NodeState> silent, long since, Head head, Database.Writing writing) {
+    for (NodeState seen : silent) {
+      StoredNode node = byId.get(seen.id());
+      if (node == null || !(node.state().equals(seen) || node.state().status() == Status.GONE)) {
+        throw new RefusedException("the node \"" + seen.name() + "\" has been heard meanwhile");
+      }
+    }
+    silent.forEach(node -> setStatus(node.id(), Status.GONE, since, head, writing));
+  }
+
   void forget(int id, Head head, Database.Writing writing) {
     StoredNode node = byId.remove(id);
     if (node != null) {

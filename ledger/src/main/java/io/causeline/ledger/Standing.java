@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param voters as of that position; with no data, the founders that it was started with
  * @param admitted the names of the members, by its store
  * @param promised the highest generation that this disk has accepted; 0 for a blank disk
+ * @param damaged whether its database had to be set aside
+ * @param held how far this disk is known to have reached, now or earlier
  * @param accepted the proposal that this life has bound itself to
- * @param consent the monitors that the operator told it not to wait for, if asked to recover
+ * @param outage random, and new each time that this process has found a leader or a group
+ * @param consent what the operator has told it, if asked to recover
  */
 record Standing(
     Voter self,
@@ -26,8 +29,10 @@ record Standing(
     List<String> admitted,
     long promised,
     boolean damaged,
+    Position held,
     @Nullable Proposal accepted,
-    @Nullable List<String> consent) {
+    long outage,
+    @Nullable Consent consent) {
 
   enum Phase {
     /** In no Raft group, so its position stands still. */
@@ -43,11 +48,15 @@ record Standing(
     return phase == Phase.IDLE;
   }
 
+  /** Whether its disk may lack entries that it has acknowledged. */
+  boolean lostData() {
+    return position.compareTo(held) < 0 || (clusterId == 0 && (promised == 0 || damaged));
+  }
+
   /** A leader of an earlier generation than this copy's has yet to notice that it is alone. */
-  static Optional<Standing> leaderAmong(List<Standing> answers, long clusterId, Position own) {
+  static Optional<Standing> leaderAmong(List<Standing> answers, Position own) {
     return answers.stream()
-        .filter(one -> one.phase == Phase.LEADING)
-        .filter(one -> one.clusterId != clusterId || one.position.generation() >= own.generation())
+        .filter(one -> one.phase == Phase.LEADING && one.position.generation() >= own.generation())
         .max(Comparator.comparing(Standing::position));
   }
 }

@@ -128,7 +128,10 @@ final class State {
 
   private long execute(Command command, Database.Writing writing) {
     GapWriter gaps = new GapWriter(head, writing);
-    if (command instanceof Command.Submit submit) {
+    if (command instanceof Command.Change change) {
+      return RecentChanges.carryOut(
+          change, () -> execute(change.command(), writing), head, writing);
+    } else if (command instanceof Command.Submit submit) {
       FindingsWriter.add(
           UnheardTime.withoutLostProgress(submit.findings(), head), rules, head, writing);
     } else if (command instanceof Command.Reports found) {
@@ -171,6 +174,12 @@ final class State {
       // A silence ends with this entry: until a monitor has seen it, it counts on the open gap.
       long since = change.status() == NodeState.Status.LIVE ? head.time : change.since();
       roster.setStatus(change.node(), change.status(), since, head, writing);
+    } else if (command instanceof Command.DeclareGone gone) {
+      roster.declareGone(gone.silent(), gone.since(), head, writing);
+    } else if (command instanceof Command.NameClauses file) {
+      if (file.text().equals(rules.current().text())) {
+        install(rules.apply(file.text(), file.rules(), head.time), gaps, writing);
+      }
     } else if (command instanceof Command.ApplyRules file) {
       install(rules.apply(file.text(), file.rules(), head.time), gaps, writing);
     } else if (command instanceof Command.SwitchRule wish) {

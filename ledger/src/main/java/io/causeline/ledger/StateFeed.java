@@ -99,6 +99,7 @@ final class StateFeed {
         state.membership(),
         sessions,
         state.rosterChangedAt(),
+        state.lastChange(),
         Views.join(view, rules, roster, view, view.health()));
   }
 }

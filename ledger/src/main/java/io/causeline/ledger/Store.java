@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class Store implements AutoCloseable {
       Membership membership,
       Map<Long, Receipt> sessions,
       long rosterChangedAt,
+      long lastChange,
       View view) {}
 
   private final Database database;
@@ -70,6 +72,10 @@ final class Store implements AutoCloseable {
   /** Makes this the starting state of a new Raft group. */
   void beginGeneration(Proposal proposal, List<Member> founders, long now) {
     Head head = state.head;
+    Database.Writing writing = database.write();
+    if (head.clusterId == 0 || proposal.forced()) {
+      RecentChanges.beginAfresh(proposal.generation(), head, writing);
+    }
     if (head.clusterId == 0) {
       head.clusterId = proposal.clusterId();
       head.time = now;
@@ -77,6 +83,9 @@ final class Store implements AutoCloseable {
       head.membership = new Membership(founders, Map.of(), List.of());
     }
     if (proposal.forced()) {
+      Map<Long, Position> forcedFrom = new HashMap<>(head.forcedFrom);
+      forcedFrom.put(proposal.generation(), head.applied);
+      head.forcedFrom = Map.copyOf(forcedFrom);
       head.lastNode += LOST_IDS;
       head.sequence += LOST_CHANGES;
       state.rules = state.rules.skipping(LOST_IDS);
@@ -90,9 +99,14 @@ final class Store implements AutoCloseable {
       membership = membership.without(Set.of(monitor.name())).admit(monitor, null);
     }
     head.membership = membership.withVoters(proposal.voters());
-    Database.Writing writing = database.write();
     writing.put(Layout.RULES, state.rules);
     commit(writing);
+  }
+
+  /** Whether a forced recovery in this history went on from less than a copy that reaches there. */
+  boolean gaveUp(Position other) {
+    var next = new TreeMap<>(state.head.forcedFrom).higherEntry(other.generation());
+    return next != null && other.compareTo(next.getValue()) > 0;
   }
 
   /** Applies the next entry, unless the store already has it. */
@@ -140,7 +154,12 @@ final class Store implements AutoCloseable {
             head.storage(),
             Views.STARTING);
     return new Summary(
-        head.applied, head.membership, Map.copyOf(head.sessions), head.rosterChangedAt, view);
+        head.applied,
+        head.membership,
+        Map.copyOf(head.sessions),
+        head.rosterChangedAt,
+        head.lastChange,
+        view);
   }
 
   <T> T query(Function<Archive, T> query) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,8 @@ final class Supervisor implements AutoCloseable {
 
   private volatile @Nullable Life life;
   private volatile @Nullable Founding founding;
-  private volatile @Nullable List<String> consent;
+  private volatile @Nullable Consent consent;
+  private volatile long outage = ThreadLocalRandom.current().nextLong();
   private volatile @Nullable String problem = Views.STARTING.problem();
   private volatile long promised;
 
@@ -63,6 +65,7 @@ final class Supervisor implements AutoCloseable {
   private volatile boolean committed;
 
   private boolean voted;
+  private boolean wasLed;
   private long calmAtNanos;
   private long waitedAtNanos;
   private long unledAtNanos;
@@ -113,22 +116,35 @@ final class Supervisor implements AutoCloseable {
     return own == null ? observer.leader() : own;
   }
 
-  /** Records the operator's word, if it would let the cluster go on. */
-  void consentTo(List<String> lost) {
+  long outage() {
+    long current = outage;
     if (problem() == null) {
       throw new RefusedException(
           "the cluster has a majority and needs no recovery; remove or replace a lost monitor");
+    }
+    return current;
+  }
+
+  /** Records the operator's word, if it would let the cluster go on. */
+  void consentTo(List<String> lost, long givenIn) {
+    if (outage() != givenIn) {
+      throw new RefusedException("the request was made in an earlier outage");
     }
     List<Standing> answers = survey.take(standing());
     if (leaderAmong(answers).isPresent() || Recovery.best(answers).clusterId() == 0) {
       throw new RefusedException("there is nothing to recover: " + problem);
     }
     Recovery.requirePossibleWithout(lost, answers);
-    consent = List.copyOf(lost);
+    consent = Consent.to(lost, answers);
   }
 
   /** Does what is due. It may block for as long as a copy of the ledger takes. */
   void step() {
+    boolean led = problem() == null;
+    if (led && !wasLed) {
+      endOutage();
+    }
+    wasLed = led;
     try {
       Life current = life;
       // A monitor without a vote stores nothing here, so its disk may be full.
@@ -174,6 +190,9 @@ final class Supervisor implements AutoCloseable {
     Founding fresh = new Founding(config, folder, replica, peers, transfer);
     founding = fresh;
     promised = folder.promised();
+    if (fresh.reach().position().compareTo(folder.applied().position()) < 0) {
+      LOG.warn("{} is damaged: its logs no longer hold all that it had stored", config.dir());
+    }
     Map<Call, Peers.Handler> handlers = new EnumMap<>(leadership.handlers());
     handlers.putAll(transfer.handlers());
     handlers.putAll(seats.handlers());
@@ -218,10 +237,6 @@ final class Supervisor implements AutoCloseable {
   }
 
   private void join(Life current, Standing leader) throws IOException {
-    if (replica.clusterId() != 0 && replica.clusterId() != leader.clusterId()) {
-      problem = config.dir() + " holds another cluster's data; empty it to join this cluster";
-      return;
-    }
     if (!leader.admitted().contains(current.self().name())) {
       observer.stop();
       problem =
@@ -259,7 +274,7 @@ final class Supervisor implements AutoCloseable {
     current.enter(replica.group(), voters, new RaftMachine(replica, this::copyInBackground));
     folder.syncLogOf(current.self(), replica.group());
     promised = folder.promised();
-    consent = null;
+    endOutage();
     calmAtNanos = System.nanoTime();
     waitedAtNanos = calmAtNanos;
   }
@@ -284,7 +299,6 @@ final class Supervisor implements AutoCloseable {
         seats.reconcile(current);
       }
       problem = null;
-      consent = null;
       calmAtNanos = System.nanoTime();
       waitedAtNanos = calmAtNanos;
     } else if (votes && calmMillis() < LEADERLESS_MILLIS) {
@@ -342,6 +356,11 @@ final class Supervisor implements AutoCloseable {
     }
   }
 
+  private void endOutage() {
+    consent = null;
+    outage = ThreadLocalRandom.current().nextLong();
+  }
+
   private void end(@Nullable String reason) {
     Life ended = life;
     if (reason != null && !reason.equals(problem)) {
@@ -376,6 +395,8 @@ final class Supervisor implements AutoCloseable {
     if (current == null || own == null) {
       throw new UnavailableException(Objects.requireNonNullElse(problem, "between two lives"));
     }
+    // Read first, since it follows what is applied.
+    Position held = folder.applied().position();
     Replica.Reach still = own.reach();
     Phase phase = Phase.IDLE;
     if (current.entered()) {
@@ -401,12 +422,14 @@ final class Supervisor implements AutoCloseable {
         replica.membership().members().stream().map(Member::name).toList(),
         promised,
         folder.damaged(),
+        held,
         own.accepted(),
+        outage,
         consent);
   }
 
   private Optional<Standing> leaderAmong(List<Standing> answers) {
-    return Standing.leaderAmong(answers, replica.clusterId(), replica.applied());
+    return Standing.leaderAmong(answers, replica.applied());
   }
 
   private long calmMillis() {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every monitor that has been heard of how it stands. */
@@ -17,6 +18,7 @@ final class Survey {
 
   private final List<String> founders;
   private volatile @Nullable String mismatch;
+  private volatile String strangers = "";
 
   Survey(Peers peers, List<Member> founders) {
     this.peers = peers;
@@ -24,11 +26,14 @@ final class Survey {
     addresses.addAll(this.founders.subList(0, Math.min(founders.size(), Membership.VOTERS_MAX)));
   }
 
-  /** The asker's own standing, then that of each other monitor that answers in time. */
+  /**
+   * The asker's own standing, then that of each other monitor that answers in time. One that holds
+   * another cluster's data counts as silent.
+   */
   List<Standing> take(Standing own) {
     learnFrom(own);
-    // A monitor with no data says where it is, so that a recovery can give it a lost one's seat.
-    byte[] question = own.clusterId() == 0 ? Codec.write(own.self().address()) : Peers.NOTHING;
+    // A monitor says where it is, so that a recovery can give it a lost one's seat.
+    byte[] question = Codec.write(own.self().address());
     Set<String> mismatches = ConcurrentHashMap.newKeySet();
     List<CompletableFuture<Standing>> asked =
         addresses.stream()
@@ -51,6 +56,13 @@ final class Survey {
         .map(reply -> reply.exceptionally(silent -> null).join())
         .filter(Objects::nonNull)
         .forEach(answers::add);
+    long cluster = clusterOf(own, answers);
+    List<Standing> foreign =
+        answers.stream()
+            .filter(one -> cluster != 0 && one.clusterId() != 0 && one.clusterId() != cluster)
+            .toList();
+    answers.removeAll(foreign);
+    strangers = describe(foreign, own);
     answers.forEach(this::learnFrom);
     // The other founders are asked only at need, since forty that all ask each other are a load.
     if (answers.size() == 1) {
@@ -60,9 +72,9 @@ final class Survey {
     return answers;
   }
 
-  /** The problem as given, unless the last survey met a monitor of another format. */
+  /** The problem as given, unless the last survey met a monitor of another format or cluster. */
   String explain(String problem) {
-    return Objects.requireNonNullElse(mismatch, problem);
+    return Objects.requireNonNullElse(mismatch, strangers + problem);
   }
 
   byte[] answer(byte[] question, Standing own) {
@@ -70,6 +82,37 @@ final class Survey {
       addresses.add(Codec.read(question, String.class));
     }
     return Codec.write(own);
+  }
+
+  /** That of its data or, with none, the only one that has admitted it; else 0. */
+  private static long clusterOf(Standing own, List<Standing> answers) {
+    if (own.clusterId() != 0) {
+      return own.clusterId();
+    }
+    List<Long> admitting =
+        answers.stream()
+            .filter(one -> one.admitted().contains(own.self().name()))
+            .map(Standing::clusterId)
+            .distinct()
+            .toList();
+    return admitting.size() == 1 ? admitting.get(0) : 0;
+  }
+
+  /** Says nothing of a cluster that only uses the address of a former member. */
+  private static String describe(List<Standing> foreign, Standing own) {
+    String name = own.self().name();
+    if (foreign.stream()
+        .anyMatch(one -> one.phase() == Standing.Phase.LEADING && one.admitted().contains(name))) {
+      return "this monitor holds another cluster's data than the others at its cluster's addresses."
+          + " To join them, start it with another data folder, and keep this one, which may have"
+          + " reports that they lack. In its own cluster, ";
+    }
+    return foreign.stream()
+        .map(one -> one.self().name())
+        .filter(Membership.names(own.voters())::contains)
+        .sorted()
+        .map(voter -> voter + " holds another cluster's data; ")
+        .collect(Collectors.joining());
   }
 
   private void learnFrom(Standing standing) {

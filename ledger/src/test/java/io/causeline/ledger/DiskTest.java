@@ -106,7 +106,7 @@ class DiskTest {
       cluster.start(0, 1, 2);
       cluster.awaitProblem(2, "may have been lost with the empty or damaged disks of m0, m1");
 
-      cluster.get(0).recoverWithout(List.of()).get();
+      cluster.recover(0, List.of());
 
       cluster.awaitReady();
       cluster.assertAllServe(5);
@@ -119,12 +119,12 @@ class DiskTest {
       cluster.get(0).submit(Samples.reports(0, 5)).get();
       cluster.stop(1, 2);
       cluster.awaitProblem(0, "no majority");
-      assertThatThrownBy(() -> cluster.get(0).recoverWithout(List.of("m1", "m2")).get())
+      assertThatThrownBy(() -> cluster.recover(0, List.of("m1", "m2")))
           .hasMessageContaining("first start empty monitors");
       cluster.start(3);
       cluster.awaitProblem(3, "no majority");
 
-      cluster.get(0).recoverWithout(List.of("m1", "m2")).get();
+      cluster.recover(0, List.of("m1", "m2"));
 
       cluster.awaitReady();
       cluster.assertAllServe(5);
@@ -144,6 +144,25 @@ class DiskTest {
       TestCluster.copy(stranger, cluster.dir(2));
       cluster.start(2);
       cluster.awaitProblem(2, "holds another cluster's data");
+    }
+  }
+
+  @Test
+  void anotherClusterAtAnOldAddressIsIgnored() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 3).startAll()) {
+      cluster.get(0).submit(Samples.reports(0, 5)).get();
+      cluster.founders = List.of(9);
+      cluster.start(9);
+      cluster.awaitReady();
+      cluster.stop(0, 1, 2);
+      cluster.wipe(2);
+      cluster.founders = List.of(0, 1, 2, 9);
+
+      cluster.start(0, 1, 2);
+
+      cluster.awaitReady();
+      cluster.stop(9);
+      cluster.assertAllServe(5);
     }
   }
 

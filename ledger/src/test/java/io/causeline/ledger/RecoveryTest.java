@@ -85,7 +85,7 @@ class RecoveryTest {
           .isInstanceOf(UnavailableException.class);
       var held = cluster.get(6).submit(Samples.reports(20, 30));
       cluster.awaitProblem(3, "there is no majority");
-      cluster.get(3).recoverWithout(List.of("m0", "m1", "m2")).get();
+      cluster.recover(3, List.of("m0", "m1", "m2"));
       held.get();
       cluster.awaitReady();
       cluster.assertAllServe(30);
@@ -188,7 +188,7 @@ class RecoveryTest {
   @Test
   void goingOnWithoutLostMonitorsTakesTheOperatorsWord() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 5).startAll()) {
-      assertThatThrownBy(() -> cluster.get(0).recoverWithout(List.of("m1")).get())
+      assertThatThrownBy(() -> cluster.recover(0, List.of("m1")))
           .hasMessageContaining("needs no recovery");
       int before = cluster.get(0).registerNode("run-a", "a", 0).get().id();
       cluster.get(0).submit(Samples.reports(0, 10)).get();
@@ -200,12 +200,12 @@ class RecoveryTest {
       cluster.awaitProblem(0, "a new cluster needs all of its monitors");
       cluster.start(2);
       cluster.awaitProblem(0, "recover --without m3,m4");
-      assertThatThrownBy(() -> cluster.get(0).recoverWithout(List.of("m3")).get())
+      assertThatThrownBy(() -> cluster.recover(0, List.of("m3")))
           .hasMessageContaining("start m4 first");
-      assertThatThrownBy(() -> cluster.get(0).recoverWithout(List.of("m2", "m3", "m4")).get())
+      assertThatThrownBy(() -> cluster.recover(0, List.of("m2", "m3", "m4")))
           .hasMessageContaining("m2 is up");
 
-      cluster.get(0).recoverWithout(List.of("m3", "m4")).get();
+      cluster.recover(0, List.of("m3", "m4"));
 
       cluster.awaitReady();
       assertThat(cluster.get(0).view().health().voters()).hasSize(5);

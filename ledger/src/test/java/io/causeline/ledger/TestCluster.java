@@ -45,12 +45,16 @@ final class TestCluster implements AutoCloseable {
   /** By monitor; any other has plenty. */
   final Map<Integer, Long> freeBytes = new ConcurrentHashMap<>();
 
+  /** The list that monitors are started with. */
+  List<Integer> founders;
+
   @Nullable Path credentials;
   LongSupplier clock = TestCluster::now;
 
   TestCluster(Path root, int size) {
     this.root = root;
     this.size = size;
+    founders = IntStream.range(0, size).boxed().toList();
   }
 
   static long now() {
@@ -90,9 +94,9 @@ final class TestCluster implements AutoCloseable {
   }
 
   void start(int... monitors) throws IOException {
-    List<Member> founders = IntStream.range(0, size).mapToObj(this::member).toList();
+    List<Member> listed = founders.stream().map(this::member).toList();
     for (int i : monitors) {
-      LedgerConfig config = new LedgerConfig(dir(i), member(i), founders, credentials, clock);
+      LedgerConfig config = new LedgerConfig(dir(i), member(i), listed, credentials, clock);
       running.put(
           i,
           RaftLedger.open(
@@ -140,6 +144,20 @@ final class TestCluster implements AutoCloseable {
 
   void awaitProblem(int i, String words) {
     await(words, () -> String.valueOf(get(i).view().health().problem()).contains(words));
+  }
+
+  void recover(int i, String problem) throws Exception {
+    recover(i, problem, List.of());
+  }
+
+  /** Gives the operator's word once the monitor has this problem. */
+  void recover(int i, String problem, List<String> lost) throws Exception {
+    awaitProblem(i, problem);
+    recover(i, lost);
+  }
+
+  void recover(int i, List<String> lost) throws Exception {
+    get(i).recoverWithout(lost, get(i).outage()).get();
   }
 
   void await(String what, BooleanSupplier condition) {

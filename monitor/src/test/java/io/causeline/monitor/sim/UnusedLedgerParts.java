@@ -1,11 +1,14 @@
 package io.causeline.monitor.sim;
 
 import io.causeline.ledger.Archive;
+import io.causeline.ledger.Basis;
+import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
+import io.causeline.report.NodeState;
 import io.causeline.wire.Sighting;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +83,41 @@ abstract class UnusedLedgerParts implements Ledger {
 
   @Override
   public CompletableFuture<Void> recoverWithout(List<String> lostMonitors) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> recoverWithout(List<String> lostMonitors, long outage) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long outage() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Changes changes(Basis basis) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long latestChange() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long settledChange() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> nameClauses(String text, List<RuleSet.Definition> rules) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> declareGone(String name, List<NodeState> silent, long since) {
     throw new UnsupportedOperationException();
   }
 

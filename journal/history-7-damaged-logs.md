@@ -1,0 +1,25 @@
+# Damaged logs passed for sound ones
+
+Found as history-7 by the tester who checked a record of clients' requests.
+
+**How it showed.** On the only three disks with the latest reports, 16 bytes were overwritten in RocksDB's write-ahead log and 16 in the Raft log. The cluster came
+back by itself, without 153 of 267 acknowledged reports and a rule file, and without a word.
+
+**Cause.** Both readers stop quietly at the first bad record, so the disk looked like one that was a little behind.
+
+**Not chosen.** RocksDB's stricter recovery modes refuse a bad record in the middle of the log. But that log is not synced, so a power loss can leave holes anywhere in
+it, on all five disks at once, with nothing lost. Looking for good records behind a bad one has the same fault, and sees nothing in a log that was cut short or deleted.
+
+**Fix.** The question is whether anything is missing, not whether a record is bad. After each entry is applied, its position is written to the file `applied`
+(`AppliedMark`). The entry was synced to the Raft log before, so the store and the logs must reach that position at the next start, whatever the power did. A disk that
+does not is damaged, and stays so until it has caught up. A recovery also waits if any voter's mark is beyond the best copy.
+
+A hole in the applied indexes is now an error as well, and a copied store is compared with the present one under the lock that exchanges them (lead 4 of the review): before,
+a leader's entries could take the store past the copy in between.
+
+**What remains.** The mark is synced with the store, every 128 entries. A power loss together with damage to three disks can hide the loss of fewer than that. A folder from an earlier
+release has no mark until its first start.
+
+**Tests.** `LogDamageTest` overwrites, zeroes and cuts both logs, and also does what a power loss does, which must stop nothing. `ReplicaTest` has the hole.
+
+**Cost.** One unsynced write of 32 bytes for each entry, and one more sync for every 128.

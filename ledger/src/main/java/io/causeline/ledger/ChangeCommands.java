@@ -1,0 +1,72 @@
+package io.causeline.ledger;
+
+import io.causeline.report.NodeState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Turns each of an operator's changes into a command, and names the thing that it changes. */
+abstract class ChangeCommands implements Changes {
+
+  /** What a command gave, and the state once it was stored. */
+  record Done(long value, View view) {}
+
+  abstract CompletableFuture<Done> change(String subject, Command command);
+
+  @Override
+  public CompletableFuture<RuleSet> applyRules(String text, List<RuleSet.Definition> rules) {
+    return change("rules", new Command.ApplyRules(text, rules))
+        .thenApply(done -> done.view().rules());
+  }
+
+  @Override
+  public CompletableFuture<RuleSet> switchRule(String rule, boolean on) {
+    return change("rule " + rule, new Command.SwitchRule(rule, on))
+        .thenApply(done -> done.view().rules());
+  }
+
+  @Override
+  public CompletableFuture<Void> switchNode(String name, boolean on) {
+    return make("node " + name, new Command.SwitchNode(name, on));
+  }
+
+  @Override
+  public CompletableFuture<Void> switchFleet(boolean on) {
+    return make("fleet", new Command.SwitchFleet(on));
+  }
+
+  @Override
+  public CompletableFuture<Void> declareGone(String name, List<NodeState> silent, long since) {
+    return make("gone " + name, new Command.DeclareGone(silent, since));
+  }
+
+  @Override
+  public CompletableFuture<Long> deleteReports(List<String> ids) {
+    // No deletion undoes another, so each list is a subject of its own.
+    return change("reports " + Codec.digest(Codec.write(ids)), new Command.DeleteReports(ids))
+        .thenApply(Done::value);
+  }
+
+  @Override
+  public CompletableFuture<Void> retain(Retention retention) {
+    return make("retention", new Command.Retain(retention));
+  }
+
+  @Override
+  public CompletableFuture<Void> addMonitor(Member monitor) {
+    return make("monitor " + monitor.name(), new Command.Admit(monitor, null));
+  }
+
+  @Override
+  public CompletableFuture<Void> removeMonitor(String name) {
+    return make("monitor " + name, new Command.Dismiss(name));
+  }
+
+  @Override
+  public CompletableFuture<Void> replaceMonitor(String name, Member replacement) {
+    return make("monitor " + replacement.name(), new Command.Admit(replacement, name));
+  }
+
+  private CompletableFuture<Void> make(String subject, Command command) {
+    return change(subject, command).thenAccept(done -> {});
+  }
+}

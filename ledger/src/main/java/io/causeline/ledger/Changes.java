@@ -1,0 +1,37 @@
+package io.causeline.ledger;
+
+import io.causeline.report.NodeState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What an operator can change. Each is a write of the {@link Ledger}. */
+public interface Changes {
+
+  /** Installs a rule file. Installing the current one again changes nothing. */
+  CompletableFuture<RuleSet> applyRules(String text, List<RuleSet.Definition> rules);
+
+  /** Off opens a gap for the rule. On closes it, and installs the rule anew. */
+  CompletableFuture<RuleSet> switchRule(String rule, boolean on);
+
+  /** Stores the operator's wish for all runs of the node with this name. */
+  CompletableFuture<Void> switchNode(String name, boolean on);
+
+  CompletableFuture<Void> switchFleet(boolean on);
+
+  /** Ends these silent runs of a node as of a time, unless one has been heard from since. */
+  CompletableFuture<Void> declareGone(String name, List<NodeState> silent, long since);
+
+  /** Deletes reports, and gives the number that existed. */
+  CompletableFuture<Long> deleteReports(List<String> ids);
+
+  /** Sets what is kept. The leader deletes the rest, from now on. */
+  CompletableFuture<Void> retain(Retention retention);
+
+  /** Admits a monitor. If fewer than five vote, it votes once it has caught up. */
+  CompletableFuture<Void> addMonitor(Member monitor);
+
+  CompletableFuture<Void> removeMonitor(String name);
+
+  /** Admits a monitor that takes the other's vote, in one step, once it has caught up. */
+  CompletableFuture<Void> replaceMonitor(String name, Member replacement);
+}

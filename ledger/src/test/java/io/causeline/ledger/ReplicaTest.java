@@ -1,0 +1,35 @@
+package io.causeline.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicaTest {
+  @TempDir Path dir;
+
+  @Test
+  void aHoleInTheEntriesIsAnError() throws Exception {
+    try (DataFolder folder = new DataFolder(dir);
+        Replica replica = opened(folder)) {
+      replica.apply(entry(0));
+
+      assertThatThrownBy(() -> replica.apply(entry(2))).hasMessageContaining("does not follow");
+      assertThat(replica.applied().index()).isZero();
+    }
+  }
+
+  private static Replica opened(DataFolder folder) throws Exception {
+    new Store(folder.store(), true).close();
+    Replica replica = new Replica(folder, stored -> {});
+    replica.reopen();
+    return replica;
+  }
+
+  private static LogEntryProto entry(long index) {
+    return LogEntryProto.newBuilder().setTerm(1).setIndex(index).build();
+  }
+}
