@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +28,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ApiClient {
   private static final String STATUS = "/api/v1/status";
+  private static final String BASIS = "/api/v1/basis";
   private static final String REPORT_FEED = "changes/reports";
   private static final Duration PATIENCE = Duration.ofSeconds(8);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
-  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Outlasts two monitors that pause in turn, the second of which is given twice as long. */
+  private static final Duration WRITE_PATIENCE = Duration.ofSeconds(18);
+
   private static final Duration FOLLOW_TIMEOUT = Duration.ofMillis(1500);
 
   private static final int SEARCH_PAGE = 100;
@@ -264,8 +270,9 @@ public final class ApiClient {
     List<Refusal> refusals = new ArrayList<>();
     for (URI monitor : connection.monitors()) {
       try {
-        connection.ask(
-            monitor, "/api/v1/monitors/recover", new Requests.Recover(lost), WRITE_TIMEOUT);
+        long outage = number(connection.ask(monitor, "/api/v1/outage", null, READ_TIMEOUT));
+        var request = new Connection.Post(new Requests.Recover(lost), Long.toString(outage));
+        connection.ask(monitor, "/api/v1/monitors/recover", request, WRITE_PATIENCE);
         told.add(monitor);
       } catch (Refusal refusal) {
         if (!refusal.isUnavailable()) {
@@ -289,8 +296,22 @@ public final class ApiClient {
     return parse(connection.call(path, null, READ_TIMEOUT, PATIENCE), type);
   }
 
+  /** Each attempt says what it has read, so that none can undo a later change if it is delayed. */
   private byte[] write(String path, Object body) {
-    return connection.call(path, body, WRITE_TIMEOUT, PATIENCE);
+    long id = ThreadLocalRandom.current().nextLong();
+    long began = number(connection.call(BASIS, null, READ_TIMEOUT, PATIENCE));
+    return connection.retrying(
+        WRITE_TIMEOUT,
+        WRITE_PATIENCE,
+        (monitor, limit) -> {
+          long seen = number(connection.ask(monitor, BASIS, null, limit));
+          var request = new Connection.Post(body, id + " " + began + " " + seen);
+          return connection.ask(monitor, path, request, limit);
+        });
+  }
+
+  private static long number(byte[] json) {
+    return parse(json, Requests.Numbered.class).number();
   }
 
   private static <T> T parse(byte[] json, Class<T> type) {

@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RuleSet;
@@ -21,10 +22,10 @@ public interface Backend {
    * Compiles and installs a rule file. A bad file changes nothing, and throws {@link
    * Refusal#badInput} with {@code name:line:column: cause}.
    */
-  CompletableFuture<RuleSet> applyRules(String name, String text);
+  CompletableFuture<RuleSet> applyRules(String name, String text, Changes changes);
 
   /** Takes the operator's word that the silent nodes of this name have stopped for good. */
-  CompletableFuture<Void> nodeGone(String name);
+  CompletableFuture<Void> nodeGone(String name, Changes changes);
 
   /** The member that a monitor's "host:port" stands for. */
   Member member(String address);

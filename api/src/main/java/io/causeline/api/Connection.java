@@ -34,6 +34,9 @@ final class Connection {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final long RETRY_MILLIS = 150;
 
+  /** What a POST sends. */
+  record Post(Object body, @Nullable String basis) {}
+
   private final List<URI> monitors;
   private final HttpClient http;
   private final boolean tls;
@@ -77,7 +80,7 @@ final class Connection {
    * @param timeout for one monitor, after which it counts as paused
    * @param patience for the whole cluster
    */
-  byte[] call(String path, @Nullable Object body, Duration timeout, Duration patience) {
+  byte[] call(String path, @Nullable Post body, Duration timeout, Duration patience) {
     return retrying(timeout, patience, (monitor, limit) -> ask(monitor, path, body, limit));
   }
 
@@ -103,8 +106,8 @@ final class Connection {
     chosen = null;
   }
 
-  private <T> T retrying(
-      Duration timeout, Duration patience, BiFunction<URI, Duration, T> request) {
+  /** Makes attempts, each at one monitor and with a time limit for each of its requests. */
+  <T> T retrying(Duration timeout, Duration patience, BiFunction<URI, Duration, T> request) {
     long deadline = System.nanoTime() + patience.toNanos();
     for (int attempt = 1; ; attempt++) {
       try {
@@ -157,19 +160,19 @@ final class Connection {
     return join(first);
   }
 
-  byte[] ask(URI monitor, String path, @Nullable Object body, Duration timeout) {
+  byte[] ask(URI monitor, String path, @Nullable Post body, Duration timeout) {
     return join(send(monitor, path, body, timeout));
   }
 
   private CompletableFuture<byte[]> send(
-      URI monitor, String path, @Nullable Object body, Duration timeout) {
+      URI monitor, String path, @Nullable Post body, Duration timeout) {
     return send(monitor, path, body, timeout, HttpResponse.BodyHandlers.ofByteArray());
   }
 
   private CompletableFuture<byte[]> send(
       URI monitor,
       String path,
-      @Nullable Object body,
+      @Nullable Post body,
       Duration timeout,
       HttpResponse.BodyHandler<byte[]> handler) {
     try {
@@ -179,8 +182,12 @@ final class Connection {
     }
     HttpRequest.Builder request = HttpRequest.newBuilder(monitor.resolve(path));
     if (body != null) {
+      if (body.basis() != null) {
+        request.header(Requests.BASIS, body.basis());
+      }
       request.header("Content-Type", "application/json");
-      request.POST(HttpRequest.BodyPublishers.ofString(Json.MAPPER.valueToTree(body).toString()));
+      request.POST(
+          HttpRequest.BodyPublishers.ofString(Json.MAPPER.valueToTree(body.body()).toString()));
     }
     CompletableFuture<HttpResponse<byte[]>> exchange = http.sendAsync(request.build(), handler);
     // The request's own timeout would end at the headers, and miss a pause in mid-body.

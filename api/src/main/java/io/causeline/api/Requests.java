@@ -6,6 +6,9 @@ import java.util.List;
 final class Requests {
   static final int BYTES_MOST = 4 << 20;
 
+  /** The header with a {@link io.causeline.ledger.Basis}, or with an outage's number. */
+  static final String BASIS = "Causeline-Basis";
+
   private Requests() {}
 
   record ApplyRules(String name, String text) {}
@@ -22,6 +25,9 @@ final class Requests {
   record Recover(List<String> lost) {}
 
   record DeleteReports(List<String> ids) {}
+
+  /** The number of the latest change, or of the present outage. */
+  record Numbered(long number) {}
 
   record Deleted(long deleted) {}
 

@@ -4,8 +4,11 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.causeline.ledger.Basis;
+import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
+import io.causeline.ledger.OvertakenException;
 import io.causeline.ledger.Retention;
 import io.causeline.report.Json;
 import io.javalin.config.RoutesConfig;
@@ -15,7 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The paths that change something. Each answers once its change is acknowledged. */
 final class WriteRoutes {
@@ -32,52 +38,73 @@ final class WriteRoutes {
   }
 
   void addTo(RoutesConfig routes) {
-    post(routes, "rules", Requests.ApplyRules.class, this::applyRules);
-    post(routes, "rules/clear", Requests.Nothing.class, unused -> clearRules());
-    post(routes, "retention", Retention.class, ledger::retain);
-    post(routes, "switches", Requests.SetSwitch.class, this::setSwitch);
-    post(routes, "nodes/gone", Requests.Named.class, node -> backend.nodeGone(node.name()));
-    post(
+    routes.get("/api/v1/basis", http -> http.json(new Requests.Numbered(ledger.latestChange())));
+    routes.get("/api/v1/outage", http -> http.json(new Requests.Numbered(ledger.outage())));
+    change(routes, "rules", Requests.ApplyRules.class, this::applyRules);
+    change(
         routes,
-        "reports/delete",
-        Requests.DeleteReports.class,
-        reports -> ledger.deleteReports(reports.ids()).thenApply(Requests.Deleted::new));
-    post(routes, "monitors/add", Requests.Named.class, it -> ledger.addMonitor(member(it.name())));
-    post(routes, "monitors/remove", Requests.Named.class, it -> ledger.removeMonitor(it.name()));
-    post(
+        "rules/clear",
+        Requests.Nothing.class,
+        (unused, to) -> to.applyRules("", List.of()).thenAccept(rules -> {}));
+    change(routes, "retention", Retention.class, (it, to) -> to.retain(it));
+    change(routes, "switches", Requests.SetSwitch.class, this::setSwitch);
+    change(routes, "nodes/gone", Requests.Named.class, (it, to) -> backend.nodeGone(it.name(), to));
+    change(
+        routes, "monitors/add", Requests.Named.class, (it, to) -> to.addMonitor(member(it.name())));
+    change(
+        routes, "monitors/remove", Requests.Named.class, (it, to) -> to.removeMonitor(it.name()));
+    change(
         routes,
         "monitors/replace",
         Requests.Replace.class,
-        it -> ledger.replaceMonitor(it.name(), member(it.with())));
-    post(
-        routes, "monitors/recover", Requests.Recover.class, it -> ledger.recoverWithout(it.lost()));
+        (it, to) -> to.replaceMonitor(it.name(), member(it.with())));
+    change(
+        routes,
+        "reports/delete",
+        Requests.DeleteReports.class,
+        (it, to) -> to.deleteReports(it.ids()).thenApply(Requests.Deleted::new));
+    routes.post(
+        "/api/v1/monitors/recover",
+        http -> {
+          long[] outage = basis(http, 1);
+          List<String> lost = body(http, Requests.Recover.class).lost();
+          answer(
+              http,
+              outage == null
+                  ? ledger.recoverWithout(lost)
+                  : ledger.recoverWithout(lost, outage[0]));
+        });
   }
 
-  private CompletableFuture<RuleFile> applyRules(Requests.ApplyRules file) {
+  private CompletableFuture<RuleFile> applyRules(Requests.ApplyRules file, Changes to) {
     return backend
-        .applyRules(file.name(), file.text())
+        .applyRules(file.name(), file.text(), to)
         .thenApply(rules -> new RuleFile(rules.version(), rules.text()));
   }
 
-  private CompletableFuture<?> clearRules() {
-    return ledger.applyRules("", List.of()).thenAccept(rules -> {});
-  }
-
-  private CompletableFuture<?> setSwitch(Requests.SetSwitch request) {
+  private CompletableFuture<?> setSwitch(Requests.SetSwitch request, Changes to) {
     return switch (request.scope()) {
-      case RULE -> ledger.switchRule(request.name(), request.on()).thenAccept(rules -> {});
-      case NODE -> ledger.switchNode(knownNode(request.name()), request.on());
-      case FLEET -> ledger.switchFleet(request.on());
+      case RULE -> to.switchRule(request.name(), request.on()).thenAccept(rules -> {});
+      case NODE -> to.switchNode(knownNode(request.name()), request.on());
+      case FLEET -> to.switchFleet(request.on());
     };
   }
 
   /** A mistyped name must not look like a node that was switched off. */
   private String knownNode(String name) {
-    if (!ledger.view().nodesOff().contains(name)
-        && ledger.view().roster().stream().noneMatch(node -> node.name().equals(name))) {
-      throw Refusal.notFound("no node has the name " + name);
+    if (!knows(name)) {
+      // Only a view that is current can say so.
+      ledger.latestChange();
+      if (!knows(name)) {
+        throw Refusal.notFound("no node has the name " + name);
+      }
     }
     return name;
+  }
+
+  private boolean knows(String name) {
+    return ledger.view().nodesOff().contains(name)
+        || ledger.view().roster().stream().anyMatch(node -> node.name().equals(name));
   }
 
   private Member member(String address) {
@@ -88,18 +115,53 @@ final class WriteRoutes {
     }
   }
 
-  private static <T> void post(
-      RoutesConfig routes, String path, Class<T> type, Function<T, CompletableFuture<?>> change) {
+  private <T> void change(
+      RoutesConfig routes,
+      String path,
+      Class<T> type,
+      BiFunction<T, Changes, CompletableFuture<?>> change) {
     routes.post(
         "/api/v1/" + path,
         http -> {
+          // Taken before the body is read, which may take any time.
+          long known = ledger.settledChange();
+          long[] named = basis(http, 3);
+          Basis basis =
+              named == null
+                  ? new Basis(ThreadLocalRandom.current().nextLong(), known, known)
+                  : new Basis(named[0], named[1], named[2]);
           try {
-            Object result = change.apply(body(http, type)).get();
-            http.json(result == null ? Map.of() : result);
-          } catch (ExecutionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+            answer(http, change.apply(body(http, type), ledger.changes(basis)));
+          } catch (OvertakenException e) {
+            // If the client named no basis, it may be only this monitor that is behind.
+            throw new Refusal(named == null ? 503 : 409, String.valueOf(e.getMessage()));
           }
         });
+  }
+
+  private static long @Nullable [] basis(Context http, int count) {
+    String header = http.header(Requests.BASIS);
+    if (header == null) {
+      return null;
+    }
+    try {
+      long[] numbers = Stream.of(header.split(" ")).mapToLong(Long::parseLong).toArray();
+      if (numbers.length != count) {
+        throw new NumberFormatException();
+      }
+      return numbers;
+    } catch (NumberFormatException e) {
+      throw Refusal.badInput("the header " + Requests.BASIS + " is malformed");
+    }
+  }
+
+  private static void answer(Context http, CompletableFuture<?> change) throws Exception {
+    try {
+      Object result = change.get();
+      http.json(result == null ? Map.of() : result);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
   }
 
   private static <T> T body(Context http, Class<T> type) throws IOException {

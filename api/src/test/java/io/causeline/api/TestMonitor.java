@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.Member;
@@ -88,12 +89,12 @@ final class TestMonitor implements Backend, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<RuleSet> applyRules(String name, String text) {
-    return ledger.applyRules(text, List.of());
+  public CompletableFuture<RuleSet> applyRules(String name, String text, Changes changes) {
+    return changes.applyRules(text, List.of());
   }
 
   @Override
-  public CompletableFuture<Void> nodeGone(String name) {
+  public CompletableFuture<Void> nodeGone(String name, Changes changes) {
     throw Refusal.notFound("no node has the name " + name);
   }
 

@@ -3,6 +3,7 @@ package io.causeline.monitor;
 import io.causeline.api.Backend;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
+import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RuleSet;
@@ -38,27 +39,27 @@ final class MonitorBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<RuleSet> applyRules(String name, String text) {
+  public CompletableFuture<RuleSet> applyRules(String name, String text, Changes changes) {
     try {
       List<RuleSet.Definition> rules = definitions(name, text);
       if (rules.isEmpty()) {
         throw Refusal.badInput(name + " holds no rule; to remove all rules, use 'rules clear'");
       }
-      return nameClauses().thenCompose(unused -> ledger().applyRules(text, rules));
+      return nameClauses().thenCompose(unused -> changes.applyRules(text, rules));
     } catch (RuleException e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }
   }
 
   /** Rules that release 0.1.0 stored name no clauses, so an edit could not tell which it keeps. */
-  private CompletableFuture<RuleSet> nameClauses() {
+  private CompletableFuture<Void> nameClauses() {
     RuleSet stored = ledger().view().rules();
     try {
       return stored.rules().stream().anyMatch(rule -> rule.clauses().isEmpty())
-          ? ledger().applyRules(stored.text(), definitions("", stored.text()))
-          : CompletableFuture.completedFuture(stored);
+          ? ledger().nameClauses(stored.text(), definitions("", stored.text()))
+          : CompletableFuture.completedFuture(null);
     } catch (RuleException notBeingChecked) {
-      return CompletableFuture.completedFuture(stored);
+      return CompletableFuture.completedFuture(null);
     }
   }
 
@@ -72,7 +73,7 @@ final class MonitorBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<Void> nodeGone(String name) {
+  public CompletableFuture<Void> nodeGone(String name, Changes changes) {
     View view = ledger().view();
     if (!view.health().ready() || !clock.known()) {
       throw Refusal.unavailable("this monitor is not in touch with a majority");
@@ -86,11 +87,7 @@ final class MonitorBackend implements Backend {
     if (silent.isEmpty() && runs.stream().anyMatch(run -> run.status() == NodeState.Status.LIVE)) {
       throw Refusal.badInput("the node \"" + name + "\" is not silent: it was heard just now");
     }
-    long now = clock.now();
-    return CompletableFuture.allOf(
-        silent.stream()
-            .map(run -> ledger().setNodeStatus(run.id(), NodeState.Status.GONE, now))
-            .toArray(CompletableFuture[]::new));
+    return changes.declareGone(name, silent, clock.now());
   }
 
   @Override
