@@ -42,6 +42,8 @@ final class Arguments {
   private static String text(String given) {
     if (given.isEmpty()) {
       throw new TypeConversionException("it cannot be empty");
+    } else if (given.indexOf('\uFFFD') >= 0) {
+      throw new TypeConversionException("it is not text in this locale; set LANG to fit it");
     }
     return given;
   }

@@ -14,7 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -80,11 +80,13 @@ final class GateCommand implements Callable<Integer> {
     ApiClient client = cluster.client();
     client.applyRules(rules.toString(), checked.text());
     Instant installed = client.status().now();
-    await(client, status -> GateResult.isCheckedThrough(status, installed));
+    await(() -> GateResult.isCheckedThrough(client.status(), installed));
 
-    int exit = run(cluster.agentFlag());
-    Instant ended = client.status().now();
-    Status status = await(client, latest -> GateResult.isFinal(latest, ended));
+    GatedJvms jvms = new GatedJvms();
+    int exit = jvms.run(command, cluster.agentFlag());
+    GateWait wait = new GateWait();
+    await(() -> wait.isOver(jvms.maySendMore(), client.status()));
+    Status status = wait.status();
 
     Search all = new Search(null, null, null, null, null, null);
     client.search(all, SHOWN_MOST, report -> Out.paragraph(ReportText.of(report)));
@@ -94,7 +96,7 @@ final class GateCommand implements Callable<Integer> {
     Out.paragraph(StatusText.ofNodesAndRules(status));
     List<RuleException.Problem> unseen = checked.unseenNames(client.catalog());
     CheckedRules.warn(unseen);
-    List<String> failures = new ArrayList<>(GateResult.failures(exit, status, ended));
+    List<String> failures = new ArrayList<>(GateResult.failures(exit, wait));
     if (strict && !unseen.isEmpty()) {
       failures.add(Text.count(unseen.size(), "name") + " that no agent saw");
     }
@@ -105,23 +107,11 @@ final class GateCommand implements Callable<Integer> {
     return failures.isEmpty() ? Exit.OK : Exit.FAILED;
   }
 
-  /** Every JVM reads this variable, so the agent also reaches those that a build tool forks. */
-  private int run(AgentFlag agent) throws IOException, InterruptedException {
-    ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
-    builder
-        .environment()
-        .merge("JAVA_TOOL_OPTIONS", "\"" + agent + "\"", (own, flag) -> own + " " + flag);
-    return builder.start().waitFor();
-  }
-
-  /** The first status that fits, or the last when the time is up. */
-  private Status await(ApiClient client, Predicate<Status> done) throws InterruptedException {
+  /** Gives up without a word when the time is over. */
+  private void await(BooleanSupplier done) throws InterruptedException {
     long deadline = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
-    Status status = client.status();
-    while (!done.test(status) && System.nanoTime() < deadline) {
+    while (!done.getAsBoolean() && System.nanoTime() < deadline) {
       Thread.sleep(100);
-      status = client.status();
     }
-    return status;
   }
 }

@@ -9,18 +9,12 @@ import java.util.List;
 final class GateResult {
   private GateResult() {}
 
-  /** Whether more waiting could change nothing. */
-  static boolean isFinal(Status status, Instant ended) {
-    return isCheckedThrough(status, ended)
-        && status.nodes().stream().noneMatch(GateResult::isLive)
-        && status.rules().stream().allMatch(rule -> rule.counts().open() <= 0);
-  }
-
   static boolean isCheckedThrough(Status status, Instant time) {
     return status.checkedThrough() != null && !status.checkedThrough().isBefore(time);
   }
 
-  static List<String> failures(int exit, Status status, Instant ended) {
+  static List<String> failures(int exit, GateWait wait) {
+    Status status = wait.status();
     List<String> failures = new ArrayList<>();
     if (exit != 0) {
       failures.add("the command exited with " + exit);
@@ -34,12 +28,11 @@ final class GateResult {
     if (status.gaps() > 0) {
       failures.add(Text.count(status.gaps(), "gap"));
     }
-    if (!isCheckedThrough(status, ended)) {
+    List<Status.Node> live = status.nodes().stream().filter(GateResult::isLive).toList();
+    live.forEach(node -> failures.add("node " + node.name() + " outlived the command"));
+    if (live.isEmpty() && !wait.hasCheckedAll()) {
       failures.add("checking had not finished; raise --wait");
     }
-    status.nodes().stream()
-        .filter(GateResult::isLive)
-        .forEach(node -> failures.add("node " + node.name() + " outlived the command"));
     for (Status.Rule rule : status.rules()) {
       long open = rule.counts().open();
       if (rule.counts().triggers() == 0 && !status.neverRules().contains(rule.name())) {
@@ -53,7 +46,7 @@ final class GateResult {
     return failures;
   }
 
-  private static boolean isLive(Status.Node node) {
+  static boolean isLive(Status.Node node) {
     return node.state().equals("live");
   }
 }

@@ -69,6 +69,18 @@ class GateIT {
     assertThat(result.err()).contains("no agent has seen a message 'Refund'");
   }
 
+  @Test
+  void withNoLocaleTextIsKeptAndTheCommandStillHasNone() throws Exception {
+    String script =
+        "\"$0\" gate --wait 1 --rules \"$1\" -- sh -c 'echo \"<$0|${LC_ALL-none}>\"' \"$(printf 'Z\\303\\274rich')\"";
+    Path rules = Files.writeString(dir.resolve("shop.rules"), HOLDS);
+    ProcessBuilder command = Packaged.command();
+    command.command("sh", "-c", script, command.command().get(0), rules.toString());
+    command.environment().keySet().removeIf(name -> name.matches("LC_.*|LANG.*"));
+
+    assertThat(Packaged.run(command).out()).contains("<Zürich|none>");
+  }
+
   private Packaged.Result gate(String rules) throws Exception {
     return Packaged.run(
         "gate",

@@ -10,6 +10,7 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the commands make of a cluster's status. */
 class StatusTest {
@@ -33,20 +34,42 @@ class StatusTest {
       """)
   void theGateFailsOnWhatIsNotKnownToHaveHeld(
       int exit, int seconds, int gaps, int triggers, String node, String cause) throws IOException {
-    Status status = status(ENDED.plusSeconds(seconds), gaps, triggers, node);
+    GateWait wait = new GateWait();
+    wait.isOver(false, status(ENDED, gaps, triggers, node));
+    wait.isOver(false, status(ENDED, ENDED.plusSeconds(seconds), gaps, triggers, node));
 
-    assertThat(GateResult.failures(exit, status, ENDED)).singleElement().asString().contains(cause);
+    assertThat(GateResult.failures(exit, wait)).singleElement().asString().contains(cause);
+  }
+
+  @ParameterizedTest(name = "the monitor knew of it: {0}")
+  @ValueSource(booleans = {true, false})
+  void theGateChecksWhatAJvmDidAfterTheCommandEnded(boolean connected) throws IOException {
+    GateWait wait = new GateWait();
+    Instant exit = ENDED.plusSeconds(3);
+
+    assertThat(wait.isOver(!connected, status(ENDED, 0, 1, connected ? "live" : "exited")))
+        .isFalse();
+    assertThat(wait.isOver(false, status(exit, exit.minusSeconds(1), 0, 1, "exited"))).isFalse();
+    assertThat(GateResult.failures(0, wait))
+        .containsExactly("checking had not finished; raise --wait");
+    assertThat(wait.isOver(false, status(exit.plusSeconds(1), exit, 0, 1, "exited"))).isTrue();
+    assertThat(GateResult.failures(0, wait)).isEmpty();
   }
 
   private static Status status(Instant now, int gaps, int triggers, String node)
       throws IOException {
+    return status(now, now, gaps, triggers, node);
+  }
+
+  private static Status status(Instant now, Instant checked, int gaps, int triggers, String node)
+      throws IOException {
     String json =
         """
-        {"monitor": "m", "now": "%1$s", "checkedThrough": "%1$s", "gaps": %2$d, "off": [],
+        {"monitor": "m", "now": "%1$s", "checkedThrough": "%5$s", "gaps": %2$d, "off": [],
          "monitors": [], "nodes": [{"name": "n", "state": "%4$s", "since": "%1$s"}],
          "rules": [{"name": "r", "neverMatched": [],
                     "counts": {"triggers": %3$d, "held": 1, "matched": [], "errors": []}}]}
         """;
-    return Json.MAPPER.readValue(json.formatted(now, gaps, triggers, node), Status.class);
+    return Json.MAPPER.readValue(json.formatted(now, gaps, triggers, node, checked), Status.class);
   }
 }
