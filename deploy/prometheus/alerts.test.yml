@@ -5,8 +5,8 @@ tests:
   - name: one violation pages once, however many monitors count it
     interval: 15s
     input_series:
-      - {series: 'causeline_verdicts_total{instance="a", rule="paid", verdict="violated"}', values: "0x8 1x8"}
-      - {series: 'causeline_verdicts_total{instance="b", rule="paid", verdict="violated"}', values: "0x8 1x8"}
+      - {series: 'causeline_reported_total{instance="a", rule="paid", assumes="nothing"}', values: "0x8 1x8"}
+      - {series: 'causeline_reported_total{instance="b", rule="paid", assumes="nothing"}', values: "0x8 1x8"}
     alert_rule_test:
       - {eval_time: 1m, alertname: CauselineViolation, exp_alerts: []}
       - eval_time: 3m
@@ -31,7 +31,7 @@ tests:
   - name: a new rule that is broken before its first scrape pages too
     interval: 15s
     input_series:
-      - {series: 'causeline_verdicts_total{instance="a", rule="paid", verdict="violated"}', values: "_x8 1x40"}
+      - {series: 'causeline_reported_total{instance="a", rule="paid", assumes="nothing"}', values: "_x8 1x40"}
     alert_rule_test:
       - eval_time: 3m
         alertname: CauselineViolation
@@ -39,6 +39,26 @@ tests:
           - exp_labels: {rule: paid, severity: page}
             exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
       - {eval_time: 9m, alertname: CauselineViolation, exp_alerts: []}
+
+  - name: a report pages though its trigger was counted as unchecked, and no scrape saw it come
+    interval: 1m
+    input_series:
+      - {series: 'causeline_verdicts_total{rule="paid", verdict="violated"}', values: "0x40"}
+      - {series: 'causeline_reported_total{rule="paid", assumes="nothing"}', values: "3x10 stale _x9 4x19"}
+    alert_rule_test:
+      - eval_time: 22m
+        alertname: CauselineViolation
+        exp_alerts:
+          - exp_labels: {rule: paid, severity: page}
+            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
+      - {eval_time: 28m, alertname: CauselineViolation, exp_alerts: []}
+
+  - name: failed scrapes do not page again for an old report
+    interval: 1m
+    input_series:
+      - {series: 'causeline_reported_total{rule="paid", assumes="nothing"}', values: "3x10 stale _x2 3x19"}
+    alert_rule_test:
+      - {eval_time: 17m, alertname: CauselineViolation, exp_alerts: []}
 
   - name: a lag that only gaps hold under 10 s is not health
     interval: 15s
@@ -69,8 +89,8 @@ tests:
   - name: a violation that rests on an assumption warns, and a plain one after it pages
     interval: 1m
     input_series:
-      - {series: 'causeline_verdicts_total{rule="paid", verdict="violated"}', values: "0x9 1x9 2x9"}
-      - {series: 'causeline_assumed_violations_total{rule="paid"}', values: "0x9 1x19"}
+      - {series: 'causeline_reported_total{rule="paid", assumes="nothing"}', values: "0x19 1x9"}
+      - {series: 'causeline_reported_total{rule="paid", assumes="something"}', values: "0x9 1x19"}
     alert_rule_test:
       - {eval_time: 12m, alertname: CauselineViolation, exp_alerts: []}
       - eval_time: 12m
@@ -140,6 +160,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'causeline_triggers_total{rule="paid"}', values: "0x20 7x100"}
+      - {series: 'causeline_rule_triggered{rule="paid"}', values: "0x20 1x100"}
+      - {series: 'causeline_rule_triggered{rule="lost"}', values: "0x120"}
       - {series: 'causeline_triggers_total{rule="busy"}', values: "1+1x120"}
       - {series: 'causeline_triggers_total{rule="lost"}', values: "0x120"}
       - {series: 'causeline_rule_says_never{rule="lost"}', values: "1x120"}

@@ -2,26 +2,21 @@
 groups:
   - name: causeline
     rules:
-      - record: causeline:plain_violations:total
-        expr: |
-          causeline_verdicts_total{verdict="violated"} - ignoring (verdict) causeline_assumed_violations_total
-            or ignoring (verdict) causeline_verdicts_total{verdict="violated"}
-
-      # increase() does not see a count that is above 0 in its first scrape.
+      # increase() misses a count that rose before its first scrape, or while no scrape succeeded.
       - alert: CauselineViolation
         expr: |
-          max by (rule) (increase(causeline:plain_violations:total[5m])) > 0
-            or (max by (rule) (causeline:plain_violations:total) > 0
-              unless on (rule) causeline_verdicts_total offset 5m)
+          max by (rule) (increase(causeline_reported_total{assumes="nothing"}[5m])) > 0
+            or max by (rule) (causeline_reported_total{assumes="nothing"})
+              > (max by (rule) (last_over_time(causeline_reported_total{assumes="nothing"}[1d] offset 5m)) or 0 * max by (rule) (causeline_reported_total{assumes="nothing"}))
         labels: {severity: page}
         annotations:
           summary: "Rule {{ $labels.rule }} was broken. See: causeline reports --rule {{ $labels.rule }}"
 
       - alert: CauselineAssumedViolation
         expr: |
-          max by (rule) (increase(causeline_assumed_violations_total[5m])) > 0
-            or (max by (rule) (causeline_assumed_violations_total) > 0
-              unless on (rule) causeline_verdicts_total offset 5m)
+          max by (rule) (increase(causeline_reported_total{assumes="something"}[5m])) > 0
+            or max by (rule) (causeline_reported_total{assumes="something"})
+              > (max by (rule) (last_over_time(causeline_reported_total{assumes="something"}[1d] offset 5m)) or 0 * max by (rule) (causeline_reported_total{assumes="something"}))
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} was broken, if the report's assumptions are true. See: causeline reports --rule {{ $labels.rule }}"
@@ -29,8 +24,8 @@ groups:
       - alert: CauselineSuspect
         expr: |
           max by (rule) (increase(causeline_suspects_total[5m])) > 0
-            or (max by (rule) (causeline_suspects_total) > 0
-              unless on (rule) causeline_verdicts_total offset 5m)
+            or max by (rule) (causeline_suspects_total)
+              > (max by (rule) (last_over_time(causeline_suspects_total[1d] offset 5m)) or 0 * max by (rule) (causeline_suspects_total))
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} looks broken, but records are missing. See: causeline suspects --rule {{ $labels.rule }}"
@@ -60,7 +55,7 @@ groups:
       # Widen the hour for a rule whose trigger is rare.
       - alert: CauselineRuleIdle
         expr: |
-          (max by (rule) (causeline_triggers_total) == 0
+          (max by (rule) (causeline_rule_triggered) == 0
             or (max by (rule) (changes(causeline_triggers_total[1h])) == 0
               and on (rule) causeline_triggers_total and on (rule) causeline_triggers_total offset 1h))
             unless on (rule) causeline_rule_says_never == 1

@@ -1,5 +1,7 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Meter;
+import io.causeline.ledger.View;
 import io.causeline.report.OpenSince;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
@@ -33,7 +35,14 @@ final class Metrics {
     Status status = backend.status();
     Metrics metrics = new Metrics();
     metrics.addCluster(status);
-    status.rules().forEach(metrics::addRule);
+    View view = backend.ledger().view();
+    Map<String, Meter> meters = new HashMap<>(view.meters());
+    status.rules().forEach(rule -> meters.putIfAbsent(rule.name(), Meter.NONE));
+    meters.forEach(metrics::addReports);
+    status
+        .rules()
+        .forEach(
+            rule -> metrics.addRule(rule, meters.getOrDefault(rule.name(), Meter.NONE).counts()));
     for (Status.Rule rule : status.rules()) {
       double never = status.neverRules().contains(rule.name()) ? 1 : 0;
       metrics.gauge(
@@ -51,7 +60,7 @@ final class Metrics {
         "Reports and gaps refused for good, or deleted first",
         (double) webhooks.givenUp(),
         Labels.EMPTY);
-    metrics.addOpenMatches(status, backend.ledger().view().openSince());
+    metrics.addOpenMatches(status, view.openSince());
 
     MetricSnapshots.Builder all = MetricSnapshots.builder();
     metrics.gauges.values().forEach(gauge -> all.metricSnapshot(gauge.build()));
@@ -87,8 +96,18 @@ final class Metrics {
     }
   }
 
-  private void addRule(Status.Rule rule) {
-    RuleCounts counts = rule.counts();
+  private void addReports(String rule, Meter meter) {
+    Map.of("nothing", meter.plainReports(), "something", meter.assumingReports())
+        .forEach(
+            (assumes, count) ->
+                counter(
+                    "reported",
+                    "Reports that were ever stored",
+                    count.doubleValue(),
+                    Labels.of("rule", rule, "assumes", assumes)));
+  }
+
+  private void addRule(Status.Rule rule, RuleCounts counts) {
     Labels name = Labels.of("rule", rule.name());
     counter("triggers", "Triggers, once for each clause", (double) counts.triggers(), name);
     Map.of("held", counts.held(), "violated", counts.violated(), "unchecked", counts.unchecked())
@@ -105,7 +124,12 @@ final class Metrics {
         "Unchecked triggers that look like violations",
         (double) counts.suspected(),
         name);
-    gauge("rule_errors", "Problems seen in running a rule", counts.errors().size(), name);
+    gauge("rule_errors", "Problems seen in running a rule", rule.counts().errors().size(), name);
+    gauge(
+        "rule_triggered",
+        "1 if it has had a trigger since it was installed",
+        Long.signum(rule.counts().triggers()),
+        name);
     gauge("rule_unmatched_patterns", "Patterns never matched", rule.neverMatched().size(), name);
   }
 
@@ -158,6 +182,10 @@ final class Metrics {
   }
 
   private void counter(String name, String help, double value, Labels labels) {
+    // The library would refuse the whole page.
+    if (value < 0) {
+      return;
+    }
     counters
         .computeIfAbsent(name, absent -> CounterSnapshot.builder().name(PREFIX + name).help(help))
         .dataPoint(CounterDataPointSnapshot.builder().value(value).labels(labels).build());

@@ -7,13 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import io.causeline.ledger.Retention;
-import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.Search;
 import io.causeline.report.Event;
-import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
-import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.wire.EventKind;
@@ -32,7 +29,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -267,35 +263,6 @@ class ApiTest {
     assertThat(ask("GET /api/v1/reports?rule=brief&chains=false", ""))
         .contains(Samples.id(20_000))
         .doesNotContain("\"links\"");
-  }
-
-  @Test
-  void metricsUseBaseUnitsAndRuleLabels() throws IOException {
-    assertThat(ask("GET /metrics", ""))
-        .contains("causeline_verdicts_total{rule=\"paid\",verdict=\"violated\"} 2.0")
-        .contains(
-            "causeline_checked_lag_seconds 2.0",
-            "causeline_monitor_lag_seconds 0.25",
-            "causeline_monitor_records_total 9.0");
-  }
-
-  @Test
-  void metricsShowAssumptionsOpenMatchesAndTheClock() throws Exception {
-    var rule = new RuleSet.Definition("paid", "paid");
-    monitor.ledger().applyRules("paid", List.of(rule)).join();
-    var open = OpenSince.of("paid", 0, Times.micros(Samples.START.plusMillis(500)));
-    monitor
-        .ledger()
-        .submit(new Findings(List.of(), List.of(), List.of(), Map.of(), Map.of(), open))
-        .join();
-
-    assertThat(ask("GET /metrics", ""))
-        .contains(
-            "causeline_assumed_violations_total{rule=\"paid\"} 1.0",
-            "causeline_suspects_total{rule=\"paid\"} 1.0",
-            "causeline_oldest_open_match_seconds{rule=\"paid\"} 1.5",
-            "causeline_webhook_given_up_total 0.0",
-            "\ncauseline_wall_clock_distance_seconds ");
   }
 
   @Test

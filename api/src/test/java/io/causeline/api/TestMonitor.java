@@ -27,6 +27,7 @@ final class TestMonitor implements Backend, AutoCloseable {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   volatile String state = "checking";
+  volatile int records = 9;
 
   private final Member self;
   private final Ledger ledger;
@@ -67,7 +68,13 @@ final class TestMonitor implements Backend, AutoCloseable {
             List.of());
     var monitor =
         new Status.Monitor(
-            self.name(), "1.0", true, true, true, state, Map.of("lagMs", 250, "recordsTotal", 9));
+            self.name(),
+            "1.0",
+            true,
+            true,
+            true,
+            state,
+            Map.of("lagMs", 250, "recordsTotal", records));
     return new Status(
         self.name(),
         "1.0",

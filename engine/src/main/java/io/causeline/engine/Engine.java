@@ -23,6 +23,7 @@ import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.Totals;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
@@ -342,6 +343,7 @@ public final class Engine {
     final List<String> cleared = new ArrayList<>();
     final Map<Integer, Long> through = new HashMap<>();
     final Map<String, RuleCounts> added = new HashMap<>();
+    final Map<Integer, Totals> totals = new HashMap<>();
     OpenSince since = OpenSince.UNKNOWN;
 
     void add(Findings findings) {
@@ -350,6 +352,7 @@ public final class Engine {
       cleared.addAll(findings.cleared());
       through.putAll(findings.checkedThrough());
       findings.counts().forEach((rule, more) -> added.merge(rule, more, RuleCounts::plus));
+      findings.totals().forEach((at, stated) -> totals.merge(at, stated, Totals::then));
       since = since.mergedWith(findings.openSince());
     }
 
@@ -369,7 +372,8 @@ public final class Engine {
                 });
         openLosses = open;
       }
-      return new Findings(reports, List.copyOf(gaps.values()), cleared, through, added, since);
+      return new Findings(
+          reports, List.copyOf(gaps.values()), cleared, through, added, since, totals);
     }
   }
 }

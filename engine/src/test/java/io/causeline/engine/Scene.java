@@ -10,6 +10,7 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.MemoryNode;
 import io.causeline.recorder.Recorder;
+import io.causeline.report.CountBook;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -66,7 +67,7 @@ final class Scene {
   private final Map<String, Report> reports = new LinkedHashMap<>();
   private final Map<String, Gap> gaps = new LinkedHashMap<>();
   private final Set<String> cleared = new HashSet<>();
-  private final Map<String, RuleCounts> counts = new HashMap<>();
+  private final CountBook counts = new CountBook();
   private final long[] checkedThrough = new long[Keys.PARTITIONS];
   private final Map<Integer, List<byte[]>> checkpoints = new HashMap<>();
   private OpenSince openSince = OpenSince.UNKNOWN;
@@ -169,7 +170,7 @@ final class Scene {
         .reports()
         .forEach(report -> reports.merge(report.id(), report, Report::grownWhileStored));
     findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));
-    findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
+    counts.add(findings);
     cleared.addAll(findings.cleared());
     openSince = openSince.mergedWith(findings.openSince());
     findings
@@ -179,7 +180,7 @@ final class Scene {
                 checkedThrough[partition] = Math.max(checkedThrough[partition], through));
     engine.stored(
         openSince,
-        Map.copyOf(counts),
+        counts.byRule(),
         gaps.values().stream()
             .filter(gap -> gap.to() == null && gap.isOfDeclaredLoss())
             .map(Gap::id)
@@ -275,7 +276,7 @@ final class Scene {
   }
 
   RuleCounts counts(String rule) {
-    return counts.getOrDefault(rule, RuleCounts.NONE);
+    return counts.of(rule);
   }
 
   boolean isUnderGap(String rule, long shipment, Instant at) {

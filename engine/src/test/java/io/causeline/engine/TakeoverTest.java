@@ -110,6 +110,72 @@ class TakeoverTest {
     assertThat(scene.counts("confirmed").triggers()).isEqualTo(1);
   }
 
+  @Test
+  void twoOwnersWhoseWritesOverlapCountEachTriggerOnce() {
+    int partition = Keys.partition("confirmed", List.of(7L));
+    long beforeItsLastWrite = Times.micros(scene.checkedThrough());
+    byte[] checkpoint = scene.engine.checkpoint(partition, true).bytes();
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.pass(ofSeconds(3));
+
+    scene.engine.adopt(partition, List.of(checkpoint), beforeItsLastWrite);
+    scene.engine.stored(partition, beforeItsLastWrite);
+    scene.pass(ofSeconds(3));
+
+    assertThat(scene.counts("confirmed").triggers()).isEqualTo(1);
+  }
+
+  @Test
+  void aLateCheckThatTheNextOwnerRepeatsCorrectsTheCountsOnce() throws RuleException {
+    Scene paid = new Scene(Freight.PAID);
+    paid.pass(ofSeconds(1));
+    Sent ack = paid.west.start("Payment", 7).wakes().sends(new Freight.Ack(7));
+    paid.skip(ofMillis(200));
+    paid.pass(ofMillis(200));
+    paid.east.start("Dock", 1).wakes().sends(new Release(8));
+    paid.east.start("Dock", 2).receives(ack).sends(new Release(7));
+    paid.pass(ofMillis(600));
+    paid.checkpoint(true);
+    assertThat(paid.counts("paid").unchecked()).isPositive();
+    paid.pass(ofSeconds(3));
+    assertThat(paid.counts("paid").unchecked()).isZero();
+
+    paid.restartMonitors();
+    paid.pass(ofSeconds(5));
+
+    assertThat(paid.counts("paid"))
+        .extracting(
+            RuleCounts::triggers, RuleCounts::held, RuleCounts::violated, RuleCounts::unchecked)
+        .containsExactly(2L, 1L, 1L, 0L);
+  }
+
+  @Test
+  void aTriggerUnderAGapThatIsThenReportedCountsAsViolated() throws RuleException {
+    Scene once =
+        new Scene(
+            """
+            rule once {
+              when Dock sends Release(shipment: s)
+              must not be followed by Dock sends Confirm(shipment: s) within 10m
+            }
+            """);
+    Entity dock = once.east.start("Dock", 1);
+    dock.wakes().sends(new Release(7));
+    once.pass(ofSeconds(1));
+    dock.wakes();
+    once.east.losesItsBatch();
+    once.pass(ofSeconds(8));
+    assertThat(once.counts("once").unchecked()).isEqualTo(1);
+
+    dock.wakes().sends(new Confirm(7));
+    once.pass(ofSeconds(3));
+
+    assertThat(once.reports()).hasSize(1);
+    assertThat(once.counts("once"))
+        .extracting(RuleCounts::triggers, RuleCounts::violated, RuleCounts::unchecked)
+        .containsExactly(1L, 1L, 0L);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"LIVE", "GONE"})
   void aSilenceThatEndsWhileNoMonitorRunsIsClosedByTheTaker(Status end) {

@@ -4,7 +4,6 @@ import io.causeline.report.Event;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Link;
-import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -40,15 +39,7 @@ final class FindingsSplitter {
           addWithSuspects(gap, commands);
         }
       }
-      add(
-          new Findings(
-              List.of(),
-              gaps,
-              findings.cleared(),
-              findings.checkedThrough(),
-              findings.counts(),
-              findings.openSince()),
-          commands);
+      add(findings.with(List.of(), gaps, findings.cleared()), commands);
     } catch (RuntimeException e) {
       LOG.error("some findings cannot be stored, and no narrow gap can stand for them", e);
       commands.add(
@@ -144,17 +135,16 @@ final class FindingsSplitter {
       commands.add(json);
       return;
     }
-    if (items <= 1 && !(all.counts().isEmpty() && all.openSince().byRule().isEmpty())) {
+    if (items <= 1
+        && !(all.counts().isEmpty()
+            && all.totals().isEmpty()
+            && all.openSince().byRule().isEmpty())) {
       add(new Findings(List.of(), all.gaps(), all.cleared(), Map.of(), Map.of()), commands);
       // Counts vouch for nothing, so they may be left out if they are what cannot be stored.
       add(
-          new Findings(
-              List.of(),
-              List.of(),
-              List.of(),
-              all.checkedThrough(),
-              items == 0 ? Map.of() : all.counts(),
-              items == 0 ? OpenSince.UNKNOWN : all.openSince()),
+          items == 0
+              ? new Findings(List.of(), List.of(), List.of(), all.checkedThrough(), Map.of())
+              : all.with(List.of(), List.of(), List.of()),
           commands);
       return;
     }
@@ -174,15 +164,7 @@ final class FindingsSplitter {
               List.of(), gaps.subList(0, g), all.cleared().subList(0, c), Map.of(), Map.of()),
           commands);
     }
-    add(
-        new Findings(
-            List.of(),
-            rest(gaps, g),
-            rest(all.cleared(), c),
-            all.checkedThrough(),
-            all.counts(),
-            all.openSince()),
-        commands);
+    add(all.with(List.of(), rest(gaps, g), rest(all.cleared(), c)), commands);
   }
 
   /** The command for these findings; null if it cannot be written, or read again. */

@@ -1,11 +1,8 @@
 package io.causeline.ledger;
 
 import io.causeline.report.Findings;
-import io.causeline.report.RuleCounts;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Merges one write's findings into the database and the head. */
 final class FindingsWriter {
@@ -18,17 +15,7 @@ final class FindingsWriter {
         .forEach(new ReportWriter(head, writing, gaps)::add);
     findings.gaps().forEach(gaps::add);
     findings.cleared().forEach(gaps::clear);
-    if (!findings.counts().isEmpty()) {
-      Map<String, RuleCounts> counts = new HashMap<>(head.counts);
-      boolean counted = isOvertaken(findings.checkedThrough(), head);
-      findings
-          .counts()
-          .forEach(
-              (rule, more) ->
-                  counts.merge(rule, counted ? more.withoutNumbers() : more, RuleCounts::plus));
-      counts.keySet().removeIf(rule -> rules.find(rule).isEmpty());
-      head.counts = Map.copyOf(counts);
-    }
+    CountWriter.add(findings, rules, head, writing);
     head.openSince =
         head.openSince
             .mergedWith(findings.openSince())
@@ -40,12 +27,5 @@ final class FindingsWriter {
     if (!through.equals(head.checkedThrough)) {
       head.checkedThrough = List.copyOf(through);
     }
-  }
-
-  /** A monitor that was paused or cut off may write what its successor has since counted. */
-  private static boolean isOvertaken(Map<Integer, Long> progress, Head head) {
-    return !progress.isEmpty()
-        && progress.entrySet().stream()
-            .allMatch(part -> part.getValue() <= head.checkedThrough.get(part.getKey()));
   }
 }

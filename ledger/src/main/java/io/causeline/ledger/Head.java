@@ -52,6 +52,7 @@ final class Head implements Cloneable {
   List<Long> checkedThrough = List.of();
   OpenSince openSince = OpenSince.UNKNOWN;
   Map<String, RuleCounts> counts = Map.of();
+  Map<String, Meter> meters = Map.of();
   Map<String, Long> cursors = Map.of();
   Map<String, View.Missed> missed = Map.of();
   Membership membership = Membership.NONE;

@@ -25,6 +25,9 @@ final class Layout {
   static final String GROUPS = "group/";
   static final String CATALOG = "catalog/";
 
+  /** By partition, what it has counted. */
+  static final String TOTALS = "totals/";
+
   /** The index that holds every report. */
   static final String BY_TIME = "by/time/";
 

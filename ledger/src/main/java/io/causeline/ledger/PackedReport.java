@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
@@ -19,6 +20,7 @@ import java.util.zip.Inflater;
  * @param settledAt microseconds of cluster time
  * @param keys the values of its bindings, as text
  * @param actors those of its chain
+ * @param assumes whether it takes something on trust
  * @param jsonBytes the size of its JSON
  * @param deflated that JSON, in the zlib format
  */
@@ -29,6 +31,7 @@ record PackedReport(
     String group,
     List<String> keys,
     List<String> actors,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean assumes,
     int jsonBytes,
     byte[] deflated) {
   private static final ThreadLocal<Deflater> DEFLATER =
@@ -44,6 +47,7 @@ record PackedReport(
         ChainShape.groupId(report),
         report.bindings().values().stream().map(String::valueOf).distinct().toList(),
         report.events().stream().map(Event::actor).filter(Objects::nonNull).distinct().toList(),
+        !report.assumptions().isEmpty(),
         json.length,
         deflate(json));
   }

@@ -23,6 +23,7 @@ final class ReportWriter {
     if (old == null) {
       joinGroup(report);
       head.reports++;
+      CountWriter.addReport(report, head);
       store(report.group(), report, head.time);
       gaps.dropSuspect(report.id());
     } else if (old.packed() == null || !Arrays.equals(old.packed().deflated(), report.deflated())) {

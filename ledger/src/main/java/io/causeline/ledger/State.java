@@ -66,6 +66,9 @@ final class State {
     if (!json.has("reportBytes")) {
       head.reportBytes = head.reports * Layout.UNPACKED_REPORT_BYTES;
     }
+    if (!json.has("meters")) {
+      CountWriter.migrate(head);
+    }
     return head;
   }
 
@@ -101,17 +104,7 @@ final class State {
                 || stores(
                     () -> only(List.of(), List.of(SubstituteGaps.forReport(report))), writing);
       }
-      covered &=
-          stores(
-              () ->
-                  new Findings(
-                      List.of(),
-                      all.gaps(),
-                      all.cleared(),
-                      all.checkedThrough(),
-                      all.counts(),
-                      all.openSince()),
-              writing);
+      covered &= stores(() -> all.with(List.of(), all.gaps(), all.cleared()), writing);
     }
     if (!covered) {
       execute(new Command.Lost(true, "they are malformed"), writing);

@@ -141,6 +141,7 @@ final class Store implements AutoCloseable {
             head.checkedThrough,
             head.openSince,
             head.counts,
+            head.meters,
             head.fleetOff,
             head.nodesOff,
             head.sequence,

@@ -60,13 +60,7 @@ final class SubstituteGaps {
     }
     List<Gap> gaps = new ArrayList<>(byRule.values());
     findings.gaps().forEach(gap -> gaps.add(gap.withSuspects(List.of())));
-    return new Findings(
-        malformed,
-        gaps,
-        findings.cleared(),
-        findings.checkedThrough(),
-        findings.counts(),
-        findings.openSince());
+    return findings.with(malformed, gaps, findings.cleared());
   }
 
   private static Gap covering(Report report, String incident, String reason) {

@@ -13,7 +13,10 @@ enum Urgency {
 
   static Urgency of(Findings findings) {
     boolean found = !findings.reports().isEmpty() || !findings.gaps().isEmpty();
-    boolean empty = findings.checkedThrough().isEmpty() && findings.counts().isEmpty();
+    boolean empty =
+        findings.checkedThrough().isEmpty()
+            && findings.counts().isEmpty()
+            && findings.totals().isEmpty();
     return found || empty ? SOON : ROUTINE;
   }
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodeByRun node ids by run token
  * @param checkedThrough by partition; starts at the cluster's birth
  * @param counts by rule name, since the rule was installed
+ * @param meters by rule name, with the rules that were removed soon after a report
  * @param sequence the latest change to a report or gap
  * @param openLosses the ids of the open gaps of losses that nodes declare
  * @param cursors by consumer
@@ -39,6 +40,7 @@ public record View(
     List<Long> checkedThrough,
     OpenSince openSince,
     Map<String, RuleCounts> counts,
+    Map<String, Meter> meters,
     boolean fleetOff,
     Set<String> nodesOff,
     long sequence,

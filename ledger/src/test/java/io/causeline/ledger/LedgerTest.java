@@ -355,20 +355,6 @@ class LedgerTest {
   }
 
   @Test
-  void aFormerOwnersLateWriteIsNotCountedAgain() throws Exception {
-    ledger.applyRules("one", List.of(new Definition("a", "1"))).get();
-    var counts = Map.of("a", new RuleCounts(2, 1, 1, 0, List.of(), List.of()));
-    var late = Map.of("a", new RuleCounts(1, 1, 0, 0, List.of("Ack"), List.of()));
-    long time = ledger.view().checkedThrough().get(0) + 2;
-
-    ledger.submit(new Findings(List.of(), List.of(), List.of(), Map.of(0, time), counts)).get();
-    ledger.submit(new Findings(List.of(), List.of(), List.of(), Map.of(0, time - 1), late)).get();
-
-    assertThat(ledger.view().counts().get("a"))
-        .isEqualTo(new RuleCounts(2, 1, 1, 0, List.of("Ack"), List.of()));
-  }
-
-  @Test
   void anEditKeepsTheClausesThatItLeavesAloneAndTheRulesCounts() throws Exception {
     RuleSet one =
         ledger.applyRules("one", List.of(new Definition("a", "1", List.of("x", "y")))).get();

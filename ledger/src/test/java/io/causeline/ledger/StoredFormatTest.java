@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A data folder kept from format 1 must open in every later release. */
 @Timeout(90)
@@ -28,10 +30,11 @@ class StoredFormatTest {
 
   @TempDir Path dir;
 
-  @Test
-  void keptDataOpensWithWhatOnlyItsLogHolds() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"format-1.zip", "format-2.zip"})
+  void keptDataOpensWithWhatOnlyItsLogHolds(String kept) throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1);
-        var zip = FileSystems.newFileSystem(KEPT)) {
+        var zip = FileSystems.newFileSystem(KEPT.resolveSibling(kept))) {
       TestCluster.copy(zip.getPath("m0"), cluster.dir(0));
 
       Ledger ledger = cluster.startAll().get(0);

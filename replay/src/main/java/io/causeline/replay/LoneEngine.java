@@ -4,6 +4,7 @@ import io.causeline.engine.Engine;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Timing;
+import io.causeline.report.CountBook;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -36,7 +37,8 @@ final class LoneEngine implements BatchSink {
   private final Set<String> reported = new HashSet<>();
   private final Set<String> cleared = new HashSet<>();
   private final Map<String, Gap> gaps = new LinkedHashMap<>();
-  private final Map<String, RuleCounts> counts = new LinkedHashMap<>();
+  private final List<String> ruleNames = new ArrayList<>();
+  private final CountBook counts = new CountBook();
   private final List<NodeState> live = new ArrayList<>();
   private long longestWindow;
   private long time;
@@ -52,7 +54,7 @@ final class LoneEngine implements BatchSink {
     List<InstalledRule> installed = new ArrayList<>();
     for (Rule rule : rules.rules()) {
       installed.add(new InstalledRule(rule, installed.size() + 1, PLAN_VERSION, startMicros - 1));
-      counts.put(rule.name(), RuleCounts.NONE);
+      ruleNames.add(rule.name());
       for (Clause clause : rule.clauses()) {
         if (!clause.relation().backward()) {
           longestWindow = Math.max(longestWindow, clause.withinMicros());
@@ -90,8 +92,10 @@ final class LoneEngine implements BatchSink {
     engine.roster(exited, time + Timing.PROMISE);
     collect(engine.advance());
     handOn(Long.MAX_VALUE);
+    Map<String, RuleCounts> byRule = new LinkedHashMap<>();
+    ruleNames.forEach(rule -> byRule.put(rule, counts.of(rule)));
     return new Outcome(
-        engine.messages(), counts, gaps.values().stream().map(this::withOpenSuspects).toList());
+        engine.messages(), byRule, gaps.values().stream().map(this::withOpenSuspects).toList());
   }
 
   private void collect(Findings findings) {
@@ -105,7 +109,7 @@ final class LoneEngine implements BatchSink {
       }
     }
     findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));
-    findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
+    counts.add(findings);
     cleared.addAll(findings.cleared());
     handOn(time - GROWTH_MICROS);
   }

@@ -9,7 +9,8 @@ import java.util.Map;
  *
  * @param cleared ids of suspects that turned out to hold
  * @param checkedThrough for each partition that the monitor acts for, microseconds of cluster time
- * @param counts verdicts by rule name, to be added to the totals
+ * @param counts by rule name, to be added: the patterns that have matched, and the errors
+ * @param totals by partition, its triggers and verdicts
  */
 public record Findings(
     List<Report> reports,
@@ -17,7 +18,30 @@ public record Findings(
     List<String> cleared,
     Map<Integer, Long> checkedThrough,
     Map<String, RuleCounts> counts,
-    OpenSince openSince) {
+    OpenSince openSince,
+    Map<Integer, Totals> totals) {
+  /** An entry that an earlier release wrote has no totals. */
+  public Findings {
+    totals = totals == null ? Map.of() : totals;
+  }
+
+  /** Findings that state no totals. */
+  public Findings(
+      List<Report> reports,
+      List<Gap> gaps,
+      List<String> cleared,
+      Map<Integer, Long> checkedThrough,
+      Map<String, RuleCounts> counts,
+      OpenSince openSince) {
+    this(reports, gaps, cleared, checkedThrough, counts, openSince, Map.of());
+  }
+
+  /** The same progress and counts, with other reports, gaps and cleared suspects. */
+  public Findings with(List<Report> otherReports, List<Gap> otherGaps, List<String> otherCleared) {
+    return new Findings(
+        otherReports, otherGaps, otherCleared, checkedThrough, counts, openSince, totals);
+  }
+
   /** Findings that say nothing of open matches. */
   public Findings(
       List<Report> reports,

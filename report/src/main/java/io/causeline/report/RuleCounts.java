@@ -37,8 +37,9 @@ public record RuleCounts(
     return triggers - held - violated - unchecked;
   }
 
-  public RuleCounts withoutNumbers() {
-    return new RuleCounts(0, 0, 0, 0, matched, errors);
+  RuleCounts negated() {
+    return new RuleCounts(
+        -triggers, -held, -violated, -unchecked, matched, errors, -assumed, -suspected);
   }
 
   public RuleCounts plus(RuleCounts more) {

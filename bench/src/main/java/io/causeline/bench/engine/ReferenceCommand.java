@@ -2,10 +2,10 @@ package io.causeline.bench.engine;
 
 import io.causeline.engine.Engine;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.report.CountBook;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
 import io.causeline.report.Report;
-import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
@@ -74,7 +74,7 @@ public final class ReferenceCommand implements Callable<Integer> {
   Path tapes = Path.of(System.getProperty("causeline.root", "."), "bench", "target");
 
   private final Set<String> reportIds = new HashSet<>();
-  private RuleCounts counts = RuleCounts.NONE;
+  private final CountBook counts = new CountBook();
   private int unplanted;
   private int incompleteChains;
   private int gaps;
@@ -119,8 +119,8 @@ public final class ReferenceCommand implements Callable<Integer> {
     System.out.printf(
         "triggers=%d held=%d reports=%d (digest %08x) unplanted=%d incomplete_chains=%d gaps=%d"
             + " archive_mb=%d questions=%d%n",
-        counts.triggers(),
-        counts.held(),
+        counts.ofAllRules().triggers(),
+        counts.ofAllRules().held(),
         reportIds.size(),
         reportIds.hashCode(),
         unplanted,
@@ -170,7 +170,7 @@ public final class ReferenceCommand implements Callable<Integer> {
         .limit(Math.max(0, GAPS_SHOWN - gaps))
         .forEach(gap -> System.out.println(gap.withSuspects(List.of())));
     gaps += findings.gaps().size();
-    findings.counts().values().forEach(more -> counts = counts.plus(more));
+    counts.add(findings);
   }
 
   /** A bay's rival holder has no script, so any shipment of the chain may show the bug. */

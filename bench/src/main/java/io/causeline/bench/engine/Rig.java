@@ -4,10 +4,10 @@ import com.sun.management.OperatingSystemMXBean;
 import io.causeline.engine.Engine;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.report.CountBook;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
 import io.causeline.report.Report;
-import io.causeline.report.RuleCounts;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
@@ -37,7 +37,7 @@ final class Rig {
   private final List<NodeState> roster = roster(Nodes.COUNT, Nodes.START);
   private final Set<Violation> planted = new HashSet<>();
   private final Set<Violation> reported = new HashSet<>();
-  private RuleCounts counts = RuleCounts.NONE;
+  private final CountBook counts = new CountBook();
   private int incompleteChains;
   private int gaps;
 
@@ -95,11 +95,11 @@ final class Rig {
       incompleteChains += report.complete() ? 0 : 1;
     }
     gaps += findings.gaps().size();
-    findings.counts().values().forEach(more -> counts = counts.plus(more));
+    counts.add(findings);
   }
 
   long openMatches() {
-    return counts.open();
+    return counts.ofAllRules().open();
   }
 
   /** Prints how the reports compare with the planted violations, and returns whether they agree. */

@@ -3,20 +3,26 @@ package io.causeline.engine.judge;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
+import io.causeline.report.Totals.Share;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * The counts that one partition has yet to say. Each is kept under the time of the run at which it
- * became true, which is the same in a replay. They are said with the time through which the
- * partition is checked, so its next owner knows which the ledger has.
+ * What one pass has counted. The totals are part of its state, so they go with it into a checkpoint
+ * or a late pass. A new count waits under the time of the run at which it became true, which is the
+ * same in a replay, until the partition is checked through that time.
  */
 public final class Counts {
-  /** What is counted for each clause. */
+  /** What is counted for each clause, in the order of a {@link Share}'s numbers. */
   public enum Kind {
     TRIGGERS,
     HELD,
@@ -26,37 +32,28 @@ public final class Counts {
     SUSPECTED
   }
 
-  public static final int KINDS = Kind.values().length;
+  private static final int KINDS = Kind.values().length;
 
   /** By the end of a slice, and then by clause and {@link Kind}. */
   private final NavigableMap<Long, long[]> bySlice = new TreeMap<>();
 
+  private final Map<String, Total> byRule = new HashMap<>();
   private long[] current = new long[0];
   private long currentEnd;
+  private long since;
 
-  /** A sum that {@link #take} gave, so that it can be written. */
-  public static Counts of(long[] sum) {
-    Counts counts = new Counts();
-    counts.bySlice.put(Slices.lastMicro(0), sum);
-    return counts;
+  private static final class Total {
+    final long installedAt;
+    final long[] byKind = new long[KINDS];
+
+    Total(long installedAt) {
+      this.installedAt = installedAt;
+    }
   }
 
-  /** One kind of a sum that {@link #take} gave, over all clauses. */
-  public static long total(long[] sum, Kind kind) {
-    long total = 0;
-    for (int at = kind.ordinal(); at < sum.length; at += KINDS) {
-      total += sum[at];
-    }
-    return total;
-  }
-
-  /** Returns the sum, which may be the first array. */
-  public static long[] plus(long[] counts, long[] more, int sign) {
-    long[] sum = counts.length < more.length ? Arrays.copyOf(counts, more.length) : counts;
-    for (int at = 0; at < more.length; at++) {
-      sum[at] += sign * more[at];
-    }
-    return sum;
+  /** For a pass that begins with no state: the ledger has the counts up to this time. */
+  public void beginAfter(long time) {
+    since = time;
   }
 
   void add(long time, Check check, Kind kind, long amount) {
@@ -73,18 +70,69 @@ public final class Counts {
     current[at] += amount;
   }
 
-  /** Removes the counts up to a time, and returns the sum of those after an earlier one. */
-  public long[] take(long after, long through) {
-    long[] sum = new long[0];
+  /** Adds the counts up to a time to the totals. Returns whether there were any. */
+  public boolean settle(long through, Plan plan) {
+    boolean any = false;
     while (!bySlice.isEmpty() && bySlice.firstKey() <= through) {
       var slice = bySlice.pollFirstEntry();
-      sum = slice.getKey() > after ? plus(sum, slice.getValue(), 1) : sum;
+      long[] counts = slice.getValue();
+      for (int at = 0; slice.getKey() > since && at < counts.length; at++) {
+        if (counts[at] != 0) {
+          Check check = plan.checksEver().get(at / KINDS);
+          total(check.rule.name(), check.countedSince).byKind[at % KINDS] += counts[at];
+        }
+      }
       currentEnd = 0;
+      any = true;
     }
-    return sum;
+    return any;
+  }
+
+  /** A clause's last verdicts go nowhere if its rule's counts have begun anew. */
+  private Total total(String rule, long installedAt) {
+    Total known = byRule.get(rule);
+    if (known != null && known.installedAt == installedAt) {
+      return known;
+    }
+    Total fresh = new Total(installedAt);
+    if (known == null || known.installedAt < installedAt) {
+      byRule.put(rule, fresh);
+    }
+    return fresh;
+  }
+
+  /** Has totals, if only of 0, for the plan's rules, and drops those that nobody knows any more. */
+  public void follow(Plan plan, Set<String> inLedger) {
+    Set<String> known = new HashSet<>(inLedger);
+    plan.checksEver().forEach(check -> known.add(check.rule.name()));
+    byRule.keySet().retainAll(known);
+    plan.checks().forEach(check -> total(check.rule.name(), check.countedSince));
+  }
+
+  public List<Share> shares() {
+    return byRule.entrySet().stream()
+        .map(
+            rule -> {
+              long[] n = rule.getValue().byKind;
+              long installedAt = rule.getValue().installedAt;
+              return new Share(
+                  rule.getKey(), installedAt, since, n[0], n[1], n[2], n[3], n[4], n[5]);
+            })
+        .toList();
+  }
+
+  /** One kind of the totals, over all rules. */
+  public long sum(Kind kind) {
+    return byRule.values().stream().mapToLong(total -> total.byKind[kind.ordinal()]).sum();
   }
 
   public void write(ByteWriter out, Plan plan) {
+    out.varint(since).varint(byRule.size());
+    byRule.forEach(
+        (rule, total) -> {
+          out.text(rule).varint(total.installedAt);
+          Arrays.stream(total.byKind).forEach(out::signed);
+        });
     for (Check check : plan.checksEver()) {
       out.text(check.trigger.name);
       bySlice.forEach(
@@ -92,21 +140,27 @@ public final class Counts {
             for (int kind = 0; kind < KINDS; kind++) {
               int at = check.index * KINDS + kind;
               if (at < counts.length && counts[at] != 0) {
-                out.varint(counts[at]).int8(kind).varint(end);
+                out.signed(counts[at]).int8(kind).varint(end);
               }
             }
           });
-      out.varint(0);
+      out.signed(0);
     }
     out.text("");
   }
 
   /** What is read takes the place of all that was here. */
   public void read(ByteReader in, Plan plan) {
-    take(0, Long.MAX_VALUE);
+    bySlice.clear();
+    byRule.clear();
+    currentEnd = 0;
+    since = in.varint();
+    for (int left = in.count(); left > 0; left--) {
+      Arrays.setAll(total(in.text(), in.varint()).byKind, kind -> in.signed());
+    }
     for (String name = in.text(); !name.isEmpty(); name = in.text()) {
       Slot trigger = plan.named(name);
-      for (long amount = in.varint(); amount > 0; amount = in.varint()) {
+      for (long amount = in.signed(); amount != 0; amount = in.signed()) {
         Kind kind = in.oneOf(Kind.values());
         long end = in.varint();
         if (trigger != null && trigger.check != null) {

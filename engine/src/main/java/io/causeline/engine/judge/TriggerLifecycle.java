@@ -221,7 +221,7 @@ final class TriggerLifecycle {
     return Keys.combine(row.id(row.cellOf(use)), check.index);
   }
 
-  /** Returns whether the trigger had no verdict before. */
+  /** Returns whether this is the trigger's first report. */
   private boolean change(Check check, int use, TriggerState.Change change) {
     TriggerState before = TriggerState.of(row.use(use));
     TriggerState after = before.after(change);
@@ -230,14 +230,16 @@ final class TriggerLifecycle {
     if (before == TriggerState.NEW) {
       count(row.clock(row.cellOf(use)), check, Counts.Kind.TRIGGERS);
     }
-    boolean first = after.hasVerdict() && !before.hasVerdict();
-    if (first) {
-      count(
-          settledAt,
-          check,
-          after == TriggerState.UNCHECKED ? Counts.Kind.UNCHECKED : Counts.Kind.VIOLATED);
+    boolean firstReport = after.isReported() && !before.isReported();
+    if (firstReport) {
+      count(settledAt, check, Counts.Kind.VIOLATED);
+      if (before == TriggerState.UNCHECKED) {
+        key.scope.output.counts.add(settledAt, check, Counts.Kind.UNCHECKED, -1);
+      }
+    } else if (after.hasVerdict() && !before.hasVerdict()) {
+      count(settledAt, check, Counts.Kind.UNCHECKED);
     }
-    return first;
+    return firstReport;
   }
 
   private void count(long time, Check check, Counts.Kind kind) {

@@ -4,7 +4,8 @@ import io.causeline.engine.protocol.Use;
 
 /**
  * What has been said of a trigger that is still in its key's row. Each trigger is counted once when
- * it leaves {@link #NEW}, and once more at its first verdict.
+ * it leaves {@link #NEW}, and once more under its verdict. A report moves it from the unchecked to
+ * the violated.
  */
 enum TriggerState {
   /** It has not been judged, and may yet turn out to be no trigger. */

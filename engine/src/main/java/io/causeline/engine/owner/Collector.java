@@ -2,7 +2,6 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.host.Situation;
-import io.causeline.engine.judge.Counts;
 import io.causeline.engine.judge.Output;
 import io.causeline.engine.judge.Visit;
 import io.causeline.engine.plan.Plan;
@@ -10,6 +9,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
+import io.causeline.report.Totals;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -46,6 +46,7 @@ final class Collector {
     List<String> cleared = new ArrayList<>();
     List<Gap> checkedLate = new ArrayList<>();
     Map<Integer, Long> checkedThrough = new HashMap<>();
+    Map<Integer, Totals> totals = new HashMap<>();
     OpenSince openSince = OpenSince.UNKNOWN;
     for (Partition partition : all) {
       partition.coverEndedRules(plan.edition(), situation.openSince(), gaps);
@@ -55,21 +56,13 @@ final class Collector {
       partition.pass.hasNews = false;
       collect(partition, partition.pass, situation, reports, cleared);
       long through = partition.pass.vouchesThrough();
-      Copy copy = partition.copy;
-      // Counts go with the time that they are for, so that a replay knows which have been stored.
-      partition.followLedger(situation.checkedThrough().get(partition.number));
-      Counts counts = partition.pass.scope.output.counts;
-      long[] stored = counts.take(0, Math.min(partition.countedThrough, through));
-      long[] counted = counts.take(0, through);
-      tally.add(counted, 1);
-      if (copy != null) {
-        copy.surplus = Counts.plus(Counts.plus(copy.surplus, stored, 1), counted, 1);
+      Totals stated = partition.statements.next(partition, through, plan, situation);
+      if (stated != null) {
+        totals.put(partition.number, stated);
       }
-      if (copy != null && partition.latePass != null) {
+      if (partition.latePass != null) {
         collect(partition, partition.latePass, situation, reports, cleared);
-        copy.lateCounts =
-            Counts.plus(
-                copy.lateCounts, partition.latePass.scope.output.counts.take(0, through), 1);
+        partition.latePass.scope.output.counts.settle(through, plan);
       }
       if (through > partition.covered) {
         partition.covered = through;
@@ -84,7 +77,8 @@ final class Collector {
         cleared,
         checkedThrough,
         tally.take(),
-        openSince);
+        openSince,
+        totals);
   }
 
   private List<Gap> takeGaps(List<Partition> all, Situation situation, List<Gap> checkedLate) {

@@ -1,7 +1,5 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.judge.Counts;
-import io.causeline.engine.plan.Plan;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.WireException;
@@ -38,10 +36,8 @@ final class Copy {
   /** The frontier at which the pass last went without some. */
   long lastLackAt;
 
-  /** What the first pass has counted since. */
-  long[] surplus = new long[0];
-
-  long[] lateCounts = new long[0];
+  /** How many triggers were unchecked when the late pass began. */
+  long uncheckedBefore;
 
   private boolean saved;
 
@@ -50,7 +46,7 @@ final class Copy {
     this.slice = slice;
   }
 
-  static void write(@Nullable Copy copy, boolean whole, Plan plan, ByteWriter out) {
+  static void write(@Nullable Copy copy, boolean whole, ByteWriter out) {
     if (copy == null) {
       out.int8(Stored.NONE.ordinal());
       return;
@@ -64,12 +60,11 @@ final class Copy {
     out.varint(copy.slice).varint(copy.lastLackAt).int8(copy.skipped ? 1 : 0);
     out.varint(copy.nodes.size());
     copy.nodes.forEach(out::varint);
-    Counts.of(copy.surplus).write(out, plan);
     copy.gaps.write(out);
   }
 
   /** {@code earlier} is what the checkpoint before this one held. */
-  static @Nullable Copy read(@Nullable Copy earlier, Plan plan, ByteReader in) {
+  static @Nullable Copy read(@Nullable Copy earlier, ByteReader in) {
     Stored stored = in.oneOf(Stored.values());
     if (stored == Stored.NONE) {
       return null;
@@ -83,9 +78,6 @@ final class Copy {
     copy.lastLackAt = in.varint();
     copy.skipped = in.int8() != 0;
     copy.nodes.addAll(in.list(ByteReader::count));
-    Counts counts = new Counts();
-    counts.read(in, plan);
-    copy.surplus = counts.take(0, Long.MAX_VALUE);
     copy.gaps.read(in);
     return copy;
   }

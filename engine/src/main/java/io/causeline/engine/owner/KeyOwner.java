@@ -73,8 +73,8 @@ public final class KeyOwner {
     this.config = config;
     this.post = post;
     questions = new Questions(directory, toSlices, toKeys, config.slicesMove);
-    passes = new Passes(config, roster, plan, new Snapshots(plan, types));
-    lateChecking = new LateChecking(config, roster, passes, tally);
+    passes = new Passes(config, roster, new Snapshots(plan, types));
+    lateChecking = new LateChecking(config, roster, passes);
     supply = new Supply(Request.Purpose.CHECKING, config);
     lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config);
     limits = new Limits(config);

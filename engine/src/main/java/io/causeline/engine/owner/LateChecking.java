@@ -24,13 +24,11 @@ final class LateChecking {
   private final EngineConfig config;
   private final Roster roster;
   private final Passes passes;
-  private final Tally tally;
 
-  LateChecking(EngineConfig config, Roster roster, Passes passes, Tally tally) {
+  LateChecking(EngineConfig config, Roster roster, Passes passes) {
     this.config = config;
     this.roster = roster;
     this.passes = passes;
-    this.tally = tally;
   }
 
   /** Call it before a partition's pass takes a slice. */
@@ -122,9 +120,9 @@ final class LateChecking {
       // A late pass with keys that still wait for old answers would hold the present up.
       if (late.nextSlice >= partition.pass.nextSlice
           && late.judgedThrough() >= partition.pass.judgedThrough() - CALM_MICROS) {
-        long unchecked = Counts.total(copy.lateCounts, Counts.Kind.UNCHECKED);
+        long unchecked = unchecked(late) - copy.uncheckedBefore;
         checked.addAll(copy.gaps.checked(partition.number, late.scope.coverage, unchecked));
-        replace(partition, copy, late);
+        replace(partition, late);
       }
       return;
     } else if (!isCalm(frontier - copy.lastLackAt, present - frontier)) {
@@ -133,9 +131,13 @@ final class LateChecking {
       partition.copy = null;
       return;
     }
-    copy.lateCounts = new long[0];
     partition.latePass = passes.restoreLate(partition, copy);
     partition.latePass.scope.isLate = true;
+    copy.uncheckedBefore = unchecked(partition.latePass);
+  }
+
+  private static long unchecked(Pass pass) {
+    return pass.scope.output.counts.sum(Counts.Kind.UNCHECKED);
   }
 
   /** A node whose batches always trail a little must not put the check off until it is too late. */
@@ -162,9 +164,8 @@ final class LateChecking {
   }
 
   /** The late pass's counts take the place of the first one's. */
-  private void replace(Partition partition, Copy copy, Pass late) {
-    tally.add(copy.surplus, -1);
-    tally.add(copy.lateCounts, 1);
+  private void replace(Partition partition, Pass late) {
+    partition.statements.oweAll();
     passes.close(partition.pass);
     late.scope.isLate = false;
     partition.pass = late;

@@ -30,15 +30,13 @@ final class Partition {
   final int number;
   final Long2ObjectLinkedOpenHashMap<String> suspects;
   final Lateness lateness = new Lateness();
+  final Statements statements = new Statements();
   Pass pass;
   @Nullable Pass latePass;
   @Nullable Copy copy;
 
   /** Violations that were settled by this time have a report or a gap. */
   long covered;
-
-  /** An earlier owner has counted the verdicts up to this time. */
-  long countedThrough;
 
   private final long adoptedThrough;
 
@@ -55,15 +53,7 @@ final class Partition {
     number = pass.scope.partition;
     suspects = pass.scope.suspects;
     covered = checkedThrough;
-    countedThrough = checkedThrough;
     adoptedThrough = checkedThrough;
-  }
-
-  /** The earlier owner's last write may reach the ledger after the partition was adopted. */
-  void followLedger(long checkedThrough) {
-    if (checkedThrough > covered) {
-      countedThrough = checkedThrough;
-    }
   }
 
   /** How far its first pass has come, with what that has just put aside. */

@@ -5,7 +5,6 @@ import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.judge.Scope;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.order.Roster;
-import io.causeline.engine.plan.Plan;
 import io.causeline.engine.state.Arena;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -21,12 +20,10 @@ import java.util.function.BiConsumer;
 final class Passes {
   private final EngineConfig config;
   private final Roster roster;
-  private final Plan plan;
   private final Snapshots snapshots;
   private final ArrayDeque<Arena> spare = new ArrayDeque<>();
 
-  Passes(EngineConfig config, Roster roster, Plan plan, Snapshots snapshots) {
-    this.plan = plan;
+  Passes(EngineConfig config, Roster roster, Snapshots snapshots) {
     this.config = config;
     this.roster = roster;
     this.snapshots = snapshots;
@@ -48,6 +45,7 @@ final class Passes {
             new Coverage(),
             slice,
             Slices.firstMicro(slice) - 1);
+    pass.scope.output.counts.beginAfter(checkedThrough);
     if (!seesAll || config.lostThrough != 0) {
       // Nodes that ended long ago have left the roster.
       pass.forget(
@@ -64,7 +62,7 @@ final class Passes {
     Pass pass = read(readers, number, new Long2ObjectLinkedOpenHashMap<>(), removed);
     Partition partition = new Partition(pass, checkedThrough);
     try {
-      readers.forEach(in -> partition.copy = Copy.read(partition.copy, plan, in));
+      readers.forEach(in -> partition.copy = Copy.read(partition.copy, in));
     } catch (WireException unreadable) {
       close(pass);
       throw unreadable;
@@ -106,7 +104,7 @@ final class Passes {
     Pass pass = partition.pass;
     boolean all = whole || !pass.rows.tracksChanges() || !pass.residences.tracksChanges();
     ByteWriter out = snapshots.write(pass, all, true);
-    Copy.write(partition.copy, all, plan, out);
+    Copy.write(partition.copy, all, out);
     return new Checkpoint(
         partition.number,
         all,

@@ -1,7 +1,6 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.host.InstalledRule;
-import io.causeline.engine.judge.Counts;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
@@ -11,27 +10,21 @@ import io.causeline.report.RuleCounts;
 import io.causeline.rules.History;
 import io.causeline.rules.Rule;
 import io.causeline.rules.Selector;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Adds up the counts that a monitor has yet to say, by rule. */
+/** Gathers the matched patterns and the errors that a monitor has yet to say, by rule. */
 final class Tally {
   private final Plan plan;
   private final Set<String> said = new HashSet<>();
   private Map<String, RuleCounts> byRule = new HashMap<>();
-  private long[] byCheck = new long[0];
   private Map<String, RuleCounts> stored = Map.of();
 
   Tally(Plan plan) {
     this.plan = plan;
-  }
-
-  void add(long[] counts, int sign) {
-    byCheck = Counts.plus(byCheck, counts, sign);
   }
 
   void rulesChanged() {
@@ -99,38 +92,7 @@ final class Tally {
     byRule.merge(rule, more, RuleCounts::plus);
   }
 
-  /**
-   * The last verdicts of a clause that has ended count unless its rule's counts have begun anew.
-   */
-  private boolean isCounted(Check check) {
-    return !check.trigger.retired
-        || plan.edition().rules().stream()
-            .noneMatch(
-                rule ->
-                    rule.rule().name().equals(check.rule.name())
-                        && rule.installedAt() > check.installed.installedAt());
-  }
-
   Map<String, RuleCounts> take() {
-    for (Check check : plan.checksEver()) {
-      int at = check.index * Counts.KINDS;
-      if (at < byCheck.length) {
-        var counts =
-            new RuleCounts(
-                byCheck[at],
-                byCheck[at + 1],
-                byCheck[at + 2],
-                byCheck[at + 3],
-                List.of(),
-                List.of(),
-                byCheck[at + 4],
-                byCheck[at + 5]);
-        if (!counts.equals(RuleCounts.NONE) && isCounted(check)) {
-          add(check.rule.name(), counts);
-        }
-      }
-    }
-    Arrays.fill(byCheck, 0);
     Map<String, RuleCounts> taken = byRule;
     byRule = new HashMap<>();
     return taken;

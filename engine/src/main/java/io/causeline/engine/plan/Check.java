@@ -1,5 +1,6 @@
 package io.causeline.engine.plan;
 
+import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Timing;
 import io.causeline.report.InstalledClause;
 import io.causeline.rules.ActorPattern;
@@ -25,6 +26,9 @@ public final class Check {
 
   /** It stands for the clause in a trigger's notes, and is the same on every monitor. */
   public final long code;
+
+  /** When its rule's counts began. */
+  public final long countedSince;
 
   public final Rule rule;
   public final Clause clause;
@@ -72,7 +76,7 @@ public final class Check {
 
   Check(
       int index,
-      Rule rule,
+      InstalledRule of,
       InstalledClause installed,
       Clause clause,
       List<Slot> when,
@@ -86,7 +90,8 @@ public final class Check {
     this.unless = unless;
     this.historyFrom = historyFrom;
     historyUntil = historyFrom == null ? null : historyFrom.historyUntil;
-    this.rule = rule;
+    rule = of.rule();
+    countedSince = of.installedAt();
     code = Keys.combine(installed.serial(), Keys.code(installed.fingerprint()));
     relation = clause.relation();
     earlier = List.copyOf(when.subList(0, when.size() - 1));

@@ -95,7 +95,7 @@ public final class Plan {
               ? null
               : slot(prefix + "unless", Slot.Part.UNLESS, clause.unless(), filing, lookBack);
       var check =
-          new Check(index, rule, state, clause, when, target, unless, history(rule, filing));
+          new Check(index, installed, state, clause, when, target, unless, history(rule, filing));
       if (index == byIndex.size()) {
         byIndex.add(check);
       }

@@ -162,7 +162,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     for (int i = 0; i < ruleSet.rules().size(); i++) {
       Rule rule = ruleSet.rules().get(i);
       long real = outcome.rules().get(i).triggers();
-      RuleCounts counts = ledger.counts.getOrDefault(rule.name(), RuleCounts.NONE);
+      RuleCounts counts = ledger.counts.of(rule.name());
       long counted = counts.triggers();
       // A sequence whose order a search could not find counts, though it may be no trigger.
       long possible = real + (rule.when().size() == 1 ? 0 : counts.unchecked());

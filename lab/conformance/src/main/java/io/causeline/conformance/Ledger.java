@@ -2,18 +2,17 @@ package io.causeline.conformance;
 
 import io.causeline.engine.Engine;
 import io.causeline.engine.host.Timing;
+import io.causeline.report.CountBook;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
-import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.verifier.Sighting;
 import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,7 @@ final class Ledger {
   final Map<String, Gap> gaps = new LinkedHashMap<>();
   final List<Sighting> sightings = new ArrayList<>();
   final long[] checkedThrough = new long[Keys.PARTITIONS];
-  final Map<String, RuleCounts> counts = new HashMap<>();
+  final CountBook counts = new CountBook();
 
   private OpenSince openSince = OpenSince.UNKNOWN;
 
@@ -41,7 +40,7 @@ final class Ledger {
             .filter(gap -> gap.isOfDeclaredLoss() && gap.to() == null)
             .map(Gap::id)
             .collect(Collectors.toSet());
-    engine.stored(openSince, Map.copyOf(counts), openLosses);
+    engine.stored(openSince, counts.byRule(), openLosses);
   }
 
   long allCheckedThrough() {
@@ -67,7 +66,7 @@ final class Ledger {
     findings
         .checkedThrough()
         .forEach((p, time) -> checkedThrough[p] = Math.max(checkedThrough[p], time));
-    findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
+    counts.add(findings);
     openSince = openSince.mergedWith(findings.openSince());
   }
 

@@ -7,6 +7,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.Totals;
 import io.causeline.wire.Slices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -67,6 +68,7 @@ final class Outbox {
   private final List<String> cleared = new ArrayList<>();
   private final Map<Integer, Long> checkedThrough = new HashMap<>();
   private final Map<String, RuleCounts> counts = new HashMap<>();
+  private final Map<Integer, Totals> totals = new HashMap<>();
   private OpenSince openSince = OpenSince.UNKNOWN;
   private final Queue<Write> writes = new ArrayDeque<>();
   private final Queue<Stored> latelyStored = new ArrayDeque<>();
@@ -108,6 +110,7 @@ final class Outbox {
     openSince = openSince.mergedWith(findings.openSince());
     findings.checkedThrough().forEach((at, time) -> checkedThrough.merge(at, time, Math::max));
     findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
+    findings.totals().forEach((at, stated) -> totals.merge(at, stated, Totals::then));
   }
 
   /** The number of the write with which everything that has been added is stored. */
@@ -185,7 +188,8 @@ final class Outbox {
         && gaps.isEmpty()
         && cleared.isEmpty()
         && checkedThrough.isEmpty()
-        && counts.isEmpty();
+        && counts.isEmpty()
+        && totals.isEmpty();
   }
 
   private Findings takeAll() {
@@ -196,12 +200,14 @@ final class Outbox {
             List.copyOf(cleared),
             Map.copyOf(checkedThrough),
             Map.copyOf(counts),
-            openSince);
+            openSince,
+            Map.copyOf(totals));
     reports.clear();
     gaps.clear();
     cleared.clear();
     checkedThrough.clear();
     counts.clear();
+    totals.clear();
     openSince = OpenSince.UNKNOWN;
     return all;
   }

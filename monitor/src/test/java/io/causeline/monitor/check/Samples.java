@@ -61,6 +61,7 @@ final class Samples {
         checkedThrough,
         OpenSince.UNKNOWN,
         Map.of(),
+        Map.of(),
         false,
         Set.of(),
         0,

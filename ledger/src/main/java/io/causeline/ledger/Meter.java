@@ -1,0 +1,35 @@
+package io.causeline.ledger;
+
+import io.causeline.report.RuleCounts;
+import java.util.List;
+
+/**
+ * What has ever been counted under a rule's name. No number falls, since Prometheus would take that
+ * for a reset: neither an edit of the rule nor late checking takes anything away.
+ *
+ * @param plainReports the reports that were stored and assume nothing, deleted ones included
+ * @param assumingReports the other reports
+ * @param reportedAt when the latest was stored, in microseconds of cluster time
+ */
+public record Meter(RuleCounts counts, long plainReports, long assumingReports, long reportedAt) {
+  public static final Meter NONE = new Meter(RuleCounts.NONE, 0, 0, 0);
+
+  Meter plus(RuleCounts change) {
+    var gains =
+        new RuleCounts(
+            Math.max(0, change.triggers()),
+            Math.max(0, change.held()),
+            Math.max(0, change.violated()),
+            Math.max(0, change.unchecked()),
+            List.of(),
+            List.of(),
+            Math.max(0, change.assumed()),
+            Math.max(0, change.suspected()));
+    return new Meter(counts.plus(gains), plainReports, assumingReports, reportedAt);
+  }
+
+  Meter plusReport(boolean assumes, long now) {
+    return new Meter(
+        counts, plainReports + (assumes ? 0 : 1), assumingReports + (assumes ? 1 : 0), now);
+  }
+}

@@ -1,0 +1,68 @@
+package io.causeline.report;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one partition has counted in all. Its owner states totals and not additions, so a replay, a
+ * second owner or a late pass replaces what was said before, and nothing counts twice.
+ *
+ * @param through microseconds of cluster time
+ * @param shares an owner leaves out the rules whose share it has stated already
+ */
+public record Totals(long through, List<Share> shares) {
+  public static final Totals NONE = new Totals(0, List.of());
+
+  /**
+   * One rule's numbers, as in {@link RuleCounts}.
+   *
+   * @param installedAt when the rule's counts began
+   * @param since when the partition's state began. If that is lost, the next share adds to this one
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record Share(
+      String rule,
+      long installedAt,
+      long since,
+      long triggers,
+      long held,
+      long violated,
+      long unchecked,
+      long assumed,
+      long suspected) {
+    private boolean outlasts(Share later) {
+      return installedAt == later.installedAt && since < later.since;
+    }
+
+    private RuleCounts counts() {
+      return new RuleCounts(
+          triggers, held, violated, unchecked, List.of(), List.of(), assumed, suspected);
+    }
+  }
+
+  /** These totals after a further statement, which is ignored if it is of an earlier time. */
+  public Totals then(Totals stated) {
+    if (stated.through < through) {
+      return this;
+    }
+    Map<String, Share> first = new HashMap<>();
+    stated.shares.forEach(share -> first.putIfAbsent(share.rule, share));
+    List<Share> all = new ArrayList<>(shares);
+    all.removeIf(old -> first.containsKey(old.rule) && !old.outlasts(first.get(old.rule)));
+    all.addAll(stated.shares);
+    return new Totals(stated.through, all);
+  }
+
+  /** By rule, what these totals have beyond earlier ones. A number may be negative. */
+  public Map<String, RuleCounts> beyond(Totals earlier) {
+    Map<String, RuleCounts> change = new HashMap<>();
+    shares.forEach(share -> change.merge(share.rule, share.counts(), RuleCounts::plus));
+    earlier.shares.forEach(
+        share -> change.merge(share.rule, share.counts().negated(), RuleCounts::plus));
+    change.values().removeIf(RuleCounts.NONE::equals);
+    return change;
+  }
+}
