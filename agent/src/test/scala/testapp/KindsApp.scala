@@ -3,10 +3,11 @@ package testapp
 import java.util.concurrent.Semaphore
 import java.util.concurrent.TimeUnit.SECONDS
 import java.util.concurrent.atomic.AtomicInteger
-import org.apache.pekko.actor.{AbstractActor, ActorSystem, Props}
+import org.apache.pekko.actor.{AbstractActor, Actor, ActorSystem, Props}
 import org.apache.pekko.actor.typed.{Behavior, SupervisorStrategy}
 import org.apache.pekko.actor.typed.scaladsl.{AbstractBehavior, ActorContext, Behaviors}
 import org.apache.pekko.actor.typed.scaladsl.adapter._
+import scala.concurrent.Await
 import scala.concurrent.duration._
 
 /** Makes actors of the kind Buyer in many ways. Each takes one step. */
@@ -31,7 +32,51 @@ object KindsApp {
     for ((props, at) <- classic.zipWithIndex) system.actorOf(props, s"secret-classic-$at") ! "step"
     system.spawn(failsAtFirst(_ => Behaviors.receiveMessage(_ => step())), "open") ! "step"
     system.actorOf(Props(new Throwing.Buyer), "secret-throwing")
-    require(done.tryAcquire(typed.size + classic.size + 2, 60, SECONDS))
+    for (behavior <- Seq(greetsFirst(system), greetsInNestedSetUp(system), hidesItsBehavior(system))) {
+      system.spawnAnonymous(behavior) ! "step"
+    }
+    system.actorOf(Props(new Unmade(throwOnce())), "unmade")
+    system.actorOf(Props[Actor](new Unmade(throwOnce())), "unknown")
+    system.stop(system.actorOf(Props(new Dying), "dying"))
+    require(done.tryAcquire(typed.size + classic.size + 8, 60, SECONDS))
+    Await.ready(system.terminate(), 60.seconds)
+  }
+
+  def throwOnce(): Int = {
+    done.release()
+    throw new IllegalStateException
+  }
+
+  def greetsFirst(system: ActorSystem): Behavior[String] = Behaviors.setup { context =>
+    case class Hello()
+    system.eventStream.publish(Hello())
+    new Typed.Buyer(context)
+  }
+
+  def greetsInNestedSetUp(system: ActorSystem): Behavior[String] = Behaviors.withTimers { _ =>
+    system.eventStream.publish(Greeting.Hello())
+    Behaviors.setup(context => make(context))
+  }
+
+  def make(context: ActorContext[String]): Behavior[String] = new Typed.Buyer(context)
+
+  def hidesItsBehavior(system: ActorSystem): Behavior[String] = {
+    val factory: ActorContext[String] => Behavior[String] = make
+    Behaviors.setup { context =>
+      system.eventStream.publish(Greeting.Welcome())
+      factory(context)
+    }
+  }
+
+  object Greeting {
+    case class Hello()
+    case class Welcome()
+  }
+
+  class Unmade(limit: Int) extends Classic.Buyer
+
+  class Dying extends Classic.Buyer {
+    override def postStop(): Unit = throwOnce()
   }
 
   def step(): Behavior[String] = {

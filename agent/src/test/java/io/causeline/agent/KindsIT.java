@@ -4,54 +4,75 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
 import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** An actor has the kind that its source gives it, however it is made. */
 class KindsIT {
-  @Test
-  void eachWayToMakeABuyerGivesThatKindAndHidesItsId() throws Exception {
-    Records records =
-        play(new CapturePlan.Capture(EventKind.RECEIVE, "Buyer", "String", List.of()));
+  private static Records records;
 
-    assertThat(records.of(RecordKind.STEP))
-        .hasSize(9)
-        .filteredOn(step -> !step.actorId().equals("open"))
-        .map(step -> step.role().kind())
-        .hasSize(8)
-        .containsOnly("Buyer");
-    assertThat(records.all()).map(Entry::actorId).noneMatch(id -> id.contains("secret"));
+  @BeforeAll
+  static void play() throws Exception {
+    records = play("KindsApp", "Hello");
     assertThat(records.losses()).isEmpty();
   }
 
   @Test
-  void whatARuleMissedBeforeTheKindWasKnownIsALoss() throws Exception {
-    Records records = play(new CapturePlan.Capture(EventKind.FAIL, "Buyer", null, List.of()));
+  void eachWayToMakeABuyerGivesThatKindAndHidesItsId() {
+    assertThat(records.of(RecordKind.STEP))
+        .filteredOn(
+            step -> step.role().nature() == Role.Nature.PLAIN && !step.actorId().equals("open"))
+        .map(step -> step.role().kind())
+        .hasSize(11)
+        .containsOnly("Buyer");
+    assertThat(records.all()).map(Entry::actorId).noneMatch(id -> id.contains("secret"));
+  }
 
-    Entry step =
-        records.of(RecordKind.STEP).stream()
-            .filter(
-                it -> it.role().kind().equals("Buyer") && failuresBefore(records, it).size() == 2)
-            .findFirst()
-            .orElseThrow();
-    long firstFailure = failuresBefore(records, step).get(0).clock();
-    assertThat(records.notices())
+  @Test
+  void whatASetUpSendsBeforeItMakesItsBehaviorHasThatKind() {
+    assertThat(records.of(RecordKind.SEND))
+        .map(send -> send.role().kind() + " " + send.message())
+        .containsExactly("Buyer Hello", "Buyer Hello");
+  }
+
+  @Test
+  void aThrowInPropsOrInPostStopIsAFailure() {
+    assertThat(records.of(RecordKind.FAIL))
+        .map(failure -> failure.role().kind())
+        .containsOnlyOnce("Unmade", "Dying", "Actor");
+  }
+
+  @Test
+  void whatARuleMissedBeforeTheKindCouldBeKnownIsALoss() throws Exception {
+    Records missed = play("KindsApp", "Welcome");
+    assertThat(missed.notices())
         .singleElement()
-        .matches(it -> it instanceof Notice.Loss loss && loss.from() <= firstFailure);
+        .matches(it -> it instanceof Notice.Loss loss && loss.reason().contains("Buyer"));
   }
 
-  private static List<Entry> failuresBefore(Records records, Entry step) {
-    return records.of(RecordKind.FAIL).stream().filter(it -> records.isBefore(it, step)).toList();
+  @Test
+  void anEntityBehindAControllerOrASupervisorIsOneAndItsIdIsHidden() throws Exception {
+    Records entities = play("WrappedEntitiesApp", "Hello");
+    assertThat(entities.of(RecordKind.START))
+        .filteredOn(start -> start.role().nature() == Role.Nature.ENTITY)
+        .map(start -> start.role().kind())
+        .containsOnly("Buyer", "Patient");
+    assertThat(entities.all()).map(Entry::actorId).noneMatch(id -> id.contains("secret"));
   }
 
-  private static Records play(CapturePlan.Capture capture) throws Exception {
+  /** The rules name one message that a buyer sends. */
+  private static Records play(String main, String sent) throws Exception {
+    var captures = List.of(new Capture(EventKind.SEND, "Buyer", sent, List.of()));
     var plan =
-        new CapturePlan(1, List.of(), List.of(), List.of("Buyer"), List.of(), List.of(capture));
+        new CapturePlan(1, List.of(), List.of(), List.of("Buyer", "Patient"), List.of(), captures);
     try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
-      App.run(List.of(App.agent(monitor, "node")), "KindsApp");
+      App.run(List.of(App.agent(monitor, "node")), main);
       return monitor.records();
     }
   }

@@ -106,9 +106,14 @@ public class ActorState {
     early = known;
   }
 
-  final void setType(Class<?> type) {
+  /** Changes the class that is pending. Call it before any record. */
+  protected final void presume(Class<?> type) {
     this.type = type;
     reader = null;
+  }
+
+  final void setType(Class<?> type) {
+    presume(type);
     keepType();
   }
 

@@ -114,7 +114,8 @@ final class Catalog {
   private RoleReader learn(ActorState actor) {
     // This is asked first, since another thread may settle an ancestor's class meanwhile.
     boolean lasting = plan.hashedKinds().isEmpty() || hasFinalTypes(actor);
-    RoleReader reader = resolve(actor);
+    // The framework names its own actors after those that they serve.
+    RoleReader reader = resolve(actor, actor.opaque && !plan.hashedKinds().isEmpty());
     actor.reader = lasting ? reader : null;
     return reader;
   }
@@ -123,8 +124,8 @@ final class Catalog {
     return actor == null || (!actor.typePending && hasFinalTypes(actor.parent));
   }
 
-  private RoleReader resolve(ActorState actor) {
-    boolean maybeSecret = mayTurnOutHashed(actor) || isUnderHashed(actor);
+  private RoleReader resolve(ActorState actor, boolean withheld) {
+    boolean maybeSecret = withheld || mayTurnOutHashed(actor) || isUnderHashed(actor);
     Class<?> type = actor.type == null ? Object.class : actor.type;
     List<String> byGlob = type == THREAD ? List.of() : kindsByGlob(actor);
     RoleKey key = new RoleKey(actor.entityType, type, actor.nature(), byGlob, maybeSecret);
@@ -152,7 +153,9 @@ final class Catalog {
       return actor.parentElsewhere;
     }
     // A relay is never described, but it may stand between two actors that are.
-    return parent.id.isEmpty() ? isUnderHashed(parent) : resolve(parent).idForm != IdForm.CLEAR;
+    return parent.id.isEmpty()
+        ? isUnderHashed(parent)
+        : resolve(parent, false).idForm != IdForm.CLEAR;
   }
 
   private RoleReader newReader(RoleKey key) {
@@ -177,12 +180,12 @@ final class Catalog {
 
   private Role role(RoleKey key) {
     boolean typeKnown = key.type() != Object.class;
-    String className = typeKnown ? key.type().getName() : "";
-    String simpleName = typeKnown ? kindOf(key.type()) : "Actor";
+    String className = typeKnown ? Supertypes.nameOf(key.type()) : "";
+    String simpleName = typeKnown ? TypeNames.simpleName(className) : "Actor";
     String ownKind = key.entityType() != null ? key.entityType() : simpleName;
     Set<String> kinds = new LinkedHashSet<>(List.of(ownKind));
     kinds.addAll(key.kindsByGlob());
-    List<String> classNames = Supertypes.of(key.type()).stream().map(Class::getName).toList();
+    List<String> classNames = Supertypes.of(key.type()).stream().map(Supertypes::nameOf).toList();
     for (CapturePlan.Kind kind : plan.kinds()) {
       if (kind.by() == CapturePlan.By.CLASS && kind.fits("", () -> "", classNames)) {
         kinds.add(kind.name());
@@ -191,13 +194,6 @@ final class Catalog {
     boolean nameless = noRules && key.nature() != Role.Nature.OPAQUE;
     Role.Nature nature = nameless ? Role.Nature.PLAIN : key.nature();
     return new Role(ownKind, List.copyOf(kinds), className, nature, plan.version(), idScheme, true);
-  }
-
-  /** Compilers put a number into the name of a class that is written inside a method. */
-  private static String kindOf(Class<?> type) {
-    return type.isLocalClass()
-        ? type.getSimpleName().replaceFirst("\\$\\d+\\$?$", "")
-        : TypeNames.simpleName(type.getName());
   }
 
   Shape shapeOf(BuiltIn builtIn) {
@@ -240,7 +236,7 @@ final class Catalog {
   }
 
   private static String nameOf(Class<?> type) {
-    return TypeNames.simpleName(inSource(type).getName());
+    return TypeNames.simpleName(Supertypes.nameOf(inSource(type)));
   }
 
   /** Enum constants and specialized classes have classes of their own, which no source names. */

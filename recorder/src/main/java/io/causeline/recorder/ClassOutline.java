@@ -30,7 +30,7 @@ final class ClassOutline {
   private ClassOutline() {}
 
   static List<String> supertypes(Class<?> type) {
-    return Supertypes.of(type).stream().skip(1).map(Class::getName).toList();
+    return Supertypes.of(type).stream().skip(1).map(Supertypes::nameOf).toList();
   }
 
   /** The class's own fields, and then those inside the application's classes that they hold. */

@@ -80,7 +80,7 @@ final class Sightings {
     for (Fresh next; (next = fresh.poll()) != null; ) {
       Class<?> type = next.type() == null ? null : Catalog.inSource(next.type());
       Role role = next.role();
-      String name = type == null ? "" : type.getName();
+      String name = type == null ? "" : Supertypes.nameOf(type);
       String key = String.join(" ", role.kind(), role.className(), next.event().name(), name);
       // A lambda's class has a new name in each run.
       if (known.size() < Sighting.COUNT_MAX && !known.containsKey(key) && !key.contains("/0x")) {

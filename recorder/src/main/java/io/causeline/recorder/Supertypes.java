@@ -16,9 +16,14 @@ final class Supertypes {
     return found;
   }
 
+  /** The binary name by which rules know a class. */
+  static String nameOf(Class<?> type) {
+    return type.isLocalClass() ? TypeNames.ofLocal(type.getName()) : type.getName();
+  }
+
   static boolean include(Class<?> type, String written) {
     for (Class<?> ancestor : of(type)) {
-      if (TypeNames.matches(written, ancestor.getName())) {
+      if (TypeNames.matches(written, nameOf(ancestor))) {
         return true;
       }
     }

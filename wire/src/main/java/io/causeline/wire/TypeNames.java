@@ -24,6 +24,14 @@ public final class TypeNames {
     return binaryName.endsWith(".pattern.StatusReply");
   }
 
+  /**
+   * The binary name of a class that is declared in a method, less the number that its compiler
+   * added: Scala's {@code Main$Crane$1} and Java's {@code Main$1Crane} are both {@code Main$Crane}.
+   */
+  public static String ofLocal(String binaryName) {
+    return binaryName.replaceFirst("\\$\\d+(\\$?)$", "$1").replaceFirst("\\$\\d+([^$]+)$", "\\$$1");
+  }
+
   public static String simpleName(String binaryName) {
     String dotted = dotted(binaryName);
     return dotted.substring(dotted.lastIndexOf('.') + 1);

@@ -14,6 +14,7 @@ import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
 import io.causeline.recorder.BuiltIn;
@@ -126,7 +127,21 @@ public final class LifecycleHooks {
   public static final class Failure {
     @OnMethodEnter
     public static void enter(@Argument(1) Throwable failure) {
+      Arrivals.failedToBeMade(Frames.current().top());
       fail(failure);
+    }
+  }
+
+  /** The framework only logs what is thrown as an actor stops or is about to restart. */
+  @Hook(
+      in = {"actor.Actor", TypedActor.ADAPTER},
+      method = {"aroundPostStop", "aroundPreRestart"})
+  public static final class LastFailure {
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Thrown @Nullable Throwable failure) {
+      if (failure != null) {
+        fail(failure);
+      }
     }
   }
 

@@ -353,6 +353,7 @@ public final class Activation {
   private void writeStart(Context context) {
     Cell cell = cell();
     cell.started = true;
+    cell.forecast();
     if (!cell.isEntity() && Stamps.hasNoPast(cell.record, cell.tick)) {
       Node.recorder().root(context, cell.spawner, BuiltIn.SPAWN);
       cell.causelineCarry(context.stampId(), context.stampBits(), null);

@@ -50,7 +50,12 @@ public final class Arrivals {
       Stamps.copy(stamped, frame);
     }
     if (cell.role == Role.UNIDENTIFIED) {
-      return frame.push(Mode.LOST, Relays.NOTHING);
+      frame.push(Mode.LOST, Relays.NOTHING);
+      cell.expect((Class<?>) Reflect.call(actorCell, "props", "actorClass"));
+      if (cell.recorded) {
+        identified(frame, cell);
+      }
+      return frame;
     } else if (!cell.recorded) {
       Answers.receive(frame.push(Mode.FRAMEWORK, Relays.SAME), cell, message);
       return frame;
@@ -70,6 +75,17 @@ public final class Arrivals {
       frame.activation.enterForMessage();
     }
     return frame;
+  }
+
+  /** Enters an actor whose {@code Props} have thrown, if nothing has shown its class yet. */
+  public static void failedToBeMade(Frame frame) {
+    Cell cell = frame.cell;
+    if (cell != null && cell.role == Role.UNIDENTIFIED) {
+      cell.expectAny();
+      if (cell.recorded) {
+        identified(frame, cell);
+      }
+    }
   }
 
   /** Goes on with an actor's creation, now that its class is known. */

@@ -53,6 +53,12 @@ public final class Authors {
 
   /** Null if there is nothing inside but the framework's and the platform's wrappers. */
   public static @Nullable Class<?> of(Object code) {
+    Object found = innermost(code);
+    return found == null ? null : LAYERS.get(found.getClass()).author();
+  }
+
+  /** The function or behavior that {@link #of} credits. */
+  static @Nullable Object innermost(Object code) {
     return search(code, DEPTH_MAX);
   }
 
@@ -62,16 +68,16 @@ public final class Authors {
     return author != null && !Framework.owns(author);
   }
 
-  private static @Nullable Class<?> search(@Nullable Object code, int depthLeft) {
+  private static @Nullable Object search(@Nullable Object code, int depthLeft) {
     if (code == null || depthLeft == 0) {
       return null;
     }
     Layer layer = LAYERS.get(code.getClass());
-    Class<?> author = null;
-    for (int i = 0; author == null && i < layer.inner().size(); i++) {
-      author = search(Reflect.read(layer.inner().get(i), code), depthLeft - 1);
+    Object found = null;
+    for (int i = 0; found == null && i < layer.inner().size(); i++) {
+      found = search(Reflect.read(layer.inner().get(i), code), depthLeft - 1);
     }
-    return author != null ? author : layer.author();
+    return found != null || layer.author() == null ? found : code;
   }
 
   /** Behaviors, functions, and the lists in which the Java builders keep their handlers. */

@@ -5,6 +5,7 @@ import io.causeline.recorder.BuiltIn;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,12 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   boolean stopped;
   boolean typed;
 
+  /** A typed actor's first behavior, for as long as its kind is pending. */
+  private @Nullable Object firstBehavior;
+
+  /** The class that it has unless its set-up or its {@code Props} make another. */
+  private Class<?> defaultType = Object.class;
+
   /** Whether its latest set-up has thrown, so that the next one decides its kind. */
   boolean setUpFailed;
 
@@ -90,7 +97,10 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
     if (parent != null && parent.role == Role.SHARD) {
       entity = self;
     } else {
-      entity = parent != null && parent.role == Role.BACKOFF ? parent.entity : null;
+      // Reliable delivery's controller stands in for an entity as a backoff supervisor does.
+      boolean standsIn =
+          parent != null && (parent.role == Role.BACKOFF || parent.role == Role.OPAQUE);
+      entity = parent != null && standsIn ? parent.entity : null;
     }
     spawning.send(BuiltIn.SPAWN, this);
   }
@@ -129,38 +139,73 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
     mayStash = true;
   }
 
+  /** Learns the class that a classic actor's {@code Props} promise, before their code runs. */
+  void expect(Class<?> type) {
+    if (TRAITS.get(type).role() == Role.APPLICATION && !Framework.isPlatform(type.getName())) {
+      awaitType();
+      become(Role.APPLICATION, Authors.named(type));
+    }
+  }
+
+  /** For an actor that has failed before anything showed its class. */
+  void expectAny() {
+    if (isUsers()) {
+      awaitType();
+      become(Role.APPLICATION, Object.class);
+    }
+  }
+
   /** Learns a classic actor's class. */
   public void identify(Class<?> type) {
+    Traits traits = TRAITS.get(type);
     if (role == Role.UNIDENTIFIED) {
-      Traits traits = TRAITS.get(type);
       mayStash |= traits.stashes();
       become(traits.role(), Authors.named(type));
+    } else if (isTypePending() && !typed) {
+      mayStash |= traits.stashes();
+      Node.recorder().retype(this, Authors.named(type));
     }
   }
 
   /** Learns a typed actor's first behavior. */
   public void identifyTyped(Object behavior) {
     beginSetUp();
-    if (role != Role.UNIDENTIFIED) {
+    if (typed || (role != Role.UNIDENTIFIED && !isTypePending())) {
       return;
     }
     typed = true;
+    firstBehavior = behavior;
     awaitType();
     Class<?> author = Authors.of(behavior);
     if (author != null) {
       become(TRAITS.get(author).role(), author);
     } else {
-      boolean users = entity != null || get().startsWith("/user");
-      become(users ? Role.APPLICATION : Role.RELAY, behavior.getClass());
+      become(isUsers() ? Role.APPLICATION : Role.RELAY, behavior.getClass());
     }
     if (role != Role.APPLICATION) {
+      firstBehavior = null;
       keepType();
+    }
+  }
+
+  private boolean isUsers() {
+    return entity != null || get().startsWith("/user");
+  }
+
+  /** Call it before the first record, which may come before the set-up has made its behavior. */
+  void forecast() {
+    Object setUp = firstBehavior == null ? null : Authors.innermost(firstBehavior);
+    Set<Class<?>> made = setUp == null ? Set.of() : Forecast.of(setUp);
+    if (!made.isEmpty()) {
+      // With a choice of several it has no kind, which can cost a gap but gives no false report.
+      presume(made.size() == 1 ? made.iterator().next() : Object.class);
     }
   }
 
   /** Learns the class of a behavior object that a typed actor's set-up has made. */
   public void refine(Class<?> type) {
     if (isTypePending() && !Framework.owns(type)) {
+      firstBehavior = null;
       Node.recorder().retype(this, Authors.named(type));
     }
   }
@@ -171,8 +216,9 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
 
   /** Its kind is final once a set-up has succeeded. */
   void endSetUp() {
-    if (!setUpFailed) {
-      keepType();
+    if (isTypePending() && !setUpFailed) {
+      firstBehavior = null;
+      Node.recorder().retype(this, defaultType);
     }
   }
 
@@ -201,6 +247,7 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
     boolean artery = found == Role.OPAQUE && name(self).matches("remote(Control)?-\\d+-.*");
     role = artery ? Role.RELAY : found;
     quiet = artery;
+    defaultType = type;
     if (role == Role.APPLICATION && entity != null) {
       Object entityType = Reflect.call(entity, "path", "parent", "parent", "name");
       describe(decode(entityType), decode(name(entity)), type, this);

@@ -51,7 +51,7 @@ public final class ClassIndex implements AutoCloseable {
     String lookUp = written.endsWith(TypeNames.FAILED_REPLY) ? "StatusReply" : written;
     List<ClassInfo> named =
         bySimpleName.getOrDefault(TypeNames.simpleName(lookUp), List.of()).stream()
-            .filter(type -> TypeNames.matches(written, type.getName()))
+            .filter(type -> TypeNames.matches(written, nameOf(type)))
             .toList();
     return named.stream().anyMatch(ClassIndex::isApplication)
         ? named.stream().filter(ClassIndex::isApplication).toList()
@@ -102,7 +102,15 @@ public final class ClassIndex implements AutoCloseable {
   }
 
   static String simpleName(ClassInfo type) {
-    return TypeNames.simpleName(type.getName());
+    return TypeNames.simpleName(nameOf(type));
+  }
+
+  /** Java's {@code Outer$1} is an anonymous class. Scala's have {@code $anon} in their names. */
+  private static String nameOf(ClassInfo type) {
+    String name = type.getName();
+    boolean scala = String.valueOf(type.getSourceFile()).endsWith(".scala");
+    boolean anonymous = name.matches(scala ? ".*\\$anon.*" : ".*\\$\\d+");
+    return anonymous ? name : TypeNames.ofLocal(name);
   }
 
   static boolean isApplication(ClassInfo type) {
