@@ -2,7 +2,9 @@ package testapp;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.pekko.Done;
 import org.apache.pekko.persistence.AtomicWrite;
@@ -15,7 +17,7 @@ import org.apache.pekko.persistence.state.scaladsl.GetObjectResult;
 import scala.Option;
 import scala.concurrent.Future;
 
-/** Persistence plugins that keep nothing. */
+/** Persistence plugins that keep nothing but revisions. */
 public final class Stores {
   private Stores() {}
 
@@ -55,6 +57,8 @@ public final class Stores {
   @SuppressWarnings("deprecation")
   public static final class States
       implements DurableStateStoreProvider, DurableStateUpdateStore<Object> {
+    private final Map<String, Long> revisions = new ConcurrentHashMap<>();
+
     @Override
     public DurableStateStore<Object> scaladslDurableStateStore() {
       return this;
@@ -68,11 +72,13 @@ public final class Stores {
 
     @Override
     public Future<GetObjectResult<Object>> getObject(String id) {
-      return Future.successful(new GetObjectResult<>(Option.empty(), 0));
+      return Future.successful(
+          new GetObjectResult<>(Option.empty(), revisions.getOrDefault(id, 0L)));
     }
 
     @Override
     public Future<Done> upsertObject(String id, long revision, Object value, String tag) {
+      revisions.put(id, revision);
       return Future.successful(Done.done());
     }
 

@@ -8,8 +8,11 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -47,7 +50,7 @@ class ClusterLinksIT {
           Stream.of(
               DynamicTest.dynamicTest("no loss", () -> noLoss(result, records)),
               DynamicTest.dynamicTest("entities", () -> entities(records)),
-              DynamicTest.dynamicTest("shards", () -> shards(said)),
+              DynamicTest.dynamicTest("one cluster", () -> oneCluster(said, records)),
               DynamicTest.dynamicTest("relays", () -> records.assertOnlyApplicationActors())));
     }
   }
@@ -64,14 +67,21 @@ class ClusterLinksIT {
         .isEmpty();
   }
 
-  private static void shards(List<Notice> said) {
-    assertThat(said)
-        .anyMatch(
-            notice ->
-                notice instanceof Notice.Shards hosted
-                    && hosted.kind().equals("Par cel")
-                    && IntStream.of(hosted.shards())
-                        .anyMatch(shard -> shard == Notice.Shards.of("parcel/7", hosted.count())));
+  /** Each of the two systems has a home of its own, and they name a member in common. */
+  private static void oneCluster(List<Notice> said, Records records) {
+    Map<Integer, Set<Long>> members = new HashMap<>();
+    for (Notice notice : said) {
+      if (notice instanceof Notice.Cluster cluster) {
+        members.computeIfAbsent(cluster.home(), none -> new HashSet<>()).addAll(cluster.members());
+      }
+    }
+    assertThat(members).hasSize(2);
+    List<Set<Long>> both = List.copyOf(members.values());
+    assertThat(both.get(0)).containsAnyElementsOf(both.get(1));
+    assertThat(records.all())
+        .filteredOn(entry -> entry.role().nature() == Role.Nature.ENTITY)
+        .isNotEmpty()
+        .allMatch(entry -> members.containsKey(entry.role().home()));
   }
 
   private static void entities(Records records) {

@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
-import io.causeline.engine.Scene.Node;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.report.NodeState.Status;
-import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +19,7 @@ class AbsenceTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anEntityThatLivedElsewhereIsReportedForItsMissingEvent(boolean hasStopped)
+  void anEntityThatLivedElsewhereMayHaveHadATwinOnTheLostNode(boolean hasStopped)
       throws RuleException {
     Scene scene = scene(PAID);
     Entity payment = scene.east.start("Payment", 1);
@@ -32,11 +30,7 @@ class AbsenceTest {
     scene.pass(ofMinutes(10));
     release(scene, scene.fromOutside("go"));
 
-    assertThat(scene.reports())
-        .singleElement()
-        .extracting(Report::assumes)
-        .isEqualTo(Report.SINGLE_INCARNATION);
-    assertThat(scene.counts("r").unchecked()).isZero();
+    assertOneSuspectWithItsChain(scene);
   }
 
   @ParameterizedTest
@@ -73,8 +67,7 @@ class AbsenceTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"stops", "sends Ack(shipment: s)"})
-  void anEntityThatStartsDuringTheLossOwesOnlyWhatNoCallbackCanDo(String event)
-      throws RuleException {
+  void aTwinOnTheLostNodeMayHaveDoneWhatAnEntityOwes(String event) throws RuleException {
     Scene scene =
         scene(
             "rule r { when Claim(s) starts must be followed by Claim(s) " + event + " within 5s }");
@@ -83,76 +76,27 @@ class AbsenceTest {
     scene.pass(ofSeconds(1));
     scene.east.start("Claim", 1);
     killWest(scene);
-    assertThat(scene.reports()).hasSize(event.equals("stops") ? 1 : 0);
-    assertThat(scene.suspects()).hasSize(event.equals("stops") ? 0 : 1);
+    assertOneSuspectWithItsChain(scene);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"stays", "moves afterwards", "monitors restart", "west is still silent"})
-  void anEntityWhoseShardLivedElsewhereNeedNeverHaveStarted(String then) throws RuleException {
+  @ValueSource(strings = {"nothing", "monitors restart", "west is still silent"})
+  void anEntityThatNeverStartedElsewhereMayHaveOnTheLostNode(String then) throws RuleException {
     Scene scene = scene(PAID);
-    Runnable stop = scene.east.hostsShardOf("Payment", 1);
-    scene.west.hostsShardOf("Payment", 2);
     if (then.equals("west is still silent")) {
       scene.pass(ofSeconds(1));
       scene.west.fallsSilent();
     } else {
       killWest(scene);
     }
-    if (then.equals("moves afterwards")) {
-      stop.run();
-    } else if (then.equals("monitors restart")) {
+    if (then.equals("monitors restart")) {
       scene.checkpoint(true);
       scene.restartMonitors();
     }
     scene.pass(ofSeconds(20));
     release(scene, scene.fromOutside("go"));
 
-    assertThat(scene.reports())
-        .singleElement()
-        .extracting(Report::assumes)
-        .isEqualTo(Report.SINGLE_INCARNATION);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "another shard",
-        "on both",
-        "stopped",
-        "stop was lost",
-        "restarted",
-        "host exited",
-        "just moved"
-      })
-  void aShardThatIsNotKnownToHaveLivedElsewhereProvesNothing(String life) throws RuleException {
-    Scene scene = scene(rule("must be preceded by Payment(s) sends Ack(shipment: s) within 20s"));
-    Node host = scene.join("host");
-    Runnable stopWest =
-        scene.west.hostsShardOf(
-            "Payment", life.equals("on both") || life.equals("just moved") ? 1 : 2);
-    Runnable stop = host.hostsShardOf("Payment", life.equals("another shard") ? 3 : 1);
-    scene.pass(ofSeconds(1));
-    switch (life) {
-      case "stopped", "restarted", "stop was lost" -> stop.run();
-      case "host exited" -> host.exits();
-      case "just moved" -> stopWest.run();
-      default -> {}
-    }
-    if (life.equals("stop was lost")) {
-      host.losesItsBatch();
-    }
-    scene.west.delayed = true;
-    scene.pass(ofSeconds(1));
-    if (life.equals("restarted")) {
-      host.hostsShardOf("Payment", 1);
-    }
-    killWest(scene);
-    release(scene, scene.fromOutside("go"));
-    scene.pass(ofSeconds(30));
-
-    assertThat(scene.reports()).isEmpty();
-    assertThat(scene.suspects()).hasSize(1);
+    assertOneSuspectWithItsChain(scene);
   }
 
   @Test
@@ -175,7 +119,7 @@ class AbsenceTest {
         "must be preceded by Payment sends Ack(shipment: s)",
         "must be preceded by Payment(s) sends Ack(shipment: s) or any sends Confirm(shipment: s)"
       })
-  void theAssumptionHoldsNothingAndNeedsANamedEntity(String clause) throws RuleException {
+  void anEntityThatLivedElsewhereDecidesNoClause(String clause) throws RuleException {
     Scene scene = scene(rule(clause));
     scene.east.start("Payment", 1);
     killWest(scene);
@@ -220,6 +164,15 @@ class AbsenceTest {
 
   private interface Other {
     record Ack() {}
+  }
+
+  private static void assertOneSuspectWithItsChain(Scene scene) {
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.counts("r").unchecked()).isEqualTo(1);
+    assertThat(scene.suspects())
+        .singleElement()
+        .matches(suspect -> suspect.complete() && !suspect.events().isEmpty())
+        .matches(suspect -> suspect.assumptions().isEmpty());
   }
 
   private static String rule(String clause) {

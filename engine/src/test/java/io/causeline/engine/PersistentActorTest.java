@@ -26,12 +26,14 @@ class PersistentActorTest {
     for (long shipment = 1; shipment <= 3; shipment++) {
       spawn(scene, scene.east, "first", shipment)
           .receives(scene.fromOutside(new Ack(shipment)))
+          .writes(shipment, 5)
+          .leaves(shipment, 5)
           .stops();
     }
     scene.pass(Duration.ofSeconds(1));
 
     spawn(scene, scene.east, "second", 1).wakes().sends(new Release(1));
-    spawn(scene, scene.west, "second", 2).wakes().sends(new Release(2));
+    spawn(scene, scene.west, "second", 2).recovers(2, 5).wakes().sends(new Release(2));
     spawn(scene, scene.east, "first", 33).wakes().sends(new Release(3));
     scene.pass(Duration.ofSeconds(3));
 

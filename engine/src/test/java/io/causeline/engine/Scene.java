@@ -8,6 +8,7 @@ import io.causeline.engine.host.RuleEdition;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
+import io.causeline.recorder.JournalState;
 import io.causeline.recorder.MemoryNode;
 import io.causeline.recorder.Recorder;
 import io.causeline.report.CountBook;
@@ -25,8 +26,8 @@ import io.causeline.rules.RuleSet;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.FinishedBatch;
+import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
-import io.causeline.wire.Notice;
 import io.causeline.wire.Stamp;
 import java.time.Duration;
 import java.time.Instant;
@@ -327,9 +328,8 @@ final class Scene {
       agent.recorder().loss(reason);
     }
 
-    /** Starts the shard of an id, of ten. Returns what stops it. */
-    Runnable hostsShardOf(String kind, long id) {
-      return agent.recorder().shardStarts(kind, 10, Notice.Shards.of(Long.toString(id), 10));
+    void seesMember(int home, long uid) {
+      agent.recorder().memberUp(home, uid);
     }
 
     void exits() {
@@ -387,8 +387,13 @@ final class Scene {
     }
 
     Entity start(String kind, long id) {
+      return start(kind, id, 0);
+    }
+
+    Entity start(String kind, long id, int home) {
       now++;
       ActorState actor = new ActorState(kind, Long.toString(id), null, () -> "");
+      actor.setHome(home);
       agent.recorder().start(context, actor, 0, 0);
       return new Entity(agent, actor);
     }
@@ -482,6 +487,32 @@ final class Scene {
     Sent sends(Object message) {
       agent.recorder().send(context, message);
       return new Sent(message, context.stampId(), context.stampBits());
+    }
+
+    Entity becomesPersistent(long identity) {
+      actor.makePersistent(identity);
+      now++;
+      agent.recorder().startAgain(context, actor);
+      return this;
+    }
+
+    /** Like the two after it, this goes on with what the entity has just begun. */
+    Entity writes(long state, long writer) {
+      return marks(JournalMark.WRITING, state, writer);
+    }
+
+    Entity recovers(long state, long writer) {
+      return marks(JournalMark.RECOVERED, state, writer);
+    }
+
+    Entity leaves(long state, long writer) {
+      return marks(JournalMark.LEAVING, state, writer);
+    }
+
+    private Entity marks(JournalMark mark, long state, long writer) {
+      now++;
+      agent.recorder().journal(context, mark, new JournalState(state, writer));
+      return this;
     }
 
     void stops() {

@@ -26,6 +26,11 @@ public class ActorState {
   /** For a persistent actor, a code of its journal and persistence id; otherwise 0. */
   public long identity;
 
+  /**
+   * For an entity or a persistent actor, as {@link io.causeline.wire.Homes} has it; otherwise 0.
+   */
+  int home;
+
   @Nullable ActorState parent;
 
   /** Whether its parent is on another node, so that nothing is known of its ancestors' kinds. */
@@ -156,6 +161,16 @@ public class ActorState {
   public final void makePersistent(long identity) {
     this.identity = identity;
     reader = null;
+  }
+
+  /** Says in which actor system an entity or a persistent actor runs. */
+  public final void setHome(int home) {
+    this.home = home;
+    reader = null;
+  }
+
+  public final int home() {
+    return home;
   }
 
   void putId(Payload payload) {

@@ -3,6 +3,7 @@ package io.causeline.recorder;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.JournalMark;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.TypeNames;
@@ -35,7 +36,7 @@ final class Catalog {
   private final AtomicInteger readings = new AtomicInteger();
 
   /** With no rules, nobody has said which ids are secret, and nothing needs any of them. */
-  private final boolean noRules;
+  final boolean noRules;
 
   private final long idScheme;
   private final boolean hashesByClass;
@@ -54,7 +55,8 @@ final class Catalog {
       Class<?> type,
       Role.Nature nature,
       List<String> kindsByGlob,
-      boolean maybeSecret) {
+      boolean maybeSecret,
+      int home) {
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof RoleKey key
@@ -62,6 +64,7 @@ final class Catalog {
           && type == key.type
           && nature == key.nature
           && maybeSecret == key.maybeSecret
+          && home == key.home
           && kindsByGlob.equals(key.kindsByGlob);
     }
 
@@ -128,7 +131,8 @@ final class Catalog {
     boolean maybeSecret = withheld || mayTurnOutHashed(actor) || isUnderHashed(actor);
     Class<?> type = actor.type == null ? Object.class : actor.type;
     List<String> byGlob = type == THREAD ? List.of() : kindsByGlob(actor);
-    RoleKey key = new RoleKey(actor.entityType, type, actor.nature(), byGlob, maybeSecret);
+    RoleKey key =
+        new RoleKey(actor.entityType, type, actor.nature(), byGlob, maybeSecret, actor.home);
     RoleReader reader = roles.get(key);
     if (reader == null) {
       RoleReader made =
@@ -193,11 +197,18 @@ final class Catalog {
     }
     boolean nameless = noRules && key.nature() != Role.Nature.OPAQUE;
     Role.Nature nature = nameless ? Role.Nature.PLAIN : key.nature();
-    return new Role(ownKind, List.copyOf(kinds), className, nature, plan.version(), idScheme, true);
+    return new Role(
+        ownKind, List.copyOf(kinds), className, nature, plan.version(), idScheme, true, key.home());
   }
 
   Shape shapeOf(BuiltIn builtIn) {
     return Objects.requireNonNull(builtIns.get(builtIn));
+  }
+
+  /** Anyone could try out likely ids against a state's code, so it is keyed while any id is. */
+  Reading reading(RoleReader role, JournalMark mark) {
+    return new Reading(
+        role, false, mark.newShape(), new FieldPath[0], new boolean[] {idScheme != 0, false});
   }
 
   Shape nameOnly(Class<?> type) {

@@ -106,7 +106,6 @@ final class Encoder {
     oldestPlanInBatch = Math.min(oldestPlanInBatch, plan.version());
     Assignment assignment = new Assignment(assigned, node, plan, hash.keyPrint(), off);
     copier.expect(assignment, hash);
-    ties.use(plan);
     application.follow(assignment);
     checkApplication();
   }
@@ -224,7 +223,7 @@ final class Encoder {
               declaredThrough + 1, clock.now(), Notice.Scope.ALL, "it was switched off"));
     }
     losses.take(declaredThrough + 1, clock).forEach(writer::notice);
-    ties.take(watermark, last, clock).forEach(writer::notice);
+    ties.take(watermark, last).forEach(writer::notice);
     byte[] batch = writer.finish(watermark, takeClockError(), oldestPlanInBatch, last);
     declaredThrough = watermark;
     offInBatch = assignedOff || (offInBatch && awaitsApplication);

@@ -26,7 +26,7 @@ final class Reading {
    * Describes a reading.
    *
    * @param watched whether some rule names the event
-   * @param fields one for each of the shape's fields
+   * @param fields one for each of the shape's fields; none for a {@link JournalState}
    * @param hashed for each field, whether it leaves only as a keyed hash
    */
   Reading(
@@ -106,6 +106,10 @@ final class Reading {
       into.putWord(actor.identity);
     }
     actor.putId(into);
+    if (message instanceof JournalState mark) {
+      into.put(mark.state());
+      into.put(mark.writer());
+    }
     for (FieldPath field : fields) {
       field.read(Objects.requireNonNull(message), into);
     }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.causeline.recorder.jit.Stable;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.Notice;
+import io.causeline.wire.JournalMark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.time.Duration;
@@ -130,6 +130,12 @@ public final class Recorder implements AutoCloseable {
     }
   }
 
+  /** Records where the running actor is in its journal. */
+  public void journal(Context context, JournalMark mark, JournalState state) {
+    scribe.ties.hostEntity();
+    scribe.mark(context, entered(context), mark, state);
+  }
+
   /** Gives named sends and failures their source lines. Call it before anything is recorded. */
   public void locateWith(Locator locator) {
     scribe.locator = locator;
@@ -242,14 +248,9 @@ public final class Recorder implements AutoCloseable {
     scribe.ties.associate(nodeId);
   }
 
-  /**
-   * Says that a shard lives here, of a kind whose entities are spread by {@link Notice.Shards#of}.
-   *
-   * @return what must be called before the shard can start on another node
-   */
-  public Runnable shardStarts(String kind, int count, int shard) {
-    scribe.ties.hostEntity();
-    return scribe.ties.shards().start(kind, count, shard);
+  /** Says that the actor system with this home has seen a member of its cluster come up. */
+  public void memberUp(int home, long uid) {
+    scribe.ties.members().add(home, uid);
   }
 
   /** Says that a peer with no agent is present, or is no longer. */

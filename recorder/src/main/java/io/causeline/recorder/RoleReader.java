@@ -3,6 +3,7 @@ package io.causeline.recorder;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.JournalMark;
 import io.causeline.wire.Role;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ final class RoleReader {
   private final ClassTable<Reading> unhandled = new ClassTable<>();
   private final ClassTable<Reading> failures = new ClassTable<>();
   private final Reading[] builtIns = new Reading[BuiltIn.values().length];
+  private final @Nullable Reading[] marks = new Reading[JournalMark.values().length];
   private final Reading spawned;
   private final Reading started;
   private final Reading stopped;
@@ -58,6 +60,16 @@ final class RoleReader {
   /** For {@link EventKind#PERSIST} and {@link EventKind#UNHANDLED}. */
   Reading note(EventKind event, Object message) {
     return lookUp(event == EventKind.PERSIST ? persisted : unhandled, event, message);
+  }
+
+  /** Threads that race here may each make one. */
+  Reading mark(JournalMark mark) {
+    Reading known = marks[mark.ordinal()];
+    if (known == null) {
+      known = catalog.reading(this, mark);
+      marks[mark.ordinal()] = known;
+    }
+    return known;
   }
 
   Reading start(boolean bySpawn) {

@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.JournalMark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
@@ -146,22 +147,35 @@ final class Scribe {
   void note(Context context, Activity activity, ActorState actor, EventKind event, Object message) {
     Recording current = recordingOrMiss();
     if (current != null) {
-      Registration node = current.registration();
-      if (isAdrift(node, activity, actor)) {
-        resume(context, activity);
-      }
       Reading reading = current.catalog().readerOf(actor).note(event, message);
-      write(
-          node,
-          context,
-          activity,
-          actor,
-          RecordKind.SEND,
-          reading,
-          message,
-          activity.head,
-          Stamp.OWN);
+      writeWithin(current, context, activity, RecordKind.SEND, reading, message);
     }
+  }
+
+  /** Records a journal's mark. With no rules, nobody has said whether its code may leave. */
+  void mark(Context context, Activity activity, JournalMark mark, JournalState state) {
+    Recording current = recordingOrMiss();
+    if (current != null && !current.catalog().noRules) {
+      Reading reading =
+          current.catalog().readerOf(Objects.requireNonNull(activity.actor)).mark(mark);
+      writeWithin(current, context, activity, RecordKind.ASIDE, reading, state);
+    }
+  }
+
+  /** Writes a record that the activity's head causes, and that does not take its place. */
+  private void writeWithin(
+      Recording current,
+      Context context,
+      Activity activity,
+      RecordKind kind,
+      Reading reading,
+      Object message) {
+    Registration node = current.registration();
+    ActorState actor = Objects.requireNonNull(activity.actor);
+    if (isAdrift(node, activity, actor)) {
+      resume(context, activity);
+    }
+    write(node, context, activity, actor, kind, reading, message, activity.head, Stamp.OWN);
   }
 
   /** Records a join or a wait, after what the activity has done so far. */

@@ -8,14 +8,14 @@ import org.jspecify.annotations.Nullable;
  * process. It outlives a sender, so it also holds what the next one needs to know.
  *
  * <pre>
- * | control | clock | ties | shards | losses | ring |
+ * | control | clock | ties | members | losses | ring |
  * </pre>
  */
 final class Segment {
   static final int CLOCK = 16;
   static final int TIES = 32;
-  static final int SHARDS = TIES + Ties.WORDS;
-  static final int LOSSES = SHARDS + HostedShards.WORDS;
+  static final int MEMBERS = TIES + Ties.WORDS;
+  static final int LOSSES = MEMBERS + ClusterMembers.WORDS;
   static final int RING = LOSSES + Losses.WORDS;
 
   private static final int ASSIGNED = 0;

@@ -1,6 +1,5 @@
 package io.causeline.recorder;
 
-import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Notice;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,15 +20,14 @@ final class Ties {
   static final int WORDS = PEERS + PEERS_MAX - Segment.TIES;
 
   private volatile Memory memory;
-  private volatile HostedShards shards;
+  private volatile ClusterMembers members;
 
   private long changesSaid = -1;
   private long periodSaid;
-  private boolean hidesShards = true;
 
   Ties(Memory memory) {
     this.memory = memory;
-    shards = new HostedShards(memory);
+    members = new ClusterMembers(memory);
   }
 
   /** Carries over what can happen before there is an actor system, and so before any peer. */
@@ -37,11 +35,11 @@ final class Ties {
     shared.setVolatile(HOSTS_ENTITIES, memory.getVolatile(HOSTS_ENTITIES));
     shared.setVolatile(WATCHED, memory.getVolatile(WATCHED));
     memory = shared;
-    shards = new HostedShards(shared);
+    members = new ClusterMembers(shared);
   }
 
-  HostedShards shards() {
-    return shards;
+  ClusterMembers members() {
+    return members;
   }
 
   synchronized void watch() {
@@ -69,18 +67,11 @@ final class Ties {
         .map(at -> (int) memory.getVolatile(PEERS + at));
   }
 
-  /** A shard starts with its first entity, so its number gives away some bits of that one's id. */
-  void use(CapturePlan plan) {
-    hidesShards = !plan.hashedKinds().isEmpty() || plan.captures().isEmpty();
-  }
-
-  /**
-   * For the sender: what the batch with this watermark must say. After the last, no shard lives.
-   */
-  List<Notice> take(long watermark, boolean last, ClusterClock clock) {
+  /** For the sender: what the batch with this watermark must say. */
+  List<Notice> take(long watermark, boolean last) {
     long count = memory.getVolatile(PEERS_EVER);
     long hosts = memory.getVolatile(HOSTS_ENTITIES);
-    long changes = count + hosts + shards.changes();
+    long changes = count + hosts + members.changes();
     long period = watermark / Notice.Ties.REPEAT_MICROS;
     if (memory.getVolatile(WATCHED) == 0
         || (changes == changesSaid && period == periodSaid && !last)) {
@@ -90,8 +81,7 @@ final class Ties {
     periodSaid = period;
     List<Notice> notices = new ArrayList<>();
     notices.add(new Notice.Ties(peers(count).sorted().toArray(), hosts != 0));
-    List<Notice> hosted = shards.take(clock);
-    notices.addAll(last || hidesShards ? List.of() : hosted);
+    notices.addAll(members.notices());
     return notices;
   }
 }

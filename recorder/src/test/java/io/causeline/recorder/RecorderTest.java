@@ -21,6 +21,8 @@ import io.causeline.wire.CapturePlan.By;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.CapturePlan.Kind;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Homes;
+import io.causeline.wire.JournalMark;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
@@ -275,20 +277,41 @@ class RecorderTest {
   }
 
   @Test
-  void shardsAreSaidOnlyWhileIdsLeaveInTheClear() {
+  void systemsOfOneRealmNameAMemberAlike() {
     recorder.watchesPeers();
-    recorder.shardStarts("Dock", 10, 3);
+    recorder.memberUp(Homes.of(5, 0), 77);
+    recorder.memberUp(Homes.of(5, 1), 77);
+    recorder.memberUp(Homes.of(6, 0), 77);
+    tickAndFlush();
+
+    List<List<Long>> members =
+        transcript.notices().stream()
+            .filter(Notice.Cluster.class::isInstance)
+            .map(notice -> ((Notice.Cluster) notice).members())
+            .toList();
+    assertThat(members).hasSize(3);
+    assertThat(members.get(0)).hasSize(1).isEqualTo(members.get(1)).isNotEqualTo(members.get(2));
+  }
+
+  @Test
+  void aJournalsStateLeavesInTheClearOnlyWhileIdsDo() {
+    ActorState cart = new ActorState("Cart", "7", null, () -> "");
+    Context own = new Context();
+    recorder.start(own, cart, 0, 0);
+    recorder.journal(own, JournalMark.WRITING, new JournalState(71, 5));
     tickAndFlush();
     node.use(
         new CapturePlan(2, List.of(), List.of(), List.of("Dock"), List.of(), List.of(RELEASES)),
         false);
-    recorder.shardStarts("Dock", 10, 4);
+    recorder.journal(own, JournalMark.WRITING, new JournalState(71, 5));
     tickAndFlush();
 
-    assertThat(transcript.notices())
-        .filteredOn(Notice.Shards.class::isInstance)
-        .map(notice -> Arrays.toString(((Notice.Shards) notice).shards()))
-        .containsExactly("[3]");
+    assertThat(transcript.entries())
+        .filteredOn(entry -> entry.message().equals("(writing)"))
+        .map(entry -> entry.fields().get("state"))
+        .satisfiesExactly(
+            clear -> assertThat(clear).isEqualTo(71L),
+            hashed -> assertThat(hashed).asString().startsWith("#"));
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Homes;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -12,7 +13,9 @@ import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +67,10 @@ final class ScriptedRun {
     }
   }
 
+  /** An entity's incarnation that has not stopped. */
+  private record Running(int node, String kind, Object id, int home) {}
+
+  private final Set<Running> running = new HashSet<>();
   private final PlanReader reader;
   private final int planVersion;
   private final BatchSink sink;
@@ -112,7 +119,13 @@ final class ScriptedRun {
   /** An actor starts; {@code spawn} is {@link Cause#NONE} if nothing spawned it. */
   Lane start(int node, ActorClass actorClass, Object id, Cause spawn) {
     Role role = reader.role(actorClass, id.toString());
-    Lane lane = new Lane(new Owner(node, role, id), false);
+    // One actor system runs one incarnation at a time, so a twin has another.
+    int system = 0;
+    while (actorClass.entity() && !running.add(new Running(node, role.kind(), id, system))) {
+      system++;
+    }
+    Lane lane =
+        new Lane(new Owner(node, system == 0 ? role : role.at(Homes.of(0, system)), id), false);
     begin(RecordKind.START, lane, spawn, Stamp.isRecord(spawn.record()) ? Message.SPAWN : null);
     return lane;
   }
@@ -180,6 +193,8 @@ final class ScriptedRun {
   }
 
   void stop(Lane lane) {
+    Owner owner = lane.owner;
+    running.remove(new Running(owner.node, owner.role.kind(), owner.id, owner.role.home()));
     write(RecordKind.STOP, lane, lane.head(), null);
   }
 

@@ -58,7 +58,10 @@ public record Report(
   /** Nothing that is not recorded, such as a database, put the two events in order. */
   public static final String NO_OUTSIDE_ORDER = "no outside order";
 
-  /** The entity that owes the event did not also run on a node whose records are missing. */
+  /**
+   * Only stored reports of release 0.2.0 have this: the entity that owes the event did not also run
+   * on a node whose records are missing.
+   */
   public static final String SINGLE_INCARNATION = "single incarnation";
 
   /** The most matches that a report gains after it is acknowledged. */

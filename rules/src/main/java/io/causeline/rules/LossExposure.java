@@ -1,6 +1,5 @@
 package io.causeline.rules;
 
-import io.causeline.wire.EventKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,7 @@ public final class LossExposure {
           + Durations.format(clause.withinMicros())
           + " of it unchecked. Two events that race are rarely far apart: try 'within 5s'";
     }
-    return clause.negated() ? null : unnamed(rule, clause);
+    return null;
   }
 
   private static String closedByUntil(Rule rule, Clause clause, History history) {
@@ -94,28 +93,5 @@ public final class LossExposure {
         + ", even for keys that begin after it. Say where a key begins: 'history from any receives First("
         + key
         + ")'";
-  }
-
-  private static @Nullable String unnamed(Rule rule, Clause clause) {
-    for (Pattern pattern : clause.target().alternatives()) {
-      ActorPattern actor = pattern.actor();
-      if (pattern.kind() != EventKind.DEAD_LETTER
-          && clause.count() == 1
-          && !clause.indexKey().isEmpty()
-          && (actor.kind() == null
-              || actor.id() == null
-              || (actor.id() instanceof Term.Variable id
-                  && id.index() >= rule.whenVariableCount()))) {
-        return "a loss on any node of the cluster could hide '"
-            + pattern.text()
-            + "', so violations around it are only suspects. If one entity owes the event, name"
-            + " it, as in '"
-            + (actor.kind() == null ? "Kind" : actor.kind())
-            + "("
-            + rule.variables().get(clause.indexKey().get(0))
-            + ")'";
-      }
-    }
-    return null;
   }
 }

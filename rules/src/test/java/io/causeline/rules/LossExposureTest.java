@@ -21,8 +21,6 @@ class LossExposureTest {
       false | must be preceded by Pay(s) sends Ack(id: s) within 24h        | its violations unchecked for 1d
       false | must not be preceded by Pay(s) sends Ack(id: s)               | every trigger unchecked for good
       false | must not be concurrent with any sends Ack(id: s) within 5m    | within 5m of it
-      true  | must be preceded by Pay sends Ack(id: s)                      | as in 'Pay(s)'
-      false | must be followed by any sends Ack(id: s) within 1h            | as in 'Kind(s)'
       true  | must be preceded by Pay(s) sends Ack(id: s)                   |
       true  | must be followed by Pay(s) sends Ack(id: s) within 1h         |
       false | must be caused by any sends Ack(id: s) within 1h              |

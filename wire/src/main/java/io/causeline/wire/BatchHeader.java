@@ -35,7 +35,10 @@ public record BatchHeader(
     int planVersion,
     List<Notice> notices) {
 
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
+
+  /** Archives hold batches of this format too. Later ones only add to it. */
+  private static final int FORMAT_VERSION_MIN = 2;
 
   /** A writer finishes a batch well before this; a reader refuses a larger one. */
   public static final int BATCH_BYTES_MAX = 4 << 20;
@@ -86,7 +89,7 @@ public record BatchHeader(
       throw new WireException("a batch may have at most " + BATCH_BYTES_MAX + " bytes");
     }
     int version = in.int8();
-    if (version != FORMAT_VERSION) {
+    if (version < FORMAT_VERSION_MIN || version > FORMAT_VERSION) {
       throw new WireException("batch format " + version + " is not " + FORMAT_VERSION);
     }
     int flags = in.int8();

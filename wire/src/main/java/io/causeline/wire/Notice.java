@@ -1,5 +1,7 @@
 package io.causeline.wire;
 
+import java.util.List;
+
 /** What a node says in a batch beside its records. Times are microseconds of cluster time. */
 public sealed interface Notice {
 
@@ -48,43 +50,26 @@ public sealed interface Notice {
     }
   }
 
-  /**
-   * The shards of one entity type that live on this node. A batch that says its {@link Ties} says
-   * all of these, and one whose watermark passes a change says both. Only types that find an
-   * entity's shard by {@link #of} are said.
-   *
-   * @param count how many shards the type has
-   * @param since for each shard, a time from which it has lived here without a break
-   */
-  record Shards(String kind, int count, int[] shards, long[] since) implements Notice {
-    /** An entity's shard. It is negative for the one hash on which the frameworks differ. */
-    public static int of(String entityId, int count) {
-      int hash = entityId.hashCode();
-      return hash == Integer.MIN_VALUE ? -1 : Math.abs(hash % count);
-    }
-
-    private void write(ByteWriter out) {
-      out.text(kind).varint(count).varint(shards.length);
-      for (int at = 0; at < shards.length; at++) {
-        out.varint(shards[at]).varint(since[at]);
+  /** Archived batches of format 2 say which shards a node hosted. */
+  record Unused() implements Notice {
+    private static Unused skip(ByteReader in) {
+      in.text();
+      in.count();
+      for (long left = 2L * in.count(); left > 0; left--) {
+        in.varint();
       }
-    }
-
-    private static Shards read(ByteReader in) {
-      String kind = in.text();
-      int count = in.count();
-      int said = in.count();
-      if (count < 1 || said > in.remaining()) {
-        throw new WireException("a node's shards are out of range");
-      }
-      Shards read = new Shards(kind, count, new int[said], new long[said]);
-      for (int at = 0; at < said; at++) {
-        read.shards[at] = in.count();
-        read.since[at] = in.varint();
-      }
-      return read;
+      return new Unused();
     }
   }
+
+  /**
+   * Some members of the cluster that one of this node's actor systems is in. Two systems that name
+   * the same member are in one cluster. A batch that says its {@link Ties} says all of these.
+   *
+   * @param home as {@link Homes} has it
+   * @param members codes of the members that it has last seen come up
+   */
+  record Cluster(int home, List<Long> members) implements Notice {}
 
   /** What a loss may have hidden. The order is part of the wire format. */
   enum Scope {
@@ -104,8 +89,9 @@ public sealed interface Notice {
       out.int8(1).varint(gone.node()).varint(gone.clock());
     } else if (notice instanceof Ties ties) {
       ties.write(out.int8(2));
-    } else if (notice instanceof Shards shards) {
-      shards.write(out.int8(3));
+    } else if (notice instanceof Cluster cluster) {
+      out.int8(4).varint(cluster.home()).varint(cluster.members().size());
+      cluster.members().forEach(out::varint);
     }
   }
 
@@ -114,7 +100,8 @@ public sealed interface Notice {
       case 0 -> new Loss(in.varint(), in.varint(), in.oneOf(Scope.values()), in.text());
       case 1 -> new Gone(in.count(), in.varint());
       case 2 -> Ties.read(in);
-      case 3 -> Shards.read(in);
+      case 3 -> Unused.skip(in);
+      case 4 -> new Cluster(in.count(), in.list(ByteReader::varint));
       default -> throw new WireException("unknown notice");
     };
   }

@@ -11,6 +11,7 @@ import java.util.List;
  * @param idScheme equal for roles whose plans turn each actor's id into the same value; 0 if no id
  *     is hashed
  * @param idComparable false if no pattern can tell whether it names such an actor's id
+ * @param home for entities and persistent actors, as {@link Homes} has it; otherwise 0
  */
 public record Role(
     String kind,
@@ -19,7 +20,23 @@ public record Role(
     Nature nature,
     int planVersion,
     long idScheme,
-    boolean idComparable) {
+    boolean idComparable,
+    int home) {
+
+  private static final int ID_COMPARABLE = 1;
+  private static final int HAS_HOME = 2;
+
+  /** For actors that have no home. */
+  public Role(
+      String kind,
+      List<String> kinds,
+      String className,
+      Nature nature,
+      int planVersion,
+      long idScheme,
+      boolean idComparable) {
+    this(kind, kinds, className, nature, planVersion, idScheme, idComparable, 0);
+  }
 
   /** For a plan that hashes no id. */
   public Role(String kind, List<String> kinds, String className, Nature nature, int planVersion) {
@@ -28,7 +45,11 @@ public record Role(
 
   /** The role of those among these actors whose id was not sent. */
   public Role withoutId() {
-    return new Role(kind, kinds, className, nature, planVersion, idScheme, false);
+    return new Role(kind, kinds, className, nature, planVersion, idScheme, false, home);
+  }
+
+  public Role at(int otherHome) {
+    return new Role(kind, kinds, className, nature, planVersion, idScheme, idComparable, otherHome);
   }
 
   /**
@@ -39,7 +60,7 @@ public record Role(
   /** How identity and causes work for a role. The order is part of the wire format. */
   public enum Nature {
     PLAIN,
-    /** One actor across incarnations, known by its kind and id. */
+    /** One actor across incarnations, known by its kind, its id and its cluster. */
     ENTITY,
     /** A stream's interpreter: what causes its sends is unknown. */
     OPAQUE,
@@ -55,17 +76,25 @@ public record Role(
 
   public void write(ByteWriter out) {
     out.text(kind).texts(kinds).text(className).varint(nature.ordinal()).varint(planVersion);
-    out.varint(idScheme).int8(idComparable ? 1 : 0);
+    out.varint(idScheme).int8((idComparable ? ID_COMPARABLE : 0) | (home != 0 ? HAS_HOME : 0));
+    if (home != 0) {
+      out.varint(home);
+    }
   }
 
   public static Role read(ByteReader in) {
+    String kind = in.text();
+    List<String> kinds = in.texts();
+    String className = in.text();
+    Nature nature = in.oneOf(Nature.values());
+    int planVersion = in.count();
+    long idScheme = in.varint();
+    int flags = in.int8();
+    int home = (flags & HAS_HOME) != 0 ? in.count() : 0;
+    if (home >>> Homes.BITS != 0) {
+      throw new WireException("a role's home is out of range");
+    }
     return new Role(
-        in.text(),
-        in.texts(),
-        in.text(),
-        in.oneOf(Nature.values()),
-        in.count(),
-        in.varint(),
-        in.int8() != 0);
+        kind, kinds, className, nature, planVersion, idScheme, (flags & ID_COMPARABLE) != 0, home);
   }
 }

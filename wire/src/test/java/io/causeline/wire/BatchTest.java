@@ -39,7 +39,17 @@ class BatchTest {
 
   @Test
   void aBatchIsWrittenAsItAlwaysWas() {
-    assertThat(HexFormat.of().formatHex(secondBatch())).isEqualTo(FORMAT_2);
+    assertThat(HexFormat.of().formatHex(secondBatch())).isEqualTo("03" + FORMAT_2.substring(2));
+  }
+
+  @Test
+  void anArchivedBatchThatNamesShardsIsStillRead() {
+    ByteWriter shards =
+        new ByteWriter().int8(3).text("Dock").varint(10).varint(1).varint(3).varint(5);
+    ByteReader in = new ByteReader(shards.toArray());
+
+    assertThat(Notice.read(in)).isEqualTo(new Notice.Unused());
+    assertThat(in.remaining()).isZero();
   }
 
   @Test
@@ -122,7 +132,7 @@ class BatchTest {
     byte[] batch = secondBatch();
     batch[0] = 1;
 
-    assertThatThrownBy(() -> BatchHeader.read(batch)).hasMessage("batch format 1 is not 2");
+    assertThatThrownBy(() -> BatchHeader.read(batch)).hasMessage("batch format 1 is not 3");
   }
 
   @Test

@@ -10,7 +10,7 @@ public final class AllHooks {
       sitesIn(
           SystemHooks.class,
           LifecycleHooks.class,
-          ShardHooks.class,
+          ClusterHooks.class,
           MessageHooks.class,
           StashHooks.class,
           PersistenceHooks.class,

@@ -32,10 +32,11 @@ public final class PersistenceHooks {
 
   private PersistenceHooks() {}
 
-  @Hook(in = "persistence.Eventsourced", method = "aroundPreStart")
+  /** This is the actor's first send, unless its constructor has made one. No release inlines it. */
+  @Hook(in = "persistence.Eventsourced", method = "requestRecoveryPermit")
   public static final class Recover {
-    @OnMethodExit
-    public static void exit(@This Object actor) {
+    @OnMethodEnter
+    public static void enter(@This Object actor) {
       Journals.recoverEvents(
           Reflect.call(actor, "context", "system"),
           Reflect.call(actor, "journal"),
@@ -63,6 +64,31 @@ public final class PersistenceHooks {
           Reflect.call(setUp, "settings", "durableStateStorePluginId"),
           Reflect.call(setUp, "durableStateStore"),
           (String) Reflect.call(setUp, "persistenceId", "id"));
+    }
+  }
+
+  @Hook(in = "persistence.AtomicWrite", method = Hook.CONSTRUCTOR)
+  public static final class WriteEvents {
+    @OnMethodExit
+    public static void exit(@Argument(0) Object events) {
+      Journals.writing(events);
+    }
+  }
+
+  @Hook(in = STATE + "Recovering$RecoveryState", method = Hook.CONSTRUCTOR)
+  public static final class StateRead {
+    @OnMethodExit
+    public static void exit(@Argument(0) long revision) {
+      Journals.readRevision(revision);
+    }
+  }
+
+  /** The next revision's state is made just before the store is called. */
+  @Hook(in = STATE + "Running$RunningState", method = Hook.CONSTRUCTOR)
+  public static final class StateRevised {
+    @OnMethodExit
+    public static void exit(@Argument(0) long revision) {
+      Journals.writingRevision(revision);
     }
   }
 

@@ -6,6 +6,7 @@ import io.causeline.agent.trace.Messages.Kind;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.wire.JournalMark;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
 import java.util.Queue;
@@ -26,7 +27,9 @@ public final class Activation {
     START,
     STEP,
     /** A step, if the framework goes on to hand the actor a message. */
-    STEP_IF_DELIVERED
+    STEP_IF_DELIVERED,
+    /** How far the actor has recovered, if it sends before it has recovered all. */
+    RECOVERY
   }
 
   private final Frame frame;
@@ -152,6 +155,15 @@ public final class Activation {
     }
   }
 
+  /** Records where the actor is in its journal, if it has one. */
+  void markJournal(JournalMark mark) {
+    JournalPlace journal = cell().journal;
+    if (journal != null) {
+      open();
+      journal.mark(frame, mark);
+    }
+  }
+
   /** Comes back to the step that asked for a delivery, if the framework is now repeating it. */
   public void returnToDelivery(Carrier delivery) {
     if (frame.payload != null && Messages.isRedelivery(frame.payload)) {
@@ -191,6 +203,7 @@ public final class Activation {
     if (!cell().stopped) {
       open();
       cell().stopped = true;
+      markJournal(JournalMark.LEAVING);
       Node.recorder().stop(frame.context, cell());
       Journals.end(cell());
     }
@@ -219,6 +232,9 @@ public final class Activation {
       return;
     } else if (owed == Owed.START) {
       start();
+    } else if (owed == Owed.RECOVERY) {
+      owed = Owed.NOTHING;
+      markJournal(JournalMark.RECOVERED);
     } else if (owed == Owed.STEP && awaitsHandler && stashed == null) {
       // Persistence has discarded the command.
       enterBetweenSteps();
@@ -275,7 +291,13 @@ public final class Activation {
   @DontInline
   private void beginInternal(Object actorCell, Object message) {
     enterForMessage();
-    if (!cell().typed && Messages.isFailedWrite(message)) {
+    JournalPlace journal = cell().journal;
+    if (journal != null && owed == Owed.NOTHING && journal.read(message)) {
+      owed = Owed.RECOVERY;
+      if (!journal.isRecovering()) {
+        open();
+      }
+    } else if (!cell().typed && Messages.isFailedWrite(message)) {
       Object actor = Reflect.call(actorCell, "actor");
       if (Framework.isA(actor.getClass(), "persistence.Eventsourced")
           && ((Queue<?>) Reflect.call(actor, "pendingInvocations")).peek()

@@ -82,6 +82,9 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   /** Whether a step must wait to be recorded until it is known not to be stashed. */
   boolean mayStash;
 
+  /** Null unless it is persistent. */
+  @Nullable JournalPlace journal;
+
   /** The step that began a typed persistent actor's latest write. */
   @Nullable Slot write;
 
@@ -129,6 +132,10 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
 
   public boolean is(Object reference) {
     return self == reference;
+  }
+
+  void findHome() {
+    setHome(Systems.homeOf(self));
   }
 
   boolean isEntity() {
@@ -251,6 +258,7 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
     if (role == Role.APPLICATION && entity != null) {
       Object entityType = Reflect.call(entity, "path", "parent", "parent", "name");
       describe(decode(entityType), decode(name(entity)), type, this);
+      findHome();
     } else if (role == Role.APPLICATION) {
       describe(null, name(self), type, this);
     } else if (role == Role.OPAQUE) {

@@ -1,16 +1,21 @@
 package io.causeline.agent.trace;
 
+import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
-/** Makes the actors that are spawned under one persistence id and journal into one actor. */
+/**
+ * Names the actors that are spawned under one persistence id and journal alike, and follows each
+ * persistent actor's reads and writes.
+ */
 public final class Journals {
   private static final long THIS_JVM = ThreadLocalRandom.current().nextLong();
 
-  /** The persistent actors that are running, by identity. */
+  /** The persistent actors that are running, by identity and home. */
   private static final Map<Long, Cell> LIVING = new ConcurrentHashMap<>();
 
   /** By a hash, the identities under which two actors have run at once. A clash costs a gap. */
@@ -29,10 +34,44 @@ public final class Journals {
     recover(system, plugin, store.getClass(), store, id);
   }
 
+  /** Notes that the running actor is about to write these events, a Scala sequence. */
+  public static void writing(Object events) {
+    Frame frame = Frames.current().top();
+    JournalPlace place = placeOf(frame);
+    if (place != null) {
+      for (Object event : Reflect.elements(events)) {
+        place.write(event);
+        frame.activation.markJournal(JournalMark.WRITING);
+      }
+    }
+  }
+
+  /** Notes that the running actor has read this revision of its durable state. */
+  public static void readRevision(long revision) {
+    Frame frame = Frames.current().top();
+    JournalPlace place = placeOf(frame);
+    if (place != null && place.moveTo(revision, 0)) {
+      frame.activation.markJournal(JournalMark.RECOVERED);
+    }
+  }
+
+  /** Notes that it has made a state of this revision, which it will write if that is a new one. */
+  public static void writingRevision(long revision) {
+    Frame frame = Frames.current().top();
+    JournalPlace place = placeOf(frame);
+    if (place != null && place.reviseTo(revision)) {
+      frame.activation.markJournal(JournalMark.WRITING);
+    }
+  }
+
+  private static @Nullable JournalPlace placeOf(Frame frame) {
+    return frame.activation() == null || frame.cell == null ? null : frame.cell.journal;
+  }
+
   /** Notes that an actor has stopped. */
   static void end(Cell cell) {
     if (cell.identity != 0) {
-      LIVING.remove(cell.identity, cell);
+      LIVING.remove(cell.identity ^ cell.home(), cell);
     }
   }
 
@@ -41,12 +80,14 @@ public final class Journals {
     Frame frame = Frames.current().top();
     Activation activation = frame.activation();
     Cell cell = frame.cell;
-    if (activation == null
-        || cell == null
-        || cell.role != Cell.Role.APPLICATION
-        || cell.isEntity()) {
+    if (activation == null || cell == null || cell.role != Cell.Role.APPLICATION) {
       return;
     }
+    cell.journal = new JournalPlace(persistenceId);
+    if (cell.isEntity()) {
+      return;
+    }
+    cell.findHome();
     long journal = Keys.code(Reflect.call(system, "name") + "/" + plugin + "/" + type.getName());
     if (isInMemory(type)) {
       journal = Keys.combine(THIS_JVM, System.identityHashCode(store));
@@ -55,7 +96,7 @@ public final class Journals {
     int slot = (int) (identity >>> 48);
     // Steps are counted, and incarnations ordered, only if each has the identity for all its life.
     if (cell.identity == 0 && !cell.hasStepped()) {
-      if (LIVING.putIfAbsent(identity, cell) == null) {
+      if (LIVING.putIfAbsent(identity ^ cell.home(), cell) == null) {
         activation.becomePersistent(identity);
       } else {
         DOUBLED[slot] = true;

@@ -74,6 +74,9 @@ public final class Notes {
 
   private static void note(Frame frame, EventKind event, Object message) {
     boolean tagged = Framework.nameOf(message.getClass()).equals("persistence.journal.Tagged");
+    if (event == EventKind.PERSIST && frame.cell != null && frame.cell.journal != null) {
+      frame.cell.journal.confirm();
+    }
     frame.open();
     Node.recorder().note(frame.context, event, tagged ? Reflect.call(message, "payload") : message);
   }

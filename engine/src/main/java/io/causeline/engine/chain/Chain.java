@@ -298,8 +298,8 @@ public final class Chain {
       Event shown = event(next.id);
       // Two actors may have had the same name.
       if (last != null
-          && last.actor == next.actor
-          && (Stamp.node(last.id) == Stamp.node(next.id)
+          && last.namesakes() == next.namesakes()
+          && (last.sharesHomeWith(next)
               ? last.id < next.id
               : orderIsSure && last.clock < next.clock)) {
         link(event(last.id), shown, Link.Kind.SAME_ACTOR);

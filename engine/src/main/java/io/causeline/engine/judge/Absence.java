@@ -2,34 +2,20 @@ package io.causeline.engine.judge;
 
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Doubt;
-import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.Causes;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Order;
-import io.causeline.engine.order.Stays;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
-import io.causeline.engine.plan.RecordType;
-import io.causeline.engine.plan.Route;
-import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.state.Row;
-import io.causeline.rules.ActorPattern;
-import io.causeline.rules.Pattern;
 import io.causeline.rules.Relation;
-import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
-import io.causeline.wire.Values;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +24,6 @@ final class Absence {
   private static final int CAUSES_MAX = 1_000;
 
   private record Admitted(long code) {}
-
-  private record Entity(String kind, Object id) {
-    long address() {
-      return RecordType.address(kind, Keys.code(id));
-    }
-  }
 
   private final Key key;
   private final Row row;
@@ -59,25 +39,12 @@ final class Absence {
     row = key.row;
   }
 
-  /** What is left of a doubt about the events from {@code from} to {@code to}. */
-  @Nullable Doubt despite(Doubt unseen, Trial trial, long from, long to, Ruling ruling) {
-    Check check = trial.check;
-    if (check.relation == Relation.CAUSED_BY
-        && shown(trial, Trial.NoteKind.ALL_CAUSES_KNOWN, () -> knowsAllCauses(trial, from))) {
-      return null;
-    } else if (unseen != Doubt.LOSS
-        || check.clause.negated()
-        || key.unreadOrDropped(check, trial.cell, check.target, from, to) != null) {
-      return unseen;
-    }
-    Set<Entity> actors = owingActors(trials.withValues(trial));
-    ruling.assumesOneIncarnation =
-        !actors.isEmpty()
-            && shown(
-                trial,
-                Trial.NoteKind.LIVED_ELSEWHERE,
-                () -> livedElsewhere(trial, actors, from, to));
-    return ruling.assumesOneIncarnation ? null : unseen;
+  /** What is left of a doubt about the events from {@code from} on. */
+  @Nullable Doubt despite(Doubt unseen, Trial trial, long from) {
+    return trial.check.relation == Relation.CAUSED_BY
+            && shown(trial, Trial.NoteKind.ALL_CAUSES_KNOWN, () -> knowsAllCauses(trial, from))
+        ? null
+        : unseen;
   }
 
   /** Each proof takes questions, so they are rationed, and none is tried in overload. */
@@ -145,59 +112,5 @@ final class Absence {
       }
     }
     return false;
-  }
-
-  /** The only actors that could give the event, or none if the trigger does not single them out. */
-  private static Set<Entity> owingActors(Trial trial) {
-    Set<Entity> actors = new LinkedHashSet<>();
-    for (Pattern pattern : trial.check.clause.target().alternatives()) {
-      ActorPattern actor = pattern.actor();
-      Object id =
-          actor.id() == null || trial.bindings == Trial.NO_VALUES
-              ? null
-              : Route.valueOf(actor.id(), trial.bindings);
-      if (actor.kind() == null || id == null || id == Route.UNBOUND || id == Values.UNREADABLE) {
-        return Set.of();
-      }
-      actors.add(new Entity(actor.kind(), id));
-    }
-    return actors;
-  }
-
-  private boolean livedElsewhere(Trial trial, Set<Entity> actors, long from, long to) {
-    int viewer = Coverage.viewerFor(trial.check, key.node(trial.cell));
-    IntSet lost =
-        IntOpenHashSet.toSet(
-            key.coverage.lossesFor(viewer, from, to).stream().mapToInt(Loss::node));
-    // An earlier loss of those nodes could hide an incarnation whose callbacks are still running.
-    List<Loss> losses =
-        key.coverage.lossesFor(Coverage.EVERYWHERE, from - Stays.LINGER, to).stream()
-            .filter(loss -> lost.contains(loss.node()))
-            .toList();
-    return losses.stream().noneMatch(Loss::isOfAnyNode)
-        && actors.stream().allMatch(actor -> livedElsewhere(trial, actor, losses, to));
-  }
-
-  /** Its shard's homes are known without asking, and also while the entity is passivated. */
-  private boolean livedElsewhere(Trial trial, Entity actor, List<Loss> losses, long to) {
-    Graph graph = key.graph();
-    List<Loss> left =
-        losses.stream()
-            .filter(loss -> !Stays.shardLivedElsewhere(graph, actor.kind, actor.id, loss, to))
-            .toList();
-    if (left.isEmpty()) {
-      return true;
-    }
-    return awaitsOwnLifecycle(trial, actor)
-        ? Stays.livedOn(graph, key.vertex(trial.cell), left, to)
-        : Stays.livedElsewhere(graph, actor.address(), left, to);
-  }
-
-  /** No callback can start, stop or fail, so what came before the trigger does not matter. */
-  private boolean awaitsOwnLifecycle(Trial trial, Entity actor) {
-    return trial.check.relation.forward()
-        && !row.is(trial.cell, Cell.ON_STRAND)
-        && actor.address() == row.actor(trial.cell)
-        && trial.check.clause.target().alternatives().stream().allMatch(it -> it.type() == null);
   }
 }

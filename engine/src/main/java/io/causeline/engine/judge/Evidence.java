@@ -273,9 +273,6 @@ final class Evidence {
             trial, ruling, matches, check.relation.forward() ? 0 : triggersRoot)) {
       assumptions.add(Report.NO_OUTSIDE_ORDER);
     }
-    if (ruling.assumesOneIncarnation) {
-      assumptions.add(Report.SINGLE_INCARNATION);
-    }
     return assumptions;
   }
 

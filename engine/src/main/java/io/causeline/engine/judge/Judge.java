@@ -43,7 +43,7 @@ final class Judge {
       return row.clock(closing) + skew;
     }
     long reach = check.relation.backward() ? 0 : check.clause.withinMicros();
-    return reach == Clause.NONE ? Rows.NEVER : clock + reach + skew;
+    return reach == Clause.NONE ? key.givesUpAt(check, clock) : clock + reach + skew;
   }
 
   void judge(Trial trial, Ruling ruling) {
@@ -67,6 +67,9 @@ final class Judge {
       return;
     }
     ruling.closed = key.moment.frontier() >= trial.to;
+    if (ruling.closed && check.closesWithHistory && trial.closingCell == Row.NO_CELL) {
+      trial.closingDoubt = Doubt.HISTORY;
+    }
     ruling.settledAt = trial.to == Rows.NEVER ? trial.to : trial.to - trial.skew;
     long seenTo = Math.min(trial.to, key.moment.frontier());
     Doubt closing = trial.closingDoubt;
@@ -177,7 +180,7 @@ final class Judge {
     Doubt unseen = key.unseen(check, trial.cell, check.target, from, end);
     Doubt past = check.relation.forward() ? null : key.pastInDoubt(check, trial.clock);
     if (unseen != null && ruling.doubt == null && past == null && trial.closingDoubt == null) {
-      unseen = absence.despite(unseen, trial, from, end, ruling);
+      unseen = absence.despite(unseen, trial, from);
     }
     ruling.doubt(unseen);
     ruling.doubt(past);

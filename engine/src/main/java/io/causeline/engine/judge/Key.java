@@ -18,6 +18,7 @@ import io.causeline.engine.protocol.Use;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
+import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -30,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The key that a thread is judging: its events, its history, and what may be missing from it. */
 final class Key {
+  private static final long END_KEPT_MIN = 600_000_000;
+
+  /** An event that comes this soon still decides a trigger whose window has no end left. */
+  private static final long EVENT_AWAITED_AFTER_END = 2_000_000;
+
   final Row row = new Row();
   final Plan plan;
   Scope scope;
@@ -69,6 +75,14 @@ final class Key {
 
     /** When it first ended, or {@code Long.MAX_VALUE}. */
     long endedAt;
+
+    /** When it last started and last ended, or 0. */
+    long lastStartedAt;
+
+    long lastEndedAt;
+
+    /** Whether its first start here may follow an end that has freed earlier events. */
+    boolean followsEnd;
 
     boolean hasNews;
     long oldestTrigger;
@@ -179,10 +193,46 @@ final class Key {
       lifetime.starts = 0;
       lifetime.startedAt = Long.MAX_VALUE;
       lifetime.endedAt = Long.MAX_VALUE;
+      lifetime.lastStartedAt = 0;
+      lifetime.lastEndedAt = 0;
+      lifetime.followsEnd = false;
       lifetime.hasNews = false;
       lifetime.oldestTrigger = Rows.NEVER;
     }
     return lifetime;
+  }
+
+  /** It stands for this key's history among those that have ended, on every monitor. */
+  long historyCode(Slot historyFrom) {
+    return Keys.combine(row.key, historyFrom.code);
+  }
+
+  /** How long the end of a history is remembered: the longest window of its rules, if longer. */
+  long endKeptFor(Slot historyFrom) {
+    long longest = END_KEPT_MIN;
+    for (Check check : plan.checks()) {
+      if (check.hasTime && check.historyFrom == historyFrom) {
+        longest = Math.max(longest, check.clause.withinMicros());
+      }
+    }
+    return longest;
+  }
+
+  /**
+   * When to give up on a trigger that waits for its history's end, since none is left or none is
+   * known to be. {@link Rows#NEVER} if an end is still to come.
+   */
+  long givesUpAt(Check check, long clock) {
+    Slot from = check.historyFrom;
+    if (!check.closesWithHistory || from == null || check.historyUntil == null) {
+      return Rows.NEVER;
+    }
+    Lifetime history = lifetime(from);
+    if ((history.lastEndedAt > history.lastStartedAt && history.lastEndedAt < clock)
+        || (history.starts == 0 && scope.ended.has(historyCode(from)))) {
+      return clock + EVENT_AWAITED_AFTER_END;
+    }
+    return history.starts == 0 ? clock + endKeptFor(from) : Rows.NEVER;
   }
 
   /** The end of history that closes the window of a trigger at this time. */
@@ -325,16 +375,22 @@ final class Key {
   /** Whether history leaves it in doubt that a trigger can see all of its key's earlier events. */
   @Nullable Doubt pastInDoubt(Check check, long clock) {
     Lifetime history = check.historyFrom == null ? null : lifetime(check.historyFrom);
-    boolean within =
-        history == null
-            || (history.startedAt <= clock && (history.starts > 1 || history.endedAt >= clock));
-    return within ? null : Doubt.HISTORY;
+    if (history == null) {
+      return null;
+    }
+    boolean within = history.startedAt <= clock && (history.starts > 1 || history.endedAt >= clock);
+    boolean reachesFreedEvents =
+        history.followsEnd
+            && (!check.hasTime
+                || !check.earlier.isEmpty()
+                || clock - check.clause.withinMicros() - 2 * skewSince(0) <= history.startedAt);
+    return within && !reachesFreedEvents ? null : Doubt.HISTORY;
   }
 
   /** No event of the key in this slot is earlier than this, by the author's word. */
   long earliest(Check check, Slot slot, long skew) {
     Lifetime history = check.historyFrom == null ? null : lifetime(check.historyFrom);
-    return history != null && history.starts == 1 && !slot.mayPrecedeHistory
+    return history != null && history.starts == 1 && !history.followsEnd && !slot.mayPrecedeHistory
         ? history.startedAt - skew
         : 0;
   }

@@ -32,6 +32,9 @@ public final class Limits {
   /** A trigger that a flood has put off is kept so long. Its records must still be at hand. */
   final long postponedMicrosMax;
 
+  /** How many ended histories one partition may remember. Each takes about 16 bytes of heap. */
+  final int endedHistoriesMax;
+
   private final AtomicInteger retries = new AtomicInteger(Integer.MAX_VALUE);
   private final Map<Integer, OfClause> byCheck = new ConcurrentHashMap<>();
 
@@ -95,6 +98,7 @@ public final class Limits {
 
   public Limits(EngineConfig config) {
     crowd = config.crowd;
+    endedHistoriesMax = (int) Math.max(10_000, Math.min(1 << 26, config.sliceBytes / 512));
     postponedMicrosMax = config.searchMicros * 3 / 4;
     chainEventsPerSecond = config.chainEventsPerSecond;
   }

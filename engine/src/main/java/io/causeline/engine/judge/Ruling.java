@@ -55,11 +55,7 @@ final class Ruling {
   /** Whether enough events count, unless something unseen came between or ended the window. */
   boolean looksMatched;
 
-  /** Whether a loss was ignored because the actor that owes the event lived on another node. */
-  boolean assumesOneIncarnation;
-
   void reset() {
-    assumesOneIncarnation = false;
     verdict = Verdict.OPEN;
     doubt = null;
     closed = false;

@@ -3,6 +3,7 @@ package io.causeline.engine.judge;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.plan.Check;
+import io.causeline.engine.state.EndedHistories;
 import io.causeline.engine.state.Watches;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ public final class Scope {
   public final int partition;
   public final Coverage coverage;
   public final Watches watches = new Watches();
+  public final EndedHistories ended = new EndedHistories();
   public final StepWait stepWait = new StepWait();
   public final Output output = new Output();
 

@@ -6,6 +6,7 @@ import io.causeline.engine.order.Search;
 import io.causeline.engine.order.Steps;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Identities;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.protocol.Vertex;
@@ -137,9 +138,10 @@ final class StepWindow {
       Vertex last = steps.isEmpty() ? null : steps.get(steps.size() - 1);
       long through = last != null && steps.size() == wanted ? last.clock : until;
       doubt = found.doubt() != null ? found.doubt() : uncountable(trial, from, through);
-      doubt = doubt != null || last == null ? doubt : namesake(trial, last);
+      long counted = row.notes.get(trial.code(Trial.NoteKind.STEPPING_ACTOR, address));
+      doubt = doubt != null || last == null ? doubt : namesake(trial, counted, last);
       if (doubt == null && last != null && count.last != Stamp.NONE) {
-        doubt = Steps.breakBetween(key.graph(), count.last, trial.clock, steps.get(0));
+        doubt = Steps.breakBetween(key.graph(), count.last, counted, trial.clock, steps.get(0));
       }
       count =
           new Count(count.steps + steps.size(), through, last == null ? count.last : last.id, null);
@@ -168,11 +170,14 @@ final class StepWindow {
   }
 
   /** Two actors that have one name have no one count. */
-  private @Nullable Doubt namesake(Trial trial, Vertex step) {
+  private @Nullable Doubt namesake(Trial trial, long known, Vertex step) {
     long code = trial.code(Trial.NoteKind.STEPPING_ACTOR, trial.address());
-    long known = row.notes.get(code);
     row.notes.put(trial.record, code, step.actor);
-    return known == Notes.ABSENT || known == step.actor ? null : Doubt.ORDER;
+    return known == Notes.ABSENT
+            || known == step.actor
+            || Identities.namesakes(known) == step.namesakes()
+        ? null
+        : Doubt.ORDER;
   }
 
   /** A step would have woken a trigger that watches, so there was none while its key slept. */

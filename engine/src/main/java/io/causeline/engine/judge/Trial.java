@@ -93,7 +93,6 @@ final class Trial {
     NOTHING_RELATED,
     CHAIN_BEGUN,
     ALL_CAUSES_KNOWN,
-    LIVED_ELSEWHERE,
     SUSPECT_SHOWN,
     POSTPONED
   }

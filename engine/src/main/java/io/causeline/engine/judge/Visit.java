@@ -41,6 +41,7 @@ public final class Visit {
   public final Row row;
   private final Key key;
   private final int crowd;
+  private final int endedHistoriesMax;
   private final TriggerLifecycle lifecycle;
 
   /** By check, each good only where the entry of {@link #visitOf} is this visit. */
@@ -63,6 +64,7 @@ public final class Visit {
     key = new Key(plan, types, graphs);
     row = key.row;
     crowd = limits.crowd;
+    endedHistoriesMax = limits.endedHistoriesMax;
     lifecycle = new TriggerLifecycle(key, limits);
   }
 
@@ -233,8 +235,14 @@ public final class Visit {
         if (slot.part == Slot.Part.HISTORY_FROM) {
           history.starts++;
           history.startedAt = Math.min(history.startedAt, clock);
+          history.lastStartedAt = Math.max(history.lastStartedAt, clock);
+          if (row.is(cell, Cell.NEW) && key.scope.ended.mayHave(key.historyCode(slot), clock)) {
+            row.setUseFlag(use, Use.FOLLOWS_END, true);
+          }
+          history.followsEnd |= row.useIs(use, Use.FOLLOWS_END);
         } else {
           history.endedAt = Math.min(history.endedAt, clock);
+          history.lastEndedAt = Math.max(history.lastEndedAt, clock);
         }
       }
     }
@@ -312,6 +320,9 @@ public final class Visit {
       if (slot != null && slot.part != Slot.Part.TRIGGER) {
         long unneededAt = unneededAt(slot, row.clock(cell), skew);
         if (unneededAt < moment.frontier()) {
+          if (slot.part == Slot.Part.HISTORY_UNTIL && !slot.retired && slot.historyFrom != null) {
+            rememberEnd(slot.historyFrom);
+          }
           row.drop(use);
           continue;
         }
@@ -337,6 +348,20 @@ public final class Visit {
       }
     }
     due = tidyAt == Rows.NEVER ? due : Math.min(due, tidyAt + TIDY_DELAY);
+  }
+
+  /** An end frees its key's events, so a later start must not pass for the first. */
+  private void rememberEnd(Slot historyFrom) {
+    key.scope.ended.add(
+        key.historyCode(historyFrom),
+        key.moment.frontier(),
+        key.endKeptFor(historyFrom),
+        endedHistoriesMax);
+    for (int use = 0; use < row.useCount; use++) {
+      if (row.slot(use) == historyFrom.id) {
+        row.setUseFlag(use, Use.FOLLOWS_END, true);
+      }
+    }
   }
 
   /** When no trigger can need an event any more. While one holds it back, that one's end is due. */

@@ -6,6 +6,8 @@ import io.causeline.engine.protocol.Remark;
 import io.causeline.rules.Relation;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Homes;
+import io.causeline.wire.Keys;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
@@ -52,6 +54,11 @@ public final class Coverage {
       case LOST_STEPS -> addLoss(known.lostSteps, remark.node(), from, to);
       case TIES_SAID -> known.ties.noteSpoken(remark.node());
       case TIED -> tie(remark.node(), (int) remark.number(), from);
+      case CLUSTER -> {
+        long system = Clusters.system(remark.node(), (int) remark.number());
+        remark.key().forEach(member -> known.clusters.note(system, Keys.code(member)));
+      }
+      case UNSEEN_START -> known.withUnseenStarts.add(remark.node());
       case UNKNOWN_CAUSE -> widen(known.unknownCauses, from, to);
       case HIDDEN_HAND_OFF ->
           widen(remark.node() == 0 ? known.entitiesWithoutId : known.abandonedEntities, from, to);
@@ -72,7 +79,7 @@ public final class Coverage {
             .add(remark.key(), Math.max(0, from - skew), to + skew);
         noteNewLoss(from);
       }
-      case UNREADABLE_VALUE, MATCHED, SHARDS -> {}
+      case UNREADABLE_VALUE, MATCHED -> {}
     }
   }
 
@@ -86,6 +93,24 @@ public final class Coverage {
   /** Forgets the ties of nodes that have long been gone, unless a loss of theirs is kept. */
   public void dropTies(IntPredicate gone) {
     known.ties.drop(node -> gone.test(node) && !hasLost(node, 0, Long.MAX_VALUE));
+    known.clusters.drop(gone);
+    known.withUnseenStarts.removeIf(gone);
+  }
+
+  /** Whether two actor systems of one realm are known to have been in one cluster. */
+  public boolean shareCluster(int node, int home, int otherNode, int otherHome) {
+    return Homes.realm(home) == 0
+        || known.clusters.areOne(
+            Clusters.system(node, home), Clusters.system(otherNode, otherHome));
+  }
+
+  /**
+   * Whether an incarnation may have started on a node, in this time, with no record that says so.
+   */
+  public boolean mayHideStart(int node, long from, long to) {
+    return hasLost(node, 0, to)
+        || known.withUnseenStarts.contains(node)
+        || idsHideHandOff(from, to);
   }
 
   /** The nodes of which the last slice lacked a piece. The caller keeps it up. */
@@ -139,12 +164,7 @@ public final class Coverage {
     return known.lostEvents.overlaps(from, to, own) || known.lostSteps.overlaps(from, to, own);
   }
 
-  /** The losses of events that reach into a time, and could be ordered with a node's events. */
-  public List<Loss> lossesFor(int seer, long from, long to) {
-    return known.lostEvents.within(from, to, node -> counts(seer, node, from));
-  }
-
-  /** The one of those that ends last, or null. */
+  /** The last loss of events that reaches into a time and counts for a node, or null. */
   public @Nullable Loss latestLoss(int seer, long from, long to) {
     return known.lostEvents.latest(from, to, (node, start) -> counts(seer, node, start));
   }

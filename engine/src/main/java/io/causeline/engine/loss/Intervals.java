@@ -54,13 +54,6 @@ public final class Intervals {
     return endByStart.floorEntry(time);
   }
 
-  /** The ends of the spans that reach into a time, by their starts. */
-  Map<Long, Long> within(long from, long to) {
-    Map.Entry<Long, Long> first = endByStart.floorEntry(from);
-    long start = first != null && first.getValue() >= from ? first.getKey() : from;
-    return endByStart.subMap(start, true, to, true);
-  }
-
   public void write(ByteWriter out) {
     out.varint(endByStart.size());
     endByStart.forEach((from, to) -> out.varint(from).varint(to));

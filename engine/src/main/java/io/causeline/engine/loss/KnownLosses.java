@@ -13,6 +13,10 @@ import java.util.TreeMap;
 final class KnownLosses {
   final ClockErrors clocks = new ClockErrors();
   final Ties ties = new Ties();
+  final Clusters clusters = new Clusters();
+
+  /** The nodes that may run an incarnation whose start was not recorded under its identity. */
+  final IntSet withUnseenStarts = new IntOpenHashSet(0);
 
   /** Where an event that a rule names may be missing. */
   final NodeLosses lostEvents = new NodeLosses();
@@ -58,8 +62,11 @@ final class KnownLosses {
     lostEvents.write(out);
     lostSteps.write(out);
     ties.write(out);
-    out.varint(lacking.size());
-    lacking.forEach((int node) -> out.varint(node));
+    clusters.write(out);
+    for (IntSet nodes : List.of(lacking, withUnseenStarts)) {
+      out.varint(nodes.size());
+      nodes.forEach((int node) -> out.varint(node));
+    }
     fleetWide().forEach(losses -> losses.write(out));
     for (Map<String, Intervals> named : List.of(forgottenBySlot, stepsWithoutIdByKind)) {
       out.varint(named.size());
@@ -79,8 +86,11 @@ final class KnownLosses {
     lostEvents.read(in);
     lostSteps.read(in);
     ties.read(in);
-    for (int left = in.count(); left > 0; left--) {
-      lacking.add(in.count());
+    clusters.read(in);
+    for (IntSet nodes : List.of(lacking, withUnseenStarts)) {
+      for (int left = in.count(); left > 0; left--) {
+        nodes.add(in.count());
+      }
     }
     fleetWide().forEach(losses -> losses.read(in));
     for (var named : List.of(forgottenBySlot, stepsWithoutIdByKind)) {

@@ -4,9 +4,4 @@ package io.causeline.engine.loss;
 public record Loss(int node, long from, long to) {
   /** In place of a node: some peer that has no agent. */
   public static final int PEER = 0;
-
-  /** Whether it is no longer known whose loss this was. */
-  public boolean isOfAnyNode() {
-    return node == NodeLosses.ANY;
-  }
 }

@@ -68,19 +68,6 @@ final class NodeLosses {
   }
 
   /** For each of these nodes, its losses that reach into a time, whole. */
-  List<Loss> within(long from, long to, IntPredicate nodes) {
-    List<Loss> losses = new ArrayList<>();
-    for (int at = 0; at < byNode.size() && byNode.get(at).times.latest() >= from; at++) {
-      OfNode own = byNode.get(at);
-      if (own.times.overlaps(from, to) && nodes.test(own.node)) {
-        own.times
-            .within(from, to)
-            .forEach((start, end) -> losses.add(new Loss(own.node, start, end)));
-      }
-    }
-    return losses;
-  }
-
   @Nullable Loss latest(long from, long to, BiPredicate<Integer, Long> nodeAndStart) {
     Loss latest = null;
     long after = from;

@@ -1,167 +1,236 @@
 package io.causeline.engine.order;
 
 import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.Identities;
 import io.causeline.engine.protocol.Question;
-import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.Homes;
+import io.causeline.wire.JournalMark;
+import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
-import io.causeline.wire.Slices;
-import io.causeline.wire.Stamp;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import io.causeline.wire.Role;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Orders an entity's incarnations: one precedes another only if it surely ended first. */
+/**
+ * Says how incarnations are ordered, for every search and count. A name proves nothing. One
+ * incarnation follows another if it recovered what that one wrote. It also does if that one surely
+ * ended first, in the same actor system or cluster, or with the state that this one recovered.
+ * Namesakes with no such evidence have an unknown order.
+ *
+ * <p>Its methods throw while they wait for an answer.
+ */
 public final class HandOffs {
-  /** The starts and stops of some entities in one stretch of time. */
-  private record Asked(long from, long to, Lookup lookup, Long2ObjectMap<List<Vertex>> byActor) {
-    List<Vertex> edgesOf(long actor) {
-      Reply reply = lookup.await();
-      if (byActor.isEmpty()) {
-        reply.records.forEach(
-            edge -> byActor.computeIfAbsent(edge.actor, unused -> new ArrayList<>()).add(edge));
-      }
-      return byActor.getOrDefault(actor, List.of());
-    }
-  }
+  /**
+   * Where an order goes with no message.
+   *
+   * @param others the records that it surely goes to or comes from
+   * @param unsure whether there may be more
+   * @param partial whether some slice could not tell
+   */
+  record Crossing(List<Vertex> others, boolean unsure, boolean partial) {}
 
   private record Overlap(long actor, long since, int earlierNode, long later) {}
 
   private final Graph graph;
-  private final Long2ObjectMap<List<Asked>> byActor = new Long2ObjectOpenHashMap<>(0);
+  private final KeyedRecords records;
 
   HandOffs(Graph graph) {
     this.graph = graph;
+    records = new KeyedRecords(graph);
   }
 
-  /** Asks at once about all these entities. Returns whether everything about them is here. */
-  boolean want(LongArrayList actors, long from, long to) {
-    LongSet unasked = new LongLinkedOpenHashSet();
-    actors.forEach(
-        (long actor) -> {
-          if (asked(actor, from, to) == null) {
-            unasked.add(actor);
-          }
-        });
-    if (!unasked.isEmpty()) {
-      var question =
-          new Question(
-              Question.Kind.INCARNATIONS,
-              Walk.OWN,
-              new long[0],
-              unasked.toLongArray(),
-              from,
-              to,
-              0);
-      Asked asked =
-          new Asked(
-              from,
-              to,
-              graph.ask(question, graph.firstReaching(from), Slices.of(to)),
-              new Long2ObjectOpenHashMap<>(0));
-      unasked.forEach(
-          (long actor) -> byActor.computeIfAbsent(actor, unused -> new ArrayList<>()).add(asked));
-    }
-    return actors.longStream().allMatch(actor -> isHere(actor, from, to));
+  /** Asks at once what {@link #across} needs for all these. Returns whether it is here. */
+  boolean want(Stream<Vertex> edges, long from, long to) {
+    return records.want(edges.mapToLong(HandOffs::keyOf), from, to);
   }
 
-  /** Whether an incarnation may be missing from between those that are known. */
-  boolean isPartial(long actor, long from, long to) {
-    return reply(actor, from, to).partial;
+  boolean isHere(Vertex edge, long from, long to) {
+    return records.isHere(keyOf(edge), from, to);
   }
 
-  boolean isHere(long actor, long from, long to) {
-    Asked asked = asked(actor, from, to);
-    return asked != null && asked.lookup.done;
-  }
-
-  private @Nullable Asked asked(long actor, long from, long to) {
-    for (Asked asked : byActor.getOrDefault(actor, List.of())) {
-      if (asked.from <= from && asked.to >= to) {
-        return asked;
-      }
-    }
-    return null;
-  }
-
-  /** An entity's starts and stops around this time, by clock. Null if some may be missing. */
-  private @Nullable List<Vertex> edges(long actor, long from, long to) {
-    Reply reply = reply(actor, from, to);
-    return reply.partial ? null : of(actor, from, to);
-  }
-
-  private Reply reply(long actor, long from, long to) {
-    want(LongArrayList.of(actor), from, to);
-    return Objects.requireNonNull(asked(actor, from, to)).lookup.await();
-  }
-
-  /** A slice also gives edges outside the time that was asked for, but those need not be all. */
-  List<Vertex> of(long actor, long from, long to) {
-    want(LongArrayList.of(actor), from, to);
-    return Objects.requireNonNull(asked(actor, from, to)).edgesOf(actor).stream()
-        .filter(edge -> edge.clock >= from && edge.clock <= to)
-        .sorted(Vertex.BY_CLOCK)
-        .toList();
+  private static long keyOf(Vertex edge) {
+    return edge.type.mark != null ? edge.state() : Identities.livesKey(edge.actor);
   }
 
   /**
-   * For a stop, the start that follows it; for a start, the stop before it. The result is {@link
-   * Stamp#NONE} if there is none in this time, and {@link Stamp#UNKNOWN} if that is in doubt.
+   * What follows a record that hands over, or precedes one that takes over, in this time. Finding
+   * none shows nothing until {@link #mayMissPredecessor} or {@link #mayMissSuccessor} has said no.
    */
-  long across(Vertex edge, long from, long to) {
-    Reply reply = reply(edge.actor, from, to);
-    List<Vertex> known = of(edge.actor, from, to);
+  Crossing across(Vertex edge, long from, long to) {
+    return edge.type.mark != null ? acrossJournal(edge, from, to) : acrossLives(edge, from, to);
+  }
+
+  private Crossing acrossJournal(Vertex mark, long from, long to) {
+    List<Vertex> marks = records.around(mark.state(), from, to);
     long skew = graph.skewSince(from);
-    known =
-        known.stream().filter(other -> graph.roster.endedAt(other.node()) >= from - skew).toList();
+    List<Vertex> others = new ArrayList<>();
+    boolean unsure = mark.state() == Keys.UNREADABLE;
+    for (Vertex other : marks) {
+      if (other.type.handsOver() != mark.type.handsOver() && isWithin(other, from, to)) {
+        Answer leads =
+            mark.type.handsOver()
+                ? Recoveries.leadsTo(mark, other, marks, skew)
+                : Recoveries.leadsTo(other, mark, marks, skew);
+        unsure |= leads == Answer.UNKNOWN;
+        if (leads == Answer.YES) {
+          others.add(other);
+        }
+      }
+    }
+    return new Crossing(others, unsure, records.isPartial(mark.state(), from, to));
+  }
+
+  private Crossing acrossLives(Vertex edge, long from, long to) {
+    boolean partial = records.isPartial(keyOf(edge), from, to);
+    long skew = graph.skewSince(from);
+    List<Vertex> known =
+        edges(edge, from, to).stream().filter(other -> endedAt(other) >= from - skew).toList();
     boolean forward = edge.kind() == RecordKind.STOP;
+    boolean unsure = overlap(known);
     Vertex nearest = null;
     for (Vertex other : known) {
-      if (other.id == edge.id) {
-        continue;
-      }
-      if (clocksMislead(other, edge, skew)) {
-        return Stamp.UNKNOWN;
-      }
-      boolean later = Vertex.BY_CLOCK.compare(other, edge) > 0;
-      if (forward ? later && nearest == null : !later) {
-        nearest = other;
+      if (other.id != edge.id) {
+        unsure |= clocksMislead(other, edge, skew);
+        boolean later = Vertex.BY_CLOCK.compare(other, edge) > 0;
+        nearest = (forward ? later && nearest == null : !later) ? other : nearest;
       }
     }
-    if (overlap(known) || (nearest == null ? reply.partial : nearest.kind() == edge.kind())) {
-      return Stamp.UNKNOWN;
+    if (nearest == null) {
+      return new Crossing(List.of(), unsure || partial, partial);
     }
-    return nearest == null ? Stamp.NONE : nearest.id;
+    unsure |= !(forward ? continues(edge, nearest, from, to) : continues(nearest, edge, from, to));
+    return new Crossing(unsure ? List.of() : List.of(nearest), unsure, partial);
   }
 
-  /** Whether an entity may have moved, about this time, faster than the clocks can order. */
-  boolean mayHaveMovedUnordered(long actor, long from, long to) {
-    List<Vertex> known = edges(actor, from, to);
-    return known == null
-        || known.stream()
-            .anyMatch(
-                edge -> edge.kind() == RecordKind.STOP && across(edge, from, to) == Stamp.UNKNOWN);
+  /** Whether these are a stop and a later start that are known to be of one actor. */
+  private boolean continues(Vertex stop, Vertex start, long from, long to) {
+    if (stop.kind() != RecordKind.STOP || start.kind() != RecordKind.START) {
+      return false;
+    } else if (stop.sharesHomeWith(start) || shareCluster(stop.node(), stop.actor, start)) {
+      return true;
+    }
+    List<Vertex> lives = lives(start, from, to);
+    Vertex left = lastBefore(stop, lives);
+    if (left == null || left.type.mark != JournalMark.LEAVING) {
+      return false;
+    }
+    long skew = graph.skewSince(from);
+    return lives.stream()
+        .filter(record -> isAtOrAfter(record, start) && record.id != start.id)
+        .takeWhile(record -> record.type.mark == JournalMark.RECOVERED)
+        .anyMatch(recovery -> Recoveries.leadsTo(left, recovery, lives, skew) == Answer.YES);
   }
 
-  /** Whether one record of an actor is, or comes before, another in the actor's own order. */
+  private static @Nullable Vertex lastBefore(Vertex record, List<Vertex> lives) {
+    return lives.stream()
+        .filter(other -> isAtOrAfter(record, other) && other.id != record.id)
+        .reduce((first, second) -> second)
+        .orElse(null);
+  }
+
+  /** Whether a namesake on a node is the same entity. A cluster says nothing of a journal. */
+  private boolean shareCluster(int node, long actor, Vertex later) {
+    Role role = later.type.role;
+    int home = Identities.home(actor, Homes.realm(role.home()));
+    return role.nature() == Role.Nature.ENTITY
+        && graph.coverage.shareCluster(node, home, later.node(), role.home());
+  }
+
+  /**
+   * Whether one of these starts may follow what a namesake did since a time, although no stop leads
+   * to it. That namesake is known by its own records, since its start may be old, lost or withheld.
+   */
+  boolean mayMissPredecessor(List<Vertex> starts, long from, long to) {
+    long latest = starts.stream().mapToLong(start -> start.clock).max().orElse(from);
+    long until = Math.min(to, latest + graph.skewSince(from));
+    boolean here = want(starts.stream(), from, to);
+    here &=
+        records.want(
+            starts.stream().mapToLong(it -> Identities.activityKey(it.actor)), from, until);
+    if (!here) {
+      throw NotYet.INSTANCE;
+    }
+    for (Vertex start : starts) {
+      long key = Identities.activityKey(start.actor);
+      List<Vertex> lives = lives(start, from, to);
+      if (records.isPartial(key, from, until)
+          || records.around(key, from, until).stream()
+              .anyMatch(seen -> seen.clock >= from && mayLiveAt(seen, start, lives))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Whether a namesake may start in this time, with no stop that leads to it from one of these
+   * records. A second incarnation leaves no mark on the first.
+   */
+  boolean mayMissSuccessor(Stream<Vertex> reached, long from, long to) {
+    List<Vertex> own =
+        reached
+            .filter(record -> !record.onStrand && record.type.role.outlivesIncarnations())
+            .toList();
+    if (!records.want(own.stream().mapToLong(it -> Identities.livesKey(it.actor)), from, to)) {
+      throw NotYet.INSTANCE;
+    }
+    long skew = graph.skewSince(from);
+    for (Vertex record : own) {
+      List<Vertex> lives = lives(record, from, to);
+      if (records.isPartial(Identities.livesKey(record.actor), from, to)
+          || lives.stream()
+              .filter(it -> it.kind() == RecordKind.START && isWithin(it, record.clock - skew, to))
+              .anyMatch(start -> mayLiveAt(record, start, lives))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Whether a record's incarnation is another's than that of a start, and is not known to have
+   * stopped before it, or to have started after it. Where the clocks cannot tell, {@link #across}
+   * is unsure.
+   */
+  private static boolean mayLiveAt(Vertex record, Vertex start, List<Vertex> lives) {
+    return !record.sharesHomeWith(start)
+        && lives.stream()
+            .noneMatch(
+                edge ->
+                    edge.kind() == RecordKind.STOP
+                        ? isAtOrAfter(edge, record) && edge.clock <= start.clock
+                        : edge.kind() == RecordKind.START
+                            && isAtOrAfter(record, edge)
+                            && edge.clock > start.clock);
+  }
+
+  /** Whether an actor may have moved, about this time, in a way that gives no order. */
+  boolean mayHaveMovedUnordered(Vertex record, long from, long to) {
+    return records.isPartial(Identities.livesKey(record.actor), from, to)
+        || edges(record, from, to).stream()
+            .anyMatch(edge -> edge.kind() == RecordKind.STOP && across(edge, from, to).unsure);
+  }
+
+  /** Whether one record is, or comes before, a namesake's in one actor's own order. */
   public Answer inOrder(Vertex earlier, Vertex later) {
-    if (earlier.node() == later.node()) {
+    if (earlier.sharesHomeWith(later)) {
       return Answer.of(earlier.id <= later.id);
     }
     long skew = graph.skewSince(Math.min(earlier.clock, later.clock));
-    if (earlier.clock > later.clock + skew) {
+    if (earlier.node() == later.node()
+        ? earlier.id > later.id
+        : earlier.clock > later.clock + skew) {
       return Answer.NO;
     }
-    long ended = graph.roster.endedAt(earlier.node());
+    long from = earlier.clock - skew;
+    long to = later.clock + skew;
+    long ended = endedAt(earlier);
     long began = 0;
-    List<Vertex> known = of(earlier.actor, earlier.clock - skew, later.clock + skew);
+    List<Vertex> known = edges(later, from, to);
     boolean endSeen = false;
     for (Vertex edge : known) {
       if (edge.kind() == RecordKind.STOP && isAtOrAfter(edge, earlier)) {
@@ -171,16 +240,29 @@ public final class HandOffs {
       }
       endSeen |= isAtOrAfter(edge, earlier) && edge.id != earlier.id;
     }
-    if (ended < began - skew) {
+    boolean oneCluster = shareCluster(earlier.node(), earlier.actor, later);
+    if (ended < began - skew && (oneCluster || leadsByCrossings(earlier, later, from, to))) {
       return Answer.YES;
     }
     // The hand-off may have expired. Then it counts unless two incarnations ever overlapped.
     boolean expired = graph.isOld(earlier.clock) && !endSeen && !overlap(known);
-    return expired
+    return oneCluster
+            && expired
             && earlier.clock < (began != 0 ? began : later.clock) - skew
-            && !mayHaveOverlapped(earlier.actor, earlier.clock, earlier.node(), later)
+            && !mayHaveOverlapped(earlier.clock, earlier.node(), later)
         ? Answer.YES
         : Answer.UNKNOWN;
+  }
+
+  /** Goes from each incarnation's stop to the start that surely continues it. */
+  private boolean leadsByCrossings(Vertex earlier, Vertex later, long from, long to) {
+    Vertex at = earlier;
+    for (Vertex edge : edges(later, from, to)) {
+      if (edge.kind() == RecordKind.STOP && isAtOrAfter(edge, at) && !isAtOrAfter(later, at)) {
+        at = across(edge, from, to).others.stream().findAny().orElse(at);
+      }
+    }
+    return isAtOrAfter(later, at);
   }
 
   /**
@@ -189,45 +271,42 @@ public final class HandOffs {
    */
   public boolean hasMovedSince(int node, long from, long to, Vertex later) {
     return graph.isOld(to)
-        && later.type.role.outlivesIncarnations()
+        && shareCluster(node, later.actor, later)
         && to < later.clock - graph.skewSince(from)
-        && !mayHaveOverlapped(later.actor, from, node, later);
+        && !mayHaveOverlapped(from, node, later);
   }
 
-  /** Whether another incarnation may have started while that of a record went on, up to a time. */
-  boolean mayHaveTwin(Vertex record, long from, long to) {
-    List<Vertex> known = edges(record.actor, from, to);
-    long ended = graph.roster.endedAt(record.node());
-    for (Vertex edge : known == null ? List.<Vertex>of() : known) {
-      ended =
-          edge.kind() == RecordKind.STOP && isAtOrAfter(edge, record)
-              ? Math.min(ended, edge.clock)
-              : ended;
-    }
-    long livedUntil = ended;
-    return known == null
-        || known.stream()
-            .anyMatch(
-                edge ->
-                    edge.node() != record.node()
-                        && edge.clock > record.clock
-                        && edge.clock < livedUntil);
-  }
-
-  private boolean mayHaveOverlapped(long actor, long since, int earlierNode, Vertex later) {
+  private boolean mayHaveOverlapped(long since, int earlierNode, Vertex later) {
     var question =
         new Question(
             Question.Kind.OVERLAP,
             Walk.OWN,
             new long[0],
-            new long[] {actor, later.node(), earlierNode, later.clock},
+            new long[] {later.namesakes(), later.id, earlierNode},
             since,
             graph.moment.frontier(),
             0);
     return graph
-        .resume(new Overlap(actor, since, earlierNode, later.id), () -> graph.ask(question))
+        .resume(new Overlap(later.actor, since, earlierNode, later.id), () -> graph.ask(question))
         .await()
         .partial;
+  }
+
+  /** The namesakes' starts and stops, and their states at either, around a time. */
+  private List<Vertex> lives(Vertex record, long from, long to) {
+    return records.around(Identities.livesKey(record.actor), from, to);
+  }
+
+  /** Only the starts and stops, and only those within the time. */
+  private List<Vertex> edges(Vertex record, long from, long to) {
+    return lives(record, from, to).stream()
+        .filter(edge -> edge.type.boundsIncarnation() && isWithin(edge, from, to))
+        .toList();
+  }
+
+  /** A time by which the record's incarnation had ended, even if it has no stop. */
+  private long endedAt(Vertex record) {
+    return graph.roster.endedAt(record.node());
   }
 
   /**
@@ -241,8 +320,12 @@ public final class HandOffs {
     return one.id < other.id ? one.clock > other.clock : one.clock < other.clock;
   }
 
+  private static boolean isWithin(Vertex record, long from, long to) {
+    return record.clock >= from && record.clock <= to;
+  }
+
   private static boolean isAtOrAfter(Vertex one, Vertex other) {
-    return one.node() == other.node() && one.id >= other.id;
+    return one.sharesHomeWith(other) && one.id >= other.id;
   }
 
   /** A stop comes before every later start, and a search that met twins would follow only one. */
@@ -250,9 +333,8 @@ public final class HandOffs {
     for (int at = 1; at < known.size(); at++) {
       Vertex edge = known.get(at);
       Vertex before = known.get(at - 1);
-      boolean mayBeAlive =
-          before.kind() == RecordKind.START && graph.roster.endedAt(before.node()) >= edge.clock;
-      if (edge.node() != before.node() && (edge.kind() == RecordKind.STOP || mayBeAlive)) {
+      boolean mayBeAlive = before.kind() == RecordKind.START && endedAt(before) >= edge.clock;
+      if (!edge.sharesHomeWith(before) && (edge.kind() == RecordKind.STOP || mayBeAlive)) {
         return true;
       }
     }

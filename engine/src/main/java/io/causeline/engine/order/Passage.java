@@ -111,7 +111,7 @@ final class Passage {
 
   /** An entity is known by its id, whose form may have changed between the two records. */
   private static Answer sameActor(Vertex record, Vertex end) {
-    if (record.actor == end.actor) {
+    if (record.namesakes() == end.namesakes()) {
       return Answer.YES;
     }
     Role one = record.type.role;

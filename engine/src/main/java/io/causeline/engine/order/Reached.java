@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The records that one side of a search has reached, and how. */
@@ -50,9 +51,9 @@ final class Reached {
     Visit visit = new Visit(record, from);
     inOrder.add(visit);
     byRecord.put(record.id, visit);
-    Visit best = record.onStrand ? visit : byActor.get(record.actor);
+    Visit best = record.onStrand ? visit : byActor.get(record.namesakes());
     if (best == null || direction * Vertex.BY_CLOCK.compare(record, best.record) < 0) {
-      byActor.put(record.actor, visit);
+      byActor.put(record.namesakes(), visit);
     }
     return visit;
   }
@@ -65,7 +66,16 @@ final class Reached {
     return byRecord.get(record);
   }
 
-  @Nullable Visit bestOf(long actor) {
-    return byActor.get(actor);
+  @Nullable Visit bestOf(Vertex namesake) {
+    return byActor.get(namesake.namesakes());
+  }
+
+  Stream<Vertex> records() {
+    return inOrder.stream().map(visit -> visit.record);
+  }
+
+  /** Those with which an incarnation begins. */
+  List<Vertex> starts() {
+    return records().filter(it -> it.type.takesOver() && it.type.boundsIncarnation()).toList();
   }
 }

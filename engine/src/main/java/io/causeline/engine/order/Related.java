@@ -10,7 +10,6 @@ import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -107,45 +106,23 @@ public final class Related {
     if (future != null && (future.partial || mayLackLinks())) {
       doubt(Doubt.ORDER);
     }
+    if (doubt == null && !relation.causal() && mayHaveMissedTwin()) {
+      doubt(Doubt.HAND_OFF);
+    }
     return false;
   }
 
   /** A hand-off passes on no cause, so one that is hidden matters only to an order. */
   private boolean mayLackLinks() {
     return graph.coverage.lacksCauses(from, to)
-        || (!relation.causal()
-            && graph.coverage.lacksLinks(from, to)
-            && (graph.coverage.idsHideHandOff(from, to) || mayHaveUnreachedSuccessor()));
+        || (!relation.causal() && graph.coverage.idsHideHandOff(from, to));
   }
 
-  /** An entity whose node exits may end with no stop, and then no walk crosses to its successor. */
-  private boolean mayHaveUnreachedSuccessor() {
+  private boolean mayHaveMissedTwin() {
     long skew = graph.skewSince(from);
-    LongArrayList actors =
-        LongArrayList.toList(
-            reached.inOrder.stream()
-                .map(visit -> visit.record)
-                .filter(record -> !record.onStrand && record.type.role.outlivesIncarnations())
-                .mapToLong(record -> record.actor)
-                .distinct());
-    if (!graph.handOffs.want(actors, from - skew, to + skew)) {
-      throw NotYet.INSTANCE;
-    }
-    return actors
-        .longStream()
-        .anyMatch(
-            actor ->
-                graph.handOffs.isPartial(actor, from - skew, to + skew)
-                    || graph.handOffs.of(actor, from - skew, to + skew).stream()
-                        .anyMatch(edge -> isUnreachedStart(edge, skew)));
-  }
-
-  /** One that is surely before the entity's first reached record does not count. */
-  private boolean isUnreachedStart(Vertex edge, long skew) {
-    Vertex first = Objects.requireNonNull(reached.bestOf(edge.actor)).record;
-    return edge.kind() == RecordKind.START
-        && reached.of(edge.id) == null
-        && (edge.node() == first.node() ? edge.id > first.id : edge.clock >= first.clock - skew);
+    return future != null
+        ? graph.handOffs.mayMissSuccessor(reached.records(), from - skew, to + skew)
+        : graph.handOffs.mayMissPredecessor(reached.starts(), from - skew, to + skew);
   }
 
   private void expand(Reached.Visit visit) {
@@ -153,8 +130,8 @@ public final class Related {
     if (relation.causal() && record.type.role.nature() == Role.Nature.OPAQUE) {
       doubt(Doubt.ORDER);
     }
-    RecordKind edge = future != null ? RecordKind.STOP : RecordKind.START;
-    if (!relation.causal() && record.kind() == edge && record.type.boundsIncarnation()) {
+    if (!relation.causal()
+        && (future != null ? record.type.handsOver() : record.type.takesOver())) {
       edges.add(visit);
     }
     if (future != null || (relation.causal() && record.type.hidesCauses())) {
@@ -207,23 +184,23 @@ public final class Related {
   /** Returns whether there were any. */
   private boolean crossHandOffs() {
     long skew = graph.skewSince(from);
-    LongArrayList actors = new LongArrayList();
-    edges.forEach(edge -> actors.add(edge.record.actor));
-    if (!graph.handOffs.want(actors, from - skew, to + skew)) {
+    if (edges.isEmpty()) {
+      return false;
+    } else if (!graph.handOffs.want(
+        edges.stream().map(edge -> edge.record), from - skew, to + skew)) {
       throw NotYet.INSTANCE;
     }
     for (Reached.Visit edge : edges) {
-      long other = graph.handOffs.across(edge.record, from - skew, to + skew);
-      if (other == Stamp.UNKNOWN) {
+      HandOffs.Crossing crossing = graph.handOffs.across(edge.record, from - skew, to + skew);
+      if (crossing.unsure()) {
         doubt(Doubt.HAND_OFF);
-      } else if (graph.handOffs.isPartial(edge.record.actor, from - skew, to + skew)
-          || (future == null && graph.coverage.lacksLinks(from, to))) {
+      } else if (crossing.partial() || (future == null && graph.coverage.lacksLinks(from, to))) {
         doubt(Doubt.ORDER);
       }
-      reach(graph.peek(other), edge);
+      crossing.others().forEach(other -> reach(other, edge));
     }
     edges.clear();
-    return !actors.isEmpty();
+    return true;
   }
 
   private void doubt(Doubt more) {

@@ -1,15 +1,13 @@
 package io.causeline.engine.order;
 
-import io.causeline.engine.loss.ShardHomes;
 import io.causeline.report.NodeState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes, by id, and the shards that they host. */
+/** The nodes, by id. */
 public final class Roster {
-  public final ShardHomes shards = new ShardHomes();
 
   private final Int2ObjectMap<NodeState> byId = new Int2ObjectOpenHashMap<>();
   private List<NodeState> nodes = List.of();

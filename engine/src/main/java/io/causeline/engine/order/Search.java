@@ -5,7 +5,6 @@ import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
-import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -57,7 +56,9 @@ public final class Search {
   /** A record that the backward side has yet to reach, from one that it has. */
   private record Link(long record, Reached.Visit from) {}
 
-  /** Two records of one entity on different nodes, which join the sides if they are in order. */
+  /**
+   * Two namesakes' records in different actor systems, which join the sides if they are in order.
+   */
   private record Meeting(Reached.Visit forward, Reached.Visit backward) {}
 
   private final Graph graph;
@@ -155,7 +156,7 @@ public final class Search {
     for (; forwardSeen < forward.reached.size() && result == null; forwardSeen++) {
       Reached.Visit visit = forward.reached.inOrder.get(forwardSeen);
       meet(visit, backward, true);
-      if (visit.record.kind() == RecordKind.STOP && visit.record.type.boundsIncarnation()) {
+      if (visit.record.type.handsOver()) {
         edges.add(visit);
       }
     }
@@ -186,7 +187,7 @@ public final class Search {
     }
     Reached.Visit visit = backward.add(record, via);
     meet(visit, forward.reached, false);
-    if (record.kind() == RecordKind.START && record.type.boundsIncarnation()) {
+    if (record.type.takesOver()) {
       // An earlier incarnation may lie in whatever was lost.
       pastIsWhole = false;
       edges.add(visit);
@@ -202,10 +203,10 @@ public final class Search {
   private void meet(Reached.Visit visit, Reached other, boolean isForward) {
     Vertex record = visit.record;
     Reached.Visit same = other.of(record.id);
-    Reached.Visit opposite = same != null || record.onStrand ? same : other.bestOf(record.actor);
+    Reached.Visit opposite = same != null || record.onStrand ? same : other.bestOf(record);
     if (opposite != null) {
       Meeting meeting = isForward ? new Meeting(visit, opposite) : new Meeting(opposite, visit);
-      if (opposite.record.node() != record.node()) {
+      if (same == null && !opposite.record.sharesHomeWith(record)) {
         meetings.add(meeting);
       } else if (meeting.forward.record.id <= meeting.backward.record.id) {
         join(meeting);
@@ -226,17 +227,18 @@ public final class Search {
     boolean crossed = false;
     for (Iterator<Reached.Visit> all = edges.iterator(); all.hasNext() && result == null; ) {
       Reached.Visit edge = all.next();
-      if (graph.handOffs.isHere(edge.record.actor, since, to.clock + skew)) {
+      if (graph.handOffs.isHere(edge.record, since, to.clock + skew)) {
         all.remove();
-        long other = graph.handOffs.across(edge.record, since, to.clock + skew);
-        Vertex record = graph.peek(other);
-        handOffInDoubt |= other == Stamp.UNKNOWN;
-        lostLink |= graph.handOffs.isPartial(edge.record.actor, since, to.clock + skew);
-        crossed |= record != null;
-        if (record != null && edge.record.kind() == RecordKind.START) {
-          links.add(new Link(other, edge));
-        } else if (record != null) {
-          reachForward(record, edge);
+        HandOffs.Crossing crossing = graph.handOffs.across(edge.record, since, to.clock + skew);
+        handOffInDoubt |= crossing.unsure();
+        lostLink |= crossing.partial();
+        for (Vertex other : crossing.others()) {
+          crossed = true;
+          if (edge.record.type.takesOver()) {
+            links.add(new Link(other.id, edge));
+          } else {
+            reachForward(other, edge);
+          }
         }
       }
     }
@@ -244,7 +246,9 @@ public final class Search {
   }
 
   private void reachForward(Vertex start, Reached.Visit stop) {
-    if (start.clock <= to.clock + fall && forward.reached.of(start.id) == null) {
+    if (start.clock <= to.clock + fall
+        && forward.reached.of(start.id) == null
+        && passage.admits(start)) {
       forward.add(start, stop);
     }
   }
@@ -271,7 +275,7 @@ public final class Search {
     boolean exhausted = back == Long.MIN_VALUE;
     boolean crossed = exhausted || forwardFront() - fall > back;
     if ((exhausted && (pastIsWhole || noLoss)) || (crossed && nothingLost)) {
-      return handOffInDoubt || (old && !exhausted && mayHaveMissedTwin())
+      return handOffInDoubt || mayHaveMissedTwin(exhausted)
           ? Order.unknown(Doubt.HAND_OFF)
           : passage.metUnknownId ? Order.unknown(Doubt.ID) : Order.NO;
     }
@@ -300,35 +304,32 @@ public final class Search {
     return work > Math.max(graph.budget / share, Math.min(graph.budget, 1000));
   }
 
-  /** A second incarnation beside one that the first event reached leaves no mark on that one. */
-  private boolean mayHaveMissedTwin() {
-    List<Vertex> ofEntities =
-        forward.reached.inOrder.stream()
-            .map(visit -> visit.record)
-            .filter(record -> !record.onStrand && record.type.role.outlivesIncarnations())
-            .toList();
+  /**
+   * A side that has ended answers alone. Sides that have only passed each other answer together.
+   */
+  private boolean mayHaveMissedTwin(boolean pastHasEnded) {
     long until = to.clock + skew;
-    graph.handOffs.want(
-        LongArrayList.toList(ofEntities.stream().mapToLong(record -> record.actor)), since, until);
-    return ofEntities.stream().anyMatch(record -> graph.handOffs.mayHaveTwin(record, since, until));
+    return ((pastHasEnded || forwardFront() != Long.MAX_VALUE)
+            && graph.handOffs.mayMissPredecessor(backward.starts(), since, until))
+        || (!pastHasEnded
+            && graph.handOffs.mayMissSuccessor(forward.reached.records(), since, until));
   }
 
   /** Every record that leads to the later event, and has a later clock than this, is reached. */
   private long backwardFront() {
     return LongStream.concat(
-            elsewhere.stream().mapToLong(link -> link.from.record.clock),
-            edgeClocks(RecordKind.START))
+            elsewhere.stream().mapToLong(link -> link.from.record.clock), edgeClocks(false))
         .max()
         .orElse(Long.MIN_VALUE);
   }
 
   private long forwardFront() {
-    return Math.min(forward.front(), edgeClocks(RecordKind.STOP).min().orElse(Long.MAX_VALUE));
+    return Math.min(forward.front(), edgeClocks(true).min().orElse(Long.MAX_VALUE));
   }
 
-  private LongStream edgeClocks(RecordKind kind) {
+  private LongStream edgeClocks(boolean handingOver) {
     return edges.stream()
-        .filter(edge -> edge.record.kind() == kind)
+        .filter(edge -> edge.record.type.handsOver() == handingOver)
         .mapToLong(edge -> edge.record.clock);
   }
 
@@ -373,14 +374,13 @@ public final class Search {
   }
 
   private List<Reached.Visit> stops() {
-    return edges.stream().filter(edge -> edge.record.kind() == RecordKind.STOP).toList();
+    return edges.stream().filter(edge -> edge.record.type.handsOver()).toList();
   }
 
   /** It throws unless only the forward side waits. */
   private void ask(boolean goForward, List<Reached.Visit> someEdges, List<Link> someLinks) {
-    LongArrayList actors = new LongArrayList();
-    someEdges.forEach(edge -> actors.add(edge.record.actor));
-    boolean edgesAreHere = actors.isEmpty() || graph.handOffs.want(actors, since, to.clock + skew);
+    boolean edgesAreHere =
+        graph.handOffs.want(someEdges.stream().map(edge -> edge.record), since, to.clock + skew);
     if (goForward) {
       forward.ask();
     }

@@ -98,8 +98,8 @@ public final class Steps {
    * @param notBefore a time at which the counted step had not begun
    */
   public static @Nullable Doubt breakBetween(
-      Graph graph, long counted, long notBefore, Vertex next) {
-    Vertex earlier = new Vertex(counted, notBefore, next.type, false, next.actor);
+      Graph graph, long counted, long actor, long notBefore, Vertex next) {
+    Vertex earlier = new Vertex(counted, notBefore, next.type, false, actor);
     return graph.handOffs.inOrder(earlier, next) == Answer.YES ? null : Doubt.HAND_OFF;
   }
 
@@ -112,11 +112,11 @@ public final class Steps {
     Vertex first = steps.get(0);
     long skew = graph.skewSince(from);
     if (first.type.role.outlivesIncarnations()
-        && graph.handOffs.mayHaveMovedUnordered(first.actor, from - skew, through + skew)) {
+        && graph.handOffs.mayHaveMovedUnordered(first, from - skew, through + skew)) {
       return Doubt.HAND_OFF;
     }
     for (int at = 1; at < steps.size() && steps.get(at - 1).clock <= through + skew; at++) {
-      if (steps.get(at).actor != first.actor) {
+      if (steps.get(at).namesakes() != first.namesakes()) {
         return Doubt.ORDER;
       } else if (graph.handOffs.inOrder(steps.get(at - 1), steps.get(at)) != Answer.YES) {
         return Doubt.HAND_OFF;
@@ -130,6 +130,7 @@ public final class Steps {
     List<Vertex> steps = new ArrayList<>();
     Doubt doubt = null;
     long reached = graph.moment.frontier();
+    long until = 0;
     for (long id = record; id != Stamp.NONE && steps.size() < limit; ) {
       Vertex at = graph.find(id, Walk.OWN, from);
       if (at == null || at.clock < from) {
@@ -143,27 +144,37 @@ public final class Steps {
         break;
       }
       reached = at.clock;
+      until = id == record ? at.clock + graph.skewSince(from) : until;
       if (at.kind() == RecordKind.STEP) {
         steps.add(at);
       }
       id = at.previous;
-      if (at.kind() == RecordKind.START && at.type.boundsIncarnation() && id == Stamp.NONE) {
-        id = graph.handOffs.across(at, from, at.clock + graph.skewSince(from));
-        boolean mayHide = graph.coverage.lacksLinks(from, at.clock);
-        if (id == Stamp.UNKNOWN || (id == Stamp.NONE && mayHide)) {
-          doubt = id == Stamp.UNKNOWN ? Doubt.HAND_OFF : Doubt.LOSS;
-          break;
-        }
-        // Whole incarnations may be lost between the stop that was found and this start.
-        Vertex stop = graph.peek(id);
-        if (stop != null
-            && (graph.coverage.lacksLinks(stop.clock, at.clock)
-                || graph.handOffs.isPartial(at.actor, from, at.clock + graph.skewSince(from)))) {
+      if (at.type.boundsIncarnation() && at.type.takesOver()) {
+        HandOffs.Crossing crossing = graph.handOffs.across(at, from, until);
+        Vertex stop = crossing.others().stream().findAny().orElse(null);
+        id = stop == null ? Stamp.NONE : stop.id;
+        if (crossing.unsure()) {
+          doubt = Doubt.HAND_OFF;
+        } else if (crossing.partial()
+            || graph.coverage.lacksLinks(stop == null ? from : stop.clock, at.clock)) {
+          // Whole incarnations may be lost before this start.
           doubt = Doubt.LOSS;
+        } else if (graph.handOffs.mayMissPredecessor(List.of(at), from, until)) {
+          doubt = Doubt.HAND_OFF;
         }
+      } else if (at.type.takesOver() && goesOnUnderOtherName(graph, at, from, until)) {
+        doubt = Doubt.HAND_OFF;
       }
     }
     Collections.reverse(steps);
     return new Found(steps, doubt);
+  }
+
+  /** Whether a recovery may continue an actor whose steps no hand-off leads to. */
+  private static boolean goesOnUnderOtherName(Graph graph, Vertex recovery, long from, long until) {
+    HandOffs.Crossing crossing = graph.handOffs.across(recovery, from, until);
+    return crossing.unsure()
+        || crossing.others().stream()
+            .anyMatch(writer -> writer.namesakes() != recovery.namesakes());
   }
 }

@@ -1,6 +1,7 @@
 package io.causeline.engine.order;
 
 import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.Route;
 import io.causeline.engine.protocol.Vertex;
@@ -44,7 +45,8 @@ public record Through(List<ActorPattern> actors, List<@Nullable Object> ids) {
           && actor.id() != null
           && actor.hiddenBy().isEmpty()
           && ids.get(at) != Route.UNBOUND
-          && RecordType.address(actor.kind(), Keys.code(ids.get(at))) == identity) {
+          && Identities.hasAddress(
+              identity, RecordType.address(actor.kind(), Keys.code(ids.get(at))))) {
         return true;
       }
     }

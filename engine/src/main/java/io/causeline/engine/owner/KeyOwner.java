@@ -275,7 +275,6 @@ public final class KeyOwner {
         if (!next.noted) {
           next.noted = true;
           gaps.add(next.outline);
-          roster.shards.add(next.outline);
           tally.add(next.outline);
         }
       }

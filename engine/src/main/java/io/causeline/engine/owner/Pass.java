@@ -261,8 +261,7 @@ final class Pass {
     addNews(worker, woken);
     int edgeWords = worker.read(in);
     long skew = scope.coverage.clocks.skewSince(moment.previousFrontier());
-    residences.add(
-        worker.words, edgeWords, end, skew, roster::endedAt, scope.coverage::lacksRecords);
+    residences.add(worker.words, edgeWords, end, skew, roster::endedAt);
     sweep(worker, woken);
     visitAll(worker, woken.toLongArray(), Visit.STEPS, false);
     for (LongArrayList due = rows.pollDue(); due != null; due = rows.pollDue()) {

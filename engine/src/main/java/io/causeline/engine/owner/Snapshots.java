@@ -66,6 +66,7 @@ final class Snapshots {
     pass.scope.output.counts.write(out, plan);
     pass.rows.write(out, whole, saves, scratch);
     pass.residences.write(out, whole, saves);
+    pass.scope.ended.write(out, whole, saves);
     return out;
   }
 
@@ -94,6 +95,7 @@ final class Snapshots {
       pass.scope.output.counts.read(in, plan);
       fits &= pass.rows.read(in, scratch, row -> row.translate(legend, removed));
       pass.residences.read(in);
+      pass.scope.ended.read(in);
     }
     if (!fits) {
       pass.forget(0, Slices.lastMicro(last.nextSlice), "there was no room for more open matches");

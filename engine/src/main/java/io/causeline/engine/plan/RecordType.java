@@ -2,6 +2,7 @@ package io.causeline.engine.plan;
 
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
@@ -20,6 +21,10 @@ public final class RecordType {
   public final @Nullable Shape shape;
 
   public final RecordKind kind;
+
+  /** Null unless the records are a journal's marks. */
+  public final @Nullable JournalMark mark;
+
   final byte[] definition;
 
   RecordType(int number, Role role, @Nullable Shape shape, RecordKind kind) {
@@ -27,6 +32,7 @@ public final class RecordType {
     this.role = role;
     this.shape = shape;
     this.kind = kind;
+    mark = JournalMark.of(kind, shape);
     ByteWriter out = new ByteWriter().int8(kind.ordinal());
     role.write(out);
     if (shape != null) {
@@ -59,6 +65,29 @@ public final class RecordType {
     return (kind == RecordKind.START || kind == RecordKind.STOP) && role.outlivesIncarnations();
   }
 
+  /** Whether this only says that an actor which has started is persistent from here on. */
+  public boolean repeatsStart() {
+    return kind == RecordKind.START && shape != null && shape.name().equals("(persisted)");
+  }
+
+  /** Whether this shows where an incarnation begins or ends, or with what state. */
+  public boolean describesLife() {
+    return boundsIncarnation()
+        || (mark != null && mark != JournalMark.WRITING && role.outlivesIncarnations());
+  }
+
+  /** Whether an order may go on from this to another incarnation, with no message. */
+  public boolean handsOver() {
+    return mark != null
+        ? mark != JournalMark.RECOVERED
+        : kind == RecordKind.STOP && boundsIncarnation();
+  }
+
+  /** Whether an order may come to this from another incarnation, with no message. */
+  public boolean takesOver() {
+    return mark == JournalMark.RECOVERED || (kind == RecordKind.START && boundsIncarnation());
+  }
+
   /** Whether this is a step of a stream's interpreter, through which causes are unknown. */
   public boolean hidesCauses() {
     return kind == RecordKind.STEP && role.nature() == Role.Nature.OPAQUE;
@@ -79,7 +108,7 @@ public final class RecordType {
     return kind != RecordKind.SEND && kind != RecordKind.ROOT && kind != RecordKind.WAIT;
   }
 
-  /** The identity of an entity, and the address of any actor by one of its kinds. */
+  /** The address of an actor by one of its kinds. An entity's identity is made from it. */
   public static long address(String kind, long idCode) {
     return Keys.combine(Keys.code(kind), idCode);
   }

@@ -105,7 +105,7 @@ public final class Route {
             || (shape != null
                 && shape.planVersion() >= slot.since
                 && shape.types().contains(pattern.type()));
-    return pattern.kind() == type.event() && actorFits && messageFits;
+    return pattern.kind() == type.event() && !type.repeatsStart() && actorFits && messageFits;
   }
 
   public static @Nullable Object[] unbound(int variables) {

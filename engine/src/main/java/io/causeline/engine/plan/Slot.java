@@ -2,6 +2,7 @@ package io.causeline.engine.plan;
 
 import io.causeline.rules.Clause;
 import io.causeline.rules.Selector;
+import io.causeline.wire.Keys;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,9 @@ public final class Slot {
 
   /** The same on every monitor. */
   public final String name;
+
+  /** Of its name. */
+  public final long code;
 
   public final Part part;
   public final Selector selector;
@@ -77,6 +81,7 @@ public final class Slot {
   Slot(int id, String name, Part part, Selector selector, Filing filing, long lookBack) {
     this.id = id;
     this.name = name;
+    code = Keys.code(name);
     this.part = part;
     this.selector = selector;
     this.key = filing.key();

@@ -20,24 +20,19 @@ public record Question(
     PAST,
     /** What follows these records. Each is paired with the last slice that was asked about it. */
     FUTURE,
-    /** The starts and stops of these entities. */
+    /** The records that have these among their {@link Vertex#keys}. */
     INCARNATIONS,
     /** The earliest steps of the actors with this address. */
     STEPS,
     /**
      * Put to a partition's owner: whether an entity, now on a node, may have lived twice at once.
      */
-    OVERLAP,
-    /** Put to a partition's owner: whether an entity lived on one node, and none of these. */
-    STAY;
+    OVERLAP;
 
     public boolean isForKeyOwner() {
-      return this == OVERLAP || this == STAY;
+      return this == OVERLAP;
     }
   }
-
-  /** A stay is known from its start rounded up to this, so that it fits in a word with its node. */
-  public static final long STAY_GRAIN = 1 << 13;
 
   private static final Kind[] KINDS = Kind.values();
   private static final Walk[] WALKS = Walk.values();

@@ -54,11 +54,10 @@ public record Remark(
     TIED,
     /** The node has said what all its ties are, and this slice's remarks hold them. */
     TIES_SAID,
-    /**
-     * The node hosts shards of the subject's kind, which has so many. The key holds pairs of a
-     * shard and the time since which it has lived there. These follow each {@link #TIES_SAID}.
-     */
-    SHARDS
+    /** The node's system with the numbered home is in one cluster with the members in the key. */
+    CLUSTER,
+    /** The node may run an incarnation whose start was not recorded under its identity. */
+    UNSEEN_START
   }
 
   public static Remark of(Kind kind, int node, long from, long to, String reason) {

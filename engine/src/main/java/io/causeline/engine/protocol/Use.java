@@ -33,6 +33,9 @@ public final class Use {
    */
   public static final long THINNED = WATCHING;
 
+  /** This start of a history may follow an end that has freed the key's earlier events. */
+  public static final long FOLLOWS_END = UNMATCHED;
+
   private static final long SLOT_MASK = (1L << Slot.BITS) - 1;
   private static final int STATE_MASK = 7;
   private static final int RECORDS_SHIFT = 27;

@@ -1,10 +1,14 @@
 package io.causeline.engine.protocol;
 
+import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.wire.ByteReader;
+import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +28,7 @@ public final class Vertex {
   public final RecordType type;
   public final boolean onStrand;
 
-  /** Equal for all records of one actor, in every incarnation, and for its continuations. */
+  /** Equal for all records of one actor and its continuations. {@link Identities} has more. */
   public final long actor;
 
   public long step;
@@ -60,6 +64,36 @@ public final class Vertex {
 
   public boolean receivesMessage() {
     return Stamp.isRecord(cause) && causeIndex != Stamp.OWN;
+  }
+
+  /** Whether both are of one actor in one actor system, so that their ids give their order. */
+  public boolean sharesHomeWith(Vertex other) {
+    return actor == other.actor && node() == other.node();
+  }
+
+  /** Equal for all records that may be of one actor. */
+  public long namesakes() {
+    return type.role.outlivesIncarnations() ? Identities.namesakes(actor) : actor;
+  }
+
+  /** Of a journal's mark: the code of its state, which may be {@link Keys#UNREADABLE}. */
+  public long state() {
+    return Keys.code(values()[1]);
+  }
+
+  /** The keys by which a question about incarnations may find it. */
+  public LongList keys() {
+    LongList keys = new LongArrayList(3);
+    if (type.describesLife()) {
+      keys.add(Identities.livesKey(actor));
+    }
+    if (type.role.outlivesIncarnations() && !onStrand) {
+      keys.add(Identities.activityKey(actor));
+    }
+    if (type.mark != null) {
+      keys.add(state());
+    }
+    return keys;
   }
 
   public @Nullable Object actorId() {

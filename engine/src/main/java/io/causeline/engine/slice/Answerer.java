@@ -135,15 +135,13 @@ final class Answerer {
     }
 
     void incarnations(RecordFinder index) {
-      for (long actor : question.subjects()) {
+      for (long key : question.subjects()) {
         found.clear();
-        index.find(actor, found);
+        index.find(key, found);
         for (int at = 0; at < found.size(); at++) {
           int position = found.getInt(at);
           Records records = at(position);
-          if (records != null
-              && records.actor(position) == actor
-              && records.type(position).boundsIncarnation()) {
+          if (records != null && vertex(records, position).keys().contains(key)) {
             offer(records, position);
           }
         }
@@ -218,8 +216,7 @@ final class Answerer {
       case FUTURE -> inquiry.future(Objects.requireNonNull(index));
       case INCARNATIONS -> inquiry.incarnations(Objects.requireNonNull(index));
       case STEPS -> inquiry.steps(Objects.requireNonNull(index));
-      case OVERLAP, STAY ->
-          throw new WireException("a slice cannot tell whether an entity overlapped");
+      case OVERLAP -> throw new WireException("a slice cannot tell whether an entity overlapped");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
@@ -90,7 +91,8 @@ final class CellWriter {
   }
 
   void addIncarnationEdge(Records records, int position) {
-    Edges.add(incarnations[Keys.partition(records.actor(position))], records, position);
+    long namesakes = Identities.namesakes(records.actor(position));
+    Edges.add(incarnations[Keys.partition(namesakes)], namesakes, records, position);
   }
 
   void addReceive(Records records, int position) {

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for an entity whose new incarnation starts with a lower clock than the old one stopped
- * with. Only there can the clock fall along a path. Where there is none, an event with a lower
- * clock cannot come after another, and no search need be widened by the clocks' error.
+ * with, or a recovery with a lower clock than its write. Only there can the clock fall along a
+ * path. Where there is none, an event with a lower clock cannot come after another, and no search
+ * need be widened by the clocks' error.
  *
  * <p>A slice answers for the pairs that lie in it, or in it and an earlier one.
  */
@@ -38,7 +39,7 @@ final class ClockFalls {
 
   private static final int SLICES_WITH_ERRORS = 8;
 
-  /** All the slice's starts and stops of entities, as {@link Edges}. */
+  /** All the slice's starts and stops of entities, and its journal marks, as {@link Edges}. */
   private final long[] edges;
 
   private final RecordIndex byActor;
@@ -52,9 +53,10 @@ final class ClockFalls {
   private final long from;
   private Finding finding;
 
-  ClockFalls(Sealed sealed, boolean whole, int clockError, long[][] byPartition) {
+  ClockFalls(
+      Sealed sealed, boolean whole, int clockError, long[][] byPartition, LongArrayList marks) {
     extent = sealed.extent();
-    LongArrayList all = new LongArrayList();
+    LongArrayList all = new LongArrayList(marks);
     Stream.of(byPartition).forEach(own -> all.addElements(all.size(), own));
     edges = all.toLongArray();
     long[] actors = new long[edges.length / Edges.WORDS];

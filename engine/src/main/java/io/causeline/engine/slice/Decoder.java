@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.wire.BatchHeader;
@@ -116,8 +117,11 @@ final class Decoder {
     }
     long identity =
         switch (role.role.nature()) {
-          case ENTITY -> hasId ? Keys.combine(role.kindCode, idCode) : Keys.code(reader.record());
-          case PERSISTENT -> reader.identity();
+          case ENTITY ->
+              Identities.of(
+                  hasId ? Keys.combine(role.kindCode, idCode) : Keys.code(reader.record()),
+                  role.role.home());
+          case PERSISTENT -> Identities.of(Keys.code(reader.identity()), role.role.home());
           case THREAD -> Keys.code(reader.record());
           case PLAIN, OPAQUE -> Keys.code(reader.firstRecord());
         };

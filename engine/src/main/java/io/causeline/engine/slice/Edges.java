@@ -4,16 +4,20 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** The words of an entity's start or stop: its actor, its record, and its clock with its kind. */
+/**
+ * The words of an entity's start or stop: its namesakes, its record, and its clock with its kind.
+ */
 final class Edges {
   static final int WORDS = 3;
 
   private Edges() {}
 
-  static void add(LongArrayList edges, Records records, int position) {
-    edges.add(records.actor(position));
+  /** With a state for its key, a journal's write counts as a stop, and a recovery as a start. */
+  static void add(LongArrayList edges, long key, Records records, int position) {
+    RecordKind kind = records.type(position).takesOver() ? RecordKind.START : RecordKind.STOP;
+    edges.add(key);
     edges.add(records.id(position));
-    edges.add(Stamp.tick(records.clock(position), records.kind(position).ordinal()));
+    edges.add(Stamp.tick(records.clock(position), kind.ordinal()));
   }
 
   static long clock(long[] edges, int edge) {

@@ -4,6 +4,7 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.Route;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
 import java.util.stream.Stream;
 
 /** What is done with the records of one type in one slice, and what has been seen of them. */
@@ -19,6 +20,11 @@ final class Handling {
 
   final String[] steppedKinds;
   final boolean boundsIncarnation;
+  final boolean outlivesIncarnations;
+
+  /** Whether these are the starts of actors that later records may show to be entities. */
+  final boolean hidesStart;
+
   long firstClock = Long.MAX_VALUE;
   long lastClock;
 
@@ -32,6 +38,12 @@ final class Handling {
             .mapToLong(Route::placesRead)
             .reduce(0, (one, other) -> one | other);
     boundsIncarnation = type.boundsIncarnation();
+    outlivesIncarnations = type.role.outlivesIncarnations();
+    hidesStart =
+        type.kind == RecordKind.START
+            && type.role.home() != 0
+            && !type.role.idComparable()
+            && type.role.nature() != Role.Nature.PERSISTENT;
     steppedKinds =
         type.role.kinds().stream()
             .filter(kind -> type.kind == RecordKind.STEP && plan.steppedKinds().contains(kind))

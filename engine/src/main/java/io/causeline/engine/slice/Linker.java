@@ -2,6 +2,7 @@ package io.causeline.engine.slice;
 
 import io.causeline.engine.pieces.PieceSource;
 import io.causeline.engine.pieces.Sealed;
+import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
@@ -13,6 +14,8 @@ import io.causeline.engine.protocol.Remark;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Homes;
+import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Slices;
@@ -49,6 +52,12 @@ final class Linker {
 
   /** By the actor's number: whether its last step has been indexed. */
   private final BitSet lastStepSeen = new BitSet();
+
+  /** The same for its last record of any kind. */
+  private final BitSet lastRecordSeen = new BitSet();
+
+  /** The journals' marks, as {@link Edges}. */
+  private final LongArrayList marks = new LongArrayList();
 
   private Remarks remarks = new Remarks();
   private long messages;
@@ -115,7 +124,7 @@ final class Linker {
     byte[] outline = outline(sealed.extent(), lacking, plan, source.retentionMicros());
     long[][] edges = cells.edges();
     int error = Math.max(remarks.clockError(), ClockFalls.errorBefore(sealed, source.index()));
-    var falls = new ClockFalls(sealed, lacking.isEmpty(), error, edges);
+    var falls = new ClockFalls(sealed, lacking.isEmpty(), error, edges, marks);
     return new Linked(
         records,
         index,
@@ -157,6 +166,8 @@ final class Linker {
     stepped.clear();
     typesSeen.clear();
     lastStepSeen.clear();
+    lastRecordSeen.clear();
+    marks.clear();
     Arrays.fill(handlings, null);
     remarks = new Remarks();
     messages = 0;
@@ -197,9 +208,16 @@ final class Linker {
         indexStep(records, position, handling);
       } else if (handling.boundsIncarnation) {
         handling.noteClock(records.clock(position));
-        index(records.actor(position), position);
-        farKeys.add(records.actor(position));
+        indexFar(Identities.livesKey(records.actor(position)), position);
         cells.addIncarnationEdge(records, position);
+      } else if (handling.type.mark != null) {
+        indexMark(records, position, handling);
+      }
+      if (handling.outlivesIncarnations && !records.onStrand(position)) {
+        indexActivity(records, position);
+      }
+      if (handling.hidesStart) {
+        remarks.unseenStart(Stamp.node(firstId));
       }
       if (!Stamp.isRecord(previous) && !records.onStrand(position)) {
         // Steps are found by going back from the last, so those before a break need their own.
@@ -233,6 +251,36 @@ final class Linker {
     indexPositions.add(position);
   }
 
+  private void indexFar(long key, int position) {
+    index(key, position);
+    farKeys.add(key);
+  }
+
+  /** An incarnation that neither starts nor stops in some time is found by what it does. */
+  private void indexActivity(Records records, int position) {
+    if (!lastRecordSeen.get(records.actorNumber(position))) {
+      lastRecordSeen.set(records.actorNumber(position));
+      indexFar(Identities.activityKey(records.actor(position)), position);
+    }
+    if (records.previous(position) == Stamp.UNKNOWN) {
+      remarks.unseenStart(Stamp.node(records.id(position)));
+    }
+  }
+
+  private void indexMark(Records records, int position, Handling handling) {
+    long state = Values.readCode(records.seekFields(position, in));
+    handling.noteClock(records.clock(position));
+    if (state == Keys.UNREADABLE) {
+      remarks.widen(Remark.Kind.HIDDEN_HAND_OFF, "id", "", 0, records.clock(position));
+    } else {
+      indexFar(state, position);
+      Edges.add(marks, state, records, position);
+    }
+    if (handling.type.describesLife()) {
+      indexFar(Identities.livesKey(records.actor(position)), position);
+    }
+  }
+
   private void indexStep(Records records, int position, Handling handling) {
     Role role = handling.type.role;
     if (!role.idComparable()) {
@@ -240,10 +288,7 @@ final class Linker {
     } else if (!lastStepSeen.get(records.actorNumber(position))) {
       lastStepSeen.set(records.actorNumber(position));
       for (String kind : handling.steppedKinds) {
-        long address =
-            role.nature() == Role.Nature.ENTITY && kind.equals(role.kind())
-                ? records.actor(position)
-                : RecordType.address(kind, Values.readCode(records.seekActorId(position, in)));
+        long address = RecordType.address(kind, Values.readCode(records.seekActorId(position, in)));
         index(RecordIndex.stepsKey(address), position);
         stepped.add(Outline.print(address));
       }
@@ -297,8 +342,10 @@ final class Linker {
       }
       if (handling.boundsIncarnation && hidesIdentity(role)) {
         remarks.widen(Remark.Kind.HIDDEN_HAND_OFF, "id", "", 0, clock);
-      } else if (handling.boundsIncarnation) {
-        remarks.widen(Remark.Kind.ID_SCHEME, "", "", role.idScheme(), clock);
+      } else if (handling.boundsIncarnation || handling.type.mark != null) {
+        // An agent that names no home gives the same entity another identity.
+        long scheme = role.idScheme() ^ (Homes.realm(role.home()) == 0 ? 0 : 1);
+        remarks.widen(Remark.Kind.ID_SCHEME, "", "", scheme, clock);
       }
     }
   }

@@ -74,6 +74,10 @@ final class Remarks {
     unknownCauses.add(clock);
   }
 
+  void unseenStart(int node) {
+    widen(new Subject(Remark.Kind.UNSEEN_START, node, "", "", 0, List.of()), 0);
+  }
+
   void addHeader(BatchHeader header, int rulesVersion) {
     int node = header.node();
     long end = Math.max(header.watermark(), header.latest());
@@ -107,13 +111,9 @@ final class Remarks {
         if (ties.hostsEntities()) {
           groups.tie(node, Groups.HOSTS);
         }
-      } else if (notice instanceof Notice.Shards hosted) {
-        List<@Nullable Object> pairs = new ArrayList<>();
-        for (int at = 0; at < hosted.shards().length; at++) {
-          pairs.add((long) hosted.shards()[at]);
-          pairs.add(hosted.since()[at]);
-        }
-        add(new Remark(Remark.Kind.SHARDS, node, 0, 0, hosted.kind(), "", hosted.count(), pairs));
+      } else if (notice instanceof Notice.Cluster cluster) {
+        List<@Nullable Object> members = new ArrayList<>(cluster.members());
+        add(new Remark(Remark.Kind.CLUSTER, node, 0, 0, "", "", cluster.home(), members));
       }
     }
     if (header.abandonsEntities()) {

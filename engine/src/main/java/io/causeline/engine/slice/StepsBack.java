@@ -72,6 +72,7 @@ final class StepsBack {
         return false;
       } else if (records.clock(at) >= since
           && (records.type(at).boundsIncarnation()
+              || records.type(at).takesOver()
               || !follow(records, records.previous(at), since)
               || !follow(records, records.cause(at), since))) {
         return false;

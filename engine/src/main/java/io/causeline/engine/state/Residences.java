@@ -1,19 +1,17 @@
 package io.causeline.engine.state;
 
 import io.causeline.engine.protocol.Messages;
-import io.causeline.engine.protocol.Question;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Homes;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.IntToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The node on which each entity of a partition lives, and since when. It finds the entities that
@@ -28,23 +26,10 @@ public final class Residences {
 
   private static final int EDGE_WORDS = 3;
 
-  private static final int TIME_SHIFT = Long.numberOfTrailingZeros(Question.STAY_GRAIN);
-
   private static final int NODE_BITS = 24;
-  private static final int ENDED_MAX = 4_000;
 
-  /** One incarnation. {@code to} is {@code Long.MAX_VALUE} while it lives. */
-  public record Stay(int node, long from, long to) {}
-
-  /** Says whether records may be missing from a time. */
-  public interface Losses {
-    boolean overlap(long from, long to);
-  }
-
+  /** By namesakes: the record of the living incarnation's start, unless it is one of the above. */
   private final Long2LongOpenHashMap homes = new Long2LongOpenHashMap();
-
-  /** The latest stays that have ended after lasting into a loss. No checkpoint keeps them. */
-  private final Long2ObjectLinkedOpenHashMap<Stay> ended = new Long2ObjectLinkedOpenHashMap<>(0);
 
   /** The entities that stopped so lately that a start in a later slice may not be after it. */
   private final LongArrayList justLeft = new LongArrayList();
@@ -56,8 +41,7 @@ public final class Residences {
   long warmth;
 
   /** Takes a slice's starts and stops: for each an actor, its record and its tick. */
-  public void add(
-      long[] edges, int end, long sliceEnd, long skew, IntToLongFunction endedAt, Losses losses) {
+  public void add(long[] edges, int end, long sliceEnd, long skew, IntToLongFunction endedAt) {
     for (int at = 0; at < end; at += EDGE_WORDS) {
       warmth += homes.get(edges[at]);
     }
@@ -66,22 +50,16 @@ public final class Residences {
       int node = Stamp.node(edges[at + 1]);
       long clock = Stamp.clock(edges[at + 2]);
       boolean starts = Stamp.index(edges[at + 2]) == RecordKind.START.ordinal();
-      long time = starts ? (clock >> TIME_SHIFT) + 1 : clock;
-      long known = homes.put(actor, time << NODE_BITS | node | (starts ? 0 : LEFT));
+      long known = homes.put(actor, starts ? edges[at + 1] : clock << NODE_BITS | node | LEFT);
       if (!starts) {
         justLeft.add(actor);
       }
+      // A second start on one node is a twin in another of its actor systems.
       if (known == OVERLAPPED
-          || (known != 0 && nodeOf(known) != node && mayLiveAt(known, clock - skew, endedAt))) {
+          || (known != 0
+              && (nodeOf(known) != node || (starts && !isLeft(known)))
+              && mayLiveAt(known, clock - skew, endedAt))) {
         homes.put(actor, OVERLAPPED);
-      } else if (!starts
-          && !isLeft(known)
-          && nodeOf(known) == node
-          && losses.overlap(startOf(known), clock)) {
-        ended.putAndMoveToLast(actor, new Stay(node, startOf(known), clock));
-        if (ended.size() > ENDED_MAX) {
-          ended.removeFirst();
-        }
       }
       if (tracksChanges) {
         changed.add(actor);
@@ -110,12 +88,13 @@ public final class Residences {
     int[] order = new int[end / EDGE_WORDS];
     byte[] seen = new byte[HashCommon.nextPowerOfTwo(16 * order.length + 1)];
     for (int at = 0; at < end; at += EDGE_WORDS) {
-      int slot = (int) edges[at] & seen.length - 1;
+      int slot = (int) (edges[at] >>> Homes.BITS) & seen.length - 1;
       seen[slot] = (byte) Math.min(2, seen[slot] + 1);
     }
     int alone = 0;
     for (int at = 0, shared = order.length; at < end; at += EDGE_WORDS) {
-      order[seen[(int) edges[at] & seen.length - 1] == 1 ? alone++ : --shared] = at;
+      order[seen[(int) (edges[at] >>> Homes.BITS) & seen.length - 1] == 1 ? alone++ : --shared] =
+          at;
     }
     if (alone < order.length) {
       sortByClock(edges, order, alone);
@@ -148,38 +127,18 @@ public final class Residences {
     return homes.get(actor) == OVERLAPPED;
   }
 
-  /** Whether the living incarnation is on this node, and had started by about this time. */
-  public boolean livesOn(long actor, int node, long clock) {
+  /** Whether the living incarnation is the one that made this record. */
+  public boolean hasLivedSince(long actor, long record) {
     long home = homes.get(actor);
-    return home != OVERLAPPED
-        && !isLeft(home)
-        && nodeOf(home) == node
-        && startOf(home) <= clock + Question.STAY_GRAIN;
-  }
-
-  /** The one incarnation that lived through all of a time, or null if none is known. */
-  public @Nullable Stay stay(long actor, long from, long to) {
-    long home = homes.get(actor);
-    if (home == OVERLAPPED) {
-      return null;
-    }
-    Stay stay =
-        home != 0 && !isLeft(home) && startOf(home) <= from
-            ? new Stay(nodeOf(home), startOf(home), Long.MAX_VALUE)
-            : ended.get(actor);
-    return stay != null && stay.from <= from && stay.to >= to ? stay : null;
+    return Stamp.isRecord(home) && Stamp.node(home) == Stamp.node(record) && home <= record;
   }
 
   private static int nodeOf(long home) {
-    return (int) home & (1 << NODE_BITS) - 1;
+    return isLeft(home) ? (int) home & (1 << NODE_BITS) - 1 : Stamp.node(home);
   }
 
   private static boolean isLeft(long home) {
     return home != OVERLAPPED && (home & LEFT) != 0;
-  }
-
-  private static long startOf(long home) {
-    return home >>> NODE_BITS << TIME_SHIFT;
   }
 
   /** It is exact for three days either way, and a stop is kept for a second at most. */

@@ -43,8 +43,7 @@ class ResidencesTest {
         edges.size(),
         Slices.lastMicro(slice++),
         SKEW,
-        node -> node == EAST ? eastEndedAt : Long.MAX_VALUE,
-        (from, to) -> false);
+        node -> node == EAST ? eastEndedAt : Long.MAX_VALUE);
     edges.clear();
   }
 
@@ -54,8 +53,8 @@ class ResidencesTest {
     record(EAST, STOP, 55);
     record(EAST, START, 50);
     endSlice();
-    assertThat(residences.livesOn(ENTITY, EAST, at(50))).isTrue();
-    assertThat(residences.livesOn(ENTITY, EAST, at(20))).isFalse();
+    assertThat(residences.hasLivedSince(ENTITY, Stamp.record(EAST, 2))).isTrue();
+    assertThat(residences.hasLivedSince(ENTITY, Stamp.record(EAST, 1))).isFalse();
 
     record(WEST, START, 150);
     endSlice();

@@ -205,11 +205,7 @@ final class Agents {
     }
     var writer = new BatchWriter(node);
     List<Arrival> batches = new ArrayList<>();
-    var associations =
-        new Associations(
-            recording,
-            node,
-            twists.contains(Twist.SHARDS) ? new ShardHomes(recording, node) : null);
+    var associations = new Associations(recording, node);
     int next = 0;
     // Real agents cut where slices end, but nothing may rely on that.
     boolean cutsAtSlices = dice.percent(60);

@@ -7,18 +7,15 @@ import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** What one node says of the nodes that it has talked to. It says each as late as it may. */
 final class Associations {
   private final Map<Integer, Long> since = new TreeMap<>();
   private final boolean hostsEntities;
-  private final @Nullable ShardHomes shards;
   private int peersTold = -1;
   private long toldThrough;
 
-  Associations(Recording recording, int node, @Nullable ShardHomes shards) {
-    this.shards = shards;
+  Associations(Recording recording, int node) {
     for (int receiver = 1; receiver <= recording.nodes.size(); receiver++) {
       for (Entry entry : recording.nodes.get(receiver - 1)) {
         int sender = Stamp.isRecord(entry.cause) ? Stamp.node(entry.cause) : receiver;
@@ -42,13 +39,8 @@ final class Associations {
             .mapToInt(Map.Entry::getKey)
             .toArray();
     long period = Notice.Ties.REPEAT_MICROS;
-    if (peers.length != peersTold
-        || watermark / period != toldThrough / period
-        || (shards != null && shards.changesBetween(toldThrough, watermark))) {
+    if (peers.length != peersTold || watermark / period != toldThrough / period) {
       writer.notice(new Notice.Ties(peers, hostsEntities));
-      if (shards != null) {
-        writer.notice(shards.at(watermark));
-      }
     }
     peersTold = peers.length;
     toldThrough = watermark;

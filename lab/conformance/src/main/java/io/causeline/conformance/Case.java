@@ -130,7 +130,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     if (Twist.HARMLESS.containsAll(twists)) {
       faults.addAll(miscounts(ruleSet, outcome, monitors.ledger));
     }
-    new Owed(twists, ruleSet, truth, agents).firstUnpaid(verdicts).ifPresent(faults::add);
+    new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(verdicts).ifPresent(faults::add);
     claims.gaps().stream()
         .filter(gap -> isNeedless(gap, ruleSet))
         .limit(1)

@@ -1,5 +1,7 @@
 package io.causeline.conformance;
 
+import io.causeline.report.Report;
+import io.causeline.report.Times;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import io.causeline.rules.Rule;
@@ -8,6 +10,7 @@ import io.causeline.truth.EventIds;
 import io.causeline.truth.EventKind;
 import io.causeline.truth.Truth;
 import io.causeline.truth.TruthEvent;
+import io.causeline.verifier.Claims;
 import io.causeline.verifier.Verdict;
 import io.causeline.verifier.Verdict.Violated;
 import io.causeline.wire.BatchHeader;
@@ -25,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * so only this shows a gap that was needless. It speaks only of cases with one kind of fault.
  */
 final class Owed {
-  /** The monitors keep the time of an incarnation's start only so exactly. */
-  private static final long START_KNOWN_TO_MICROS = 10_000;
 
   private static final long BATCH_MICROS_MAX = 1_100_000;
 
@@ -36,12 +37,14 @@ final class Owed {
   private final String lostNode;
   private final long lostFrom;
   private final long end;
+  private final List<Report> suspects;
   private final List<TruthEvent> events = new ArrayList<>();
 
   /** The events that are on the lost node, or have a cause there. */
   private final Set<Long> tainted = new HashSet<>();
 
-  Owed(Set<Twist> twists, RuleSet rules, Truth truth, Agents agents) {
+  Owed(Set<Twist> twists, RuleSet rules, Truth truth, Agents agents, Claims claims) {
+    suspects = claims.gaps().stream().flatMap(gap -> gap.suspects().stream()).toList();
     harmful = EnumSet.complementOf(EnumSet.copyOf(Twist.HARMLESS));
     harmful.retainAll(twists);
     this.rules = rules;
@@ -135,9 +138,20 @@ final class Owed {
     }
     boolean ownEvents =
         clause.text().matches("must [a-z ]+ E[(]x[)] \\w+ B([(]k: x[)])? within \\d+ms");
-    return ownEvents && isOnlyIncarnationAndHasNoB(trigger, verdict, clause)
-        ? "not decided by a single incarnation"
+    return ownEvents
+            && isOnlyIncarnationAndHasNoB(trigger, verdict, clause)
+            && !isSuspect(verdict, clause)
+        ? "neither a report nor a suspect with its chain"
         : null;
+  }
+
+  private boolean isSuspect(Verdict verdict, Clause clause) {
+    return suspects.stream()
+        .filter(
+            suspect -> suspect.rule().equals(verdict.rule()) && suspect.clause() == clause.number())
+        .flatMap(
+            suspect -> suspect.events().stream().filter(it -> it.id().equals(suspect.trigger())))
+        .anyMatch(trigger -> Times.micros(trigger.time()) == verdict.micros());
   }
 
   /**
@@ -164,7 +178,7 @@ final class Owed {
                 !event.node().equals(trigger.node())
                     || event.kind() == EventKind.STOP
                     || (event.kind() == EventKind.START
-                        && event.micros() >= Math.min(from, lostFrom) - START_KNOWN_TO_MICROS)
+                        && event.micros() >= Math.min(from, lostFrom))
                     || (event.message() != null && event.message().simpleName().equals("B")));
   }
 

@@ -97,7 +97,7 @@ final class RandomRules {
     return text.append("}\n").toString();
   }
 
-  /** A rule that only the single incarnation of an entity can decide after a loss elsewhere. */
+  /** A rule about one entity's own events, which a twin on a lost node could change. */
   private String aboutOneEntity() {
     return "  when E(x) receives %s\n  must %s%s E(x) %s %s within %s\n"
         .formatted(

@@ -298,13 +298,17 @@ final class RandomRun {
     return twists.contains(Twist.SPLIT_BRAIN) && dice.percent(20) ? twinOf(life, id) : life;
   }
 
+  private static int shardOf(Object id) {
+    return Math.abs(id.toString().hashCode() % 3);
+  }
+
   /** The shard may move to the node that was drawn. Its entities then stop first. */
   private TruthLog homeOfShard(long id, TruthLog drawn) {
-    int shard = ShardHomes.shardOf(id);
+    int shard = shardOf(id);
     TruthLog home = homes.get(shard);
     List<Life> lives =
         entities.entrySet().stream()
-            .filter(entity -> ShardHomes.shardOf(entity.getKey()) == shard)
+            .filter(entity -> shardOf(entity.getKey()) == shard)
             .map(Map.Entry::getValue)
             .filter(life -> !life.stopped && !isDead(life.log))
             .toList();

@@ -88,7 +88,7 @@ enum Twist {
   EDITED_RULES(true),
   /** The first rule is switched off for a while. */
   SWITCHED_RULE(true),
-  /** Entities keep to shards, which move now and then, and nodes say which they host. */
+  /** Entities keep to shards, which move now and then. */
   SHARDS(false),
   /** Every rule is about one entity's own events. */
   ENTITY_RULES(false),

@@ -108,9 +108,8 @@ final class ReportAudit {
       return faults;
     }
     Inquiry inquiry = reading.inquiry;
-    if (report.assumptions().contains(Report.SINGLE_INCARNATION)
-        && inquiry.plan.clause().negated()) {
-      faults.add(new Fault(Failure.FALSE_REPORT, "it assumes a single incarnation for 'must not'"));
+    if (report.assumptions().contains(Report.SINGLE_INCARNATION)) {
+      faults.add(new Fault(Failure.FALSE_REPORT, "it assumes a single incarnation"));
     }
     for (String id : report.matches()) {
       int event = chain.event(id);

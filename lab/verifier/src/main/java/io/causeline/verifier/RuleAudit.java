@@ -262,8 +262,7 @@ final class RuleAudit {
         continue;
       }
       checkable.add(audit);
-      if (audit.isMisledBy(Report.HISTORY, this::historyIsUntrue)
-          || audit.isMisledBy(Report.SINGLE_INCARNATION, SingleIncarnation::isUntrue)) {
+      if (audit.isMisledBy(Report.HISTORY, this::historyIsUntrue)) {
         tally.doubtful++;
       } else {
         ReportAudit.Reading reading = audit.claim(claimed, tally);

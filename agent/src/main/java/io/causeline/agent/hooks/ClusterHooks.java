@@ -1,0 +1,26 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.Systems;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Hook;
+
+/** Which cluster an actor system is in. */
+public final class ClusterHooks {
+  private ClusterHooks() {}
+
+  /** Every member hears this of itself, and of all that come up after it. */
+  @Hook(in = "cluster.ClusterRemoteWatcher", method = "memberUp")
+  public static final class MemberUp {
+    @OnMethodEnter
+    public static void enter(@This Object watcher, @Argument(0) Object member) {
+      Node.recorder()
+          .memberUp(
+              Systems.homeOf(Reflect.call(watcher, "self")),
+              (Long) Reflect.call(member, "uniqueAddress", "longUid"));
+    }
+  }
+}

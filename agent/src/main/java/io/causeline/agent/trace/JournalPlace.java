@@ -1,0 +1,111 @@
+package io.causeline.agent.trace;
+
+import io.causeline.recorder.JournalState;
+import io.causeline.wire.JournalMark;
+import io.causeline.wire.Keys;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far one persistent actor has come in its journal. By its marks the monitors put a recovery
+ * after the write that it read, and tell one journal from another.
+ */
+final class JournalPlace {
+  /** Some of the writes that this JVM has had confirmed, for recoveries that name no writer. */
+  private static final @Nullable JournalState[] WRITTEN = new JournalState[1 << 14];
+
+  private final long id;
+
+  /** Durable state has no writers of its own. */
+  private final long ownWriter = ThreadLocalRandom.current().nextLong() | 1;
+
+  private long number;
+  private long writer;
+  private boolean recovering = true;
+
+  JournalPlace(String persistenceId) {
+    id = Keys.code(persistenceId);
+  }
+
+  /** Takes a journal's or snapshot store's reply. Returns whether it has recovered more by it. */
+  boolean read(Object reply) {
+    if (!recovering) {
+      return false;
+    }
+    return switch (Framework.nameOf(reply.getClass())) {
+      case "persistence.JournalProtocol$ReplayBatchResponse" ->
+          read(Reflect.call(reply, "response"));
+      case "persistence.JournalProtocol$ReplayedMessage" -> {
+        Object event = Reflect.call(reply, "persistent");
+        yield moveTo(numberOf(event), writerOf(event));
+      }
+      case "persistence.SnapshotProtocol$LoadSnapshotResult" -> {
+        Object snapshot = Reflect.orNull(Reflect.call(reply, "snapshot"));
+        yield snapshot != null && moveTo(numberOf(Reflect.call(snapshot, "metadata")), 0);
+      }
+      case "persistence.JournalProtocol$RecoverySuccess" -> {
+        recovering = false;
+        moveTo((Long) Reflect.call(reply, "highestSequenceNr"), 0);
+        yield number > 0;
+      }
+      default -> false;
+    };
+  }
+
+  boolean isRecovering() {
+    return recovering;
+  }
+
+  /** Returns false if it had come so far already. */
+  boolean moveTo(long sequenceNumber, long by) {
+    boolean moves = sequenceNumber > number;
+    if (moves) {
+      number = sequenceNumber;
+      writer = by;
+    }
+    return moves;
+  }
+
+  /** The same for a revision of durable state that it writes itself. */
+  boolean reviseTo(long revision) {
+    return moveTo(revision, ownWriter);
+  }
+
+  /** Notes an event that it is about to write. A number is used again after a rejection. */
+  void write(Object event) {
+    number = numberOf(event);
+    writer = writerOf(event);
+  }
+
+  void confirm() {
+    JournalState state = state();
+    WRITTEN[slotOf(state.state())] = state;
+  }
+
+  /** Records a mark of where it is, unless the journal has nothing of it. */
+  void mark(Frame frame, JournalMark mark) {
+    if (number > 0) {
+      Node.recorder().journal(frame.context, mark, state());
+    }
+  }
+
+  private JournalState state() {
+    long state = Keys.combine(id, Keys.code(number));
+    JournalState written = WRITTEN[slotOf(state)];
+    boolean isOwn = writer == 0 && written != null && written.state() == state;
+    return written != null && isOwn ? written : new JournalState(state, writer);
+  }
+
+  private static int slotOf(long state) {
+    return (int) state & (WRITTEN.length - 1);
+  }
+
+  private static long numberOf(Object eventOrSnapshot) {
+    return (Long) Reflect.call(eventOrSnapshot, "sequenceNr");
+  }
+
+  private static long writerOf(Object event) {
+    String uuid = (String) Reflect.call(event, "writerUuid");
+    return uuid.isEmpty() ? 0 : Keys.code(uuid) | 1;
+  }
+}

@@ -1,0 +1,65 @@
+package io.causeline.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.JournalMark;
+import io.causeline.wire.RecordKind;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The marks by which a recovery is put after the write that it read. */
+class JournalIT {
+  @SuppressWarnings("NullAway.Init")
+  private static Records records;
+
+  @BeforeAll
+  static void play() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      App.Result result = App.run(List.of(App.agent(monitor, "journals")), "JournalApp");
+      records = monitor.records();
+      assertThat(result.errors()).doesNotContain("causeline");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "events", "state"})
+  void aRecoveryNamesTheLastWriteAndItsWriter(String style) {
+    var written = marks(style + "-writer", JournalMark.WRITING);
+
+    assertThat(written).hasSize(2).doesNotHaveDuplicates();
+    assertThat(written.get(1).get("writer")).isNotEqualTo(0L);
+    assertThat(marks(style + "-writer", JournalMark.RECOVERED)).isEmpty();
+    assertThat(marks(style + "-writer", JournalMark.LEAVING)).containsExactly(written.get(1));
+    assertThat(marks(style + "-reader", JournalMark.RECOVERED)).last().isEqualTo(written.get(1));
+    assertThat(marks(style + "-reader", JournalMark.WRITING)).isEmpty();
+    assertThat(marks(style + "-reader", JournalMark.LEAVING)).containsExactly(written.get(1));
+  }
+
+  @Test
+  void whatIsSentWhileRecoveringFollowsWhatHasBeenRead() {
+    assertThat(marks("classic-reader", JournalMark.RECOVERED))
+        .startsWith(marks("classic-writer", JournalMark.WRITING).get(0));
+  }
+
+  @Test
+  void aClassicActorIsPersistentFromItsOnlyStart() {
+    assertThat(records.of(RecordKind.START))
+        .filteredOn(start -> start.actorId().equals("classic-reader"))
+        .singleElement()
+        .matches(start -> start.role().outlivesIncarnations() && start.role().home() != 0);
+  }
+
+  private static List<Map<String, @Nullable Object>> marks(String actor, JournalMark mark) {
+    return records.all().stream()
+        .filter(entry -> entry.actorId().equals(actor))
+        .filter(entry -> JournalMark.of(entry.kind(), entry.shape()) == mark)
+        .map(Entry::fields)
+        .toList();
+  }
+}

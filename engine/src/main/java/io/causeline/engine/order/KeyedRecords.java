@@ -1,0 +1,88 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Reply;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches the records of a stretch of time that have one of their {@link Vertex#keys}. */
+final class KeyedRecords {
+  private record Asked(long from, long to, Lookup lookup, Long2ObjectMap<List<Vertex>> byKey) {
+    List<Vertex> of(long key) {
+      Reply reply = lookup.await();
+      if (byKey.isEmpty()) {
+        for (Vertex record : reply.records.stream().sorted(Vertex.BY_CLOCK).toList()) {
+          record
+              .keys()
+              .forEach(
+                  (long own) ->
+                      byKey.computeIfAbsent(own, unused -> new ArrayList<>()).add(record));
+        }
+      }
+      return byKey.getOrDefault(key, List.of());
+    }
+  }
+
+  private final Graph graph;
+  private final Long2ObjectMap<List<Asked>> byKey = new Long2ObjectOpenHashMap<>(0);
+
+  KeyedRecords(Graph graph) {
+    this.graph = graph;
+  }
+
+  /** Asks at once about all these keys. Returns whether everything about them is here. */
+  boolean want(LongStream keys, long from, long to) {
+    long[] wanted = keys.distinct().toArray();
+    long[] unasked = LongStream.of(wanted).filter(key -> asked(key, from, to) == null).toArray();
+    if (unasked.length > 0) {
+      var question =
+          new Question(Question.Kind.INCARNATIONS, Walk.OWN, new long[0], unasked, from, to, 0);
+      Lookup lookup = graph.ask(question, graph.firstReaching(from), Slices.of(to));
+      Asked asked = new Asked(from, to, lookup, new Long2ObjectOpenHashMap<>(0));
+      for (long key : unasked) {
+        byKey.computeIfAbsent(key, unused -> new ArrayList<>()).add(asked);
+      }
+    }
+    return LongStream.of(wanted).allMatch(key -> isHere(key, from, to));
+  }
+
+  boolean isHere(long key, long from, long to) {
+    Asked asked = asked(key, from, to);
+    return asked != null && asked.lookup.done;
+  }
+
+  /** Whether some may be missing. It throws while it waits. */
+  boolean isPartial(long key, long from, long to) {
+    return ask(key, from, to).lookup.await().partial;
+  }
+
+  /**
+   * By clock. A slice also gives some from outside the time that was asked for, but those need not
+   * be all. It throws while it waits.
+   */
+  List<Vertex> around(long key, long from, long to) {
+    return ask(key, from, to).of(key);
+  }
+
+  private Asked ask(long key, long from, long to) {
+    want(LongStream.of(key), from, to);
+    return Objects.requireNonNull(asked(key, from, to));
+  }
+
+  private @Nullable Asked asked(long key, long from, long to) {
+    for (Asked asked : byKey.getOrDefault(key, List.of())) {
+      if (asked.from <= from && asked.to >= to) {
+        return asked;
+      }
+    }
+    return null;
+  }
+}

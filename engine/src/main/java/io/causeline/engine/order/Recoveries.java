@@ -1,0 +1,62 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.wire.Homes;
+import io.causeline.wire.JournalMark;
+import io.causeline.wire.Keys;
+import java.util.List;
+
+/** Says whether a recovery read what another actor wrote, whatever the two are called. */
+final class Recoveries {
+  private static final long UNKNOWN_WRITER = Keys.code(0);
+
+  private Recoveries() {}
+
+  /**
+   * Whether a write, or the state in which an actor stopped, leads to a recovery.
+   *
+   * @param marks all that are known of the same state
+   */
+  static Answer leadsTo(Vertex source, Vertex recovery, List<Vertex> marks, long skew) {
+    Answer direct = fits(source, recovery, skew);
+    if (direct != Answer.YES || (hasWriter(source) && hasWriter(recovery))) {
+      return direct;
+    }
+    // Snapshots and durable state name no writer. Another journal can have the same id and number.
+    long writers =
+        marks.stream()
+            .filter(mark -> mark.type.mark != null && mark.type.handsOver() && hasWriter(mark))
+            .filter(mark -> fits(mark, recovery, skew) != Answer.NO)
+            .mapToLong(Recoveries::writer)
+            .distinct()
+            .count();
+    return writers <= 1 && realm(source) == realm(recovery) ? Answer.YES : Answer.UNKNOWN;
+  }
+
+  private static Answer fits(Vertex source, Vertex recovery, long skew) {
+    boolean named = hasWriter(source) && hasWriter(recovery);
+    if (source.state() != recovery.state() || (named && writer(source) != writer(recovery))) {
+      return Answer.NO;
+    } else if (source.node() == recovery.node()
+        ? source.id > recovery.id
+        : source.clock > recovery.clock + skew) {
+      return Answer.NO;
+    }
+    boolean earlier = source.node() == recovery.node() || source.clock < recovery.clock - skew;
+    boolean sure = earlier || (named && source.type.mark == JournalMark.WRITING);
+    return sure && source.state() != Keys.UNREADABLE ? Answer.YES : Answer.UNKNOWN;
+  }
+
+  private static long writer(Vertex mark) {
+    return Keys.code(mark.values()[2]);
+  }
+
+  private static boolean hasWriter(Vertex mark) {
+    return writer(mark) != UNKNOWN_WRITER;
+  }
+
+  private static int realm(Vertex mark) {
+    return Homes.realm(mark.type.role.home());
+  }
+}

@@ -1,0 +1,111 @@
+package io.causeline.engine;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.report.RuleCounts;
+import io.causeline.rules.RuleException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What comes for a key after the end of its history has freed its events. */
+class HistoryEndTest {
+  private record Book(long shipment) {}
+
+  private record Delivered(long shipment) {}
+
+  @ParameterizedTest
+  @CsvSource({
+    "must be preceded by Yard sends Ack(shipment: s), 1",
+    "must not be preceded by Yard sends Ack(shipment: s), 9",
+    "must not be preceded by Yard sends Ack(shipment: s) within 2h, 100"
+  })
+  void aSecondStartIsNotTakenForTheFirst(String clause, int minutes) throws RuleException {
+    Scene scene = scene(clause);
+    Scene.Entity yard = scene.east.start("Yard", 1);
+    send(yard, new Book(1), new Ack(1));
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(true);
+    send(yard, new Delivered(1));
+    scene.pass(ofSeconds(5));
+    scene.checkpoint(false);
+    scene.restartMonitors();
+    scene.pass(ofMinutes(minutes));
+    send(yard, new Book(1), new Release(1));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.counts("r").unchecked()).isEqualTo(1);
+  }
+
+  @Test
+  void aWindowThatReachesNoFreedEventIsStillDecided() throws RuleException {
+    Scene scene = scene("must be preceded by Yard sends Ack(shipment: s) within 2s");
+    Scene.Entity yard = scene.east.start("Yard", 1);
+    send(yard, new Book(1), new Ack(1), new Delivered(1));
+    scene.pass(ofSeconds(5));
+    send(yard, new Book(1));
+    scene.pass(ofSeconds(5));
+    send(yard, new Release(1));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.reports()).hasSize(1);
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"must, 0, 5", "must, 5, 5", "must not, 5, 5", "must, 3600, 700"})
+  void aTriggerWhoseWindowHasNoEndLeftIsUnchecked(String must, int after, int awaited)
+      throws RuleException {
+    Scene scene = scene(must + " be followed by Yard sends Ack(shipment: s)");
+    Scene.Entity yard = scene.east.start("Yard", 1);
+    send(yard, new Book(1), new Delivered(1));
+    scene.pass(ofSeconds(after).plusMillis(300));
+    send(yard, new Book(2), new Delivered(2));
+    scene.pass(ofSeconds(after));
+    send(yard, new Release(1));
+    scene.pass(ofSeconds(awaited));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.counts("r").unchecked()).isEqualTo(1);
+    assertThat(scene.gaps()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTriggerWithNoKnownStartIsDecidedByWhatFollows(boolean acked) throws RuleException {
+    Scene scene = scene("must be followed by Yard sends Ack(shipment: s)");
+    Scene.Entity yard = scene.east.start("Yard", 1);
+    send(yard, new Release(1));
+    scene.pass(ofMinutes(1));
+    send(yard, acked ? new Ack(1) : new Delivered(1));
+    scene.pass(ofSeconds(5));
+
+    RuleCounts counts = scene.counts("r");
+    assertThat(acked ? counts.held() : counts.violated()).isEqualTo(1);
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  private static Scene scene(String clause) throws RuleException {
+    return new Scene(
+        """
+        rule r {
+          history from Yard sends Book(shipment: s) until Yard sends Delivered(shipment: s)
+          when Yard sends Release(shipment: s)
+          %s
+        }
+        """
+            .formatted(clause));
+  }
+
+  private static void send(Scene.Entity yard, Object... messages) {
+    for (Object message : messages) {
+      yard.wakes().sends(message);
+    }
+  }
+}

@@ -1,0 +1,277 @@
+package io.causeline.engine;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Node;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.report.RuleCounts;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.Homes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What orders two actors between which no message passes. A name alone never does. */
+class IncarnationsTest {
+  private static final String PAID =
+      """
+      rule paid {
+        when any sends Release(shipment: s)
+        must be preceded by any receives Ack(shipment: s) within 1h
+      }
+      """;
+  private static final int SHOP = Homes.of(1, 0);
+  private static final int SECOND_SHOP = Homes.of(1, 1);
+  private static final int DEPOT = Homes.of(2, 0);
+  private static final long UNNAMED = 0;
+
+  enum Verdict {
+    HELD,
+    VIOLATED,
+    UNCHECKED
+  }
+
+  private static final class Account {}
+
+  private Scene scene = running(PAID, new EngineConfig(256 << 20));
+
+  IncarnationsTest() throws RuleException {}
+
+  @ParameterizedTest
+  @CsvSource({
+    "one cluster, 1, HELD",
+    "one cluster, 300, HELD",
+    "joined by a third, 1, HELD",
+    "another name, 1, VIOLATED",
+    "another name, 300, VIOLATED",
+    "never met, 1, UNCHECKED",
+    "never met, 300, UNCHECKED"
+  })
+  void aStopAndAStartAreAHandOffOnlyWithinOneCluster(String how, int seconds, Verdict expected) {
+    int west = how.equals("another name") ? DEPOT : SHOP;
+    scene.east.seesMember(SHOP, 1);
+    scene.west.seesMember(west, how.equals("one cluster") ? 1 : 2);
+    if (how.equals("joined by a third")) {
+      Node north = scene.join("north");
+      north.seesMember(SHOP, 1);
+      north.seesMember(SHOP, 2);
+    }
+    paid(scene.east.start("Order", 7, SHOP)).stops();
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    scene.pass(ofSeconds(seconds));
+
+    assertThat(release(scene.west.start("Order", 7, west))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, HELD", "false, UNCHECKED"})
+  void twoSystemsOfOneJvmAreOrderedOnlyByAStop(boolean stops, Verdict expected) {
+    scene.east.seesMember(SHOP, 1);
+    scene.east.seesMember(SECOND_SHOP, 1);
+    Entity first = paid(scene.east.start("Order", 7, SHOP));
+    if (stops) {
+      first.stops();
+    }
+    scene.pass(ofSeconds(1));
+
+    assertThat(release(scene.east.start("Order", 7, SECOND_SHOP))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"short, 64", "long, 64", "short, 1"})
+  void anIncarnationThatNeverStoppedIsNotTakenForNone(String past, int crowd) throws RuleException {
+    var config = new EngineConfig(256 << 20);
+    config.crowd = crowd;
+    scene = running(PAID, config);
+    Entity old = scene.west.start("Order", 7);
+    scene.pass(ofSeconds(5));
+    Entity bank = paid(scene.west.start("Bank", 1));
+    // The search from the ack is slow to reach the old incarnation, or the other to reach the new.
+    for (int step = 0; step < (past.equals("short") ? 40 : 0); step++) {
+      scene.pass(ofMillis(100));
+      bank.wakes();
+    }
+    old.receives(bank.sends("charged"));
+    scene.pass(ofSeconds(5));
+    Sent go = scene.east.start("Order", 7).wakes().sends("go");
+    Entity dock = scene.east.start("Dock", 1).receives(go);
+    for (int step = 0; step < (past.equals("long") ? 400 : 0); step++) {
+      scene.pass(ofMillis(100));
+      dock.wakes();
+    }
+
+    assertThat(release(dock)).isEqualTo(Verdict.UNCHECKED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Order, 5, 1", "Wallet, 5, 1", "Wallet, 0, 1", "Wallet, 5, 300"})
+  void aRecoveryFollowsTheWriteThatItReadWhileTheWriterLivesOn(
+      String kind, long writer, int seconds) {
+    paid(scene.east.start("Order", 7, SHOP)).writes(71, 5);
+    scene.pass(ofSeconds(seconds));
+
+    assertThat(release(scene.west.start(kind, 7, SHOP).recovers(71, writer)))
+        .isEqualTo(Verdict.HELD);
+  }
+
+  @Test
+  void aWalkInAHotKeyFollowsARecoveryToo() throws RuleException {
+    var config = new EngineConfig(256 << 20);
+    config.crowd = 1;
+    scene = running(PAID, config);
+    paid(scene.east.start("Order", 7, SHOP)).writes(71, 5);
+    scene.pass(ofSeconds(1));
+
+    assertThat(release(scene.west.start("Wallet", 7, SHOP).recovers(71, 5)))
+        .isEqualTo(Verdict.HELD);
+  }
+
+  @Test
+  void whatTheWriterDidAfterItsWriteIsNotRecovered() {
+    paid(scene.east.start("Order", 7, SHOP).wakes().writes(71, 5));
+    scene.pass(ofSeconds(1));
+
+    assertThat(release(scene.west.start("Wallet", 7, SHOP).recovers(71, 5)))
+        .isEqualTo(Verdict.VIOLATED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, HELD", "6, VIOLATED", "0, UNCHECKED"})
+  void anotherServiceRecoversTheSameEventOnlyIfItNamesTheWriter(long writer, Verdict expected) {
+    paid(scene.east.start("Order", 7, SHOP)).writes(71, 5);
+    scene.pass(ofSeconds(1));
+
+    assertThat(release(scene.west.start("Order", 7, DEPOT).recovers(71, writer)))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "71, 1, HELD",
+    "71, 300, HELD",
+    "0, 1, UNCHECKED",
+    "0, 300, UNCHECKED",
+    "72, 1, UNCHECKED"
+  })
+  void aPersistentActorGoesOnElsewhereOnlyWithTheStateThatItLeft(
+      long state, int seconds, Verdict expected) {
+    paid(account(scene.east).wakes().writes(71, 5)).leaves(71, 5).stops();
+    scene.pass(ofSeconds(seconds));
+    Entity next = account(scene.west);
+
+    assertThat(release(state == 0 ? next : next.recovers(state, UNNAMED))).isEqualTo(expected);
+  }
+
+  @Test
+  void anIncarnationWhoseStartWasWithheldIsNotPutAfterItsTwin() throws RuleException {
+    scene = running("", new EngineConfig(256 << 20));
+    scene.east.seesMember(SHOP, 1);
+    scene.west.seesMember(SHOP, 1);
+    Entity first = scene.east.start("Order", 7, SHOP);
+    scene.pass(ofSeconds(1));
+    scene.apply(PAID);
+    scene.east.takePlan();
+    scene.west.takePlan();
+    scene.pass(ofSeconds(5));
+    paid(scene.west.start("Order", 7, SHOP)).stops();
+    scene.pass(ofMinutes(5));
+
+    assertThat(release(first)).isEqualTo(Verdict.UNCHECKED);
+  }
+
+  @Test
+  void aRestartJustAfterARecordDoesNotVouchForThatRecordsIncarnation() {
+    Entity first = scene.east.start("Order", 7);
+    scene.east.losesItsBatch();
+    scene.pass(ofSeconds(5));
+    paid(scene.west.start("Order", 7)).stops();
+    scene.pass(ofMinutes(5));
+    first.wakes().sends(new Release(7));
+    first.stops();
+    scene.east.start("Order", 7);
+
+    assertThat(verdict()).isEqualTo(Verdict.UNCHECKED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stepsAddAcrossIncarnationsThatBecomePersistentAfterTheirStart(boolean isLate)
+      throws RuleException {
+    scene =
+        running(
+            """
+            rule paid {
+              when Dock sends Release(shipment: s)
+              must be followed by Account(s) sends Ack(shipment: s) within 2 steps or 5s
+            }
+            """,
+            new EngineConfig(256 << 20));
+    Entity first = lateAccount();
+    first.receives(scene.east.start("Dock", 1).wakes().sends(new Release(7)));
+    if (isLate) {
+      first.wakes();
+    }
+    first.stops();
+    lateAccount().wakes().sends(new Ack(7));
+
+    assertThat(verdict()).isEqualTo(isLate ? Verdict.VIOLATED : Verdict.HELD);
+  }
+
+  @Test
+  void anActorThatBecomesPersistentAfterItsStartHasStartedOnce() throws RuleException {
+    scene =
+        running(
+            "rule paid { when Account(s) starts must not be preceded by Account(s) starts within 1s }",
+            new EngineConfig(256 << 20));
+    lateAccount();
+
+    assertThat(verdict()).isEqualTo(Verdict.HELD);
+  }
+
+  private static Scene running(String rules, EngineConfig config) throws RuleException {
+    Scene scene = new Scene(config, rules);
+    scene.pass(ofSeconds(6));
+    return scene;
+  }
+
+  private Entity account(Node node) {
+    return node.spawn(Account.class, "7", 7, scene.fromOutside(BuiltIn.SPAWN));
+  }
+
+  private Entity lateAccount() {
+    return scene
+        .east
+        .spawn(Account.class, "7", 0, scene.fromOutside(BuiltIn.SPAWN))
+        .becomesPersistent(7);
+  }
+
+  private Entity paid(Entity actor) {
+    return actor.receives(scene.fromOutside(new Ack(7)));
+  }
+
+  private Verdict release(Entity actor) {
+    actor.wakes().sends(new Release(7));
+    return verdict();
+  }
+
+  private Verdict verdict() {
+    scene.pass(ofSeconds(8));
+    RuleCounts counts = scene.counts("paid");
+    assertThat(counts.triggers()).isEqualTo(1);
+    assertThat(counts.open()).isZero();
+    return counts.held() == 1
+        ? Verdict.HELD
+        : scene.reports().isEmpty() ? Verdict.UNCHECKED : Verdict.VIOLATED;
+  }
+}

@@ -1,0 +1,11 @@
+# The assumption of a single incarnation is withdrawn
+
+K6a was known from the project's own records, and the tester of the leads showed it on real processes: in a split brain, a twin is paid on a machine that then dies, and all 20 releases
+are reported. Each report named its assumption, but a report must be true.
+
+**Cause.** A missing event that one entity owed was reported in spite of a loss, if that entity or its shard was known to have lived on another node. That proves nothing about a twin.
+
+**Fix.** Such a trigger is now a suspect, with its chain. The proofs are deleted, and with them the notices of shards, their hooks, and the advice of `rules check` to name an entity. Stored reports that name the
+assumption still open, and so do archived batches that name shards.
+
+**Tests.** Three cases of `AbsenceTest` now ask for a suspect with a whole chain, as does `Owed` in the property test. The verifier no longer excuses any report for this assumption. The two mutants now put it back.

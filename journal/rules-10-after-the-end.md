@@ -1,0 +1,22 @@
+# What comes after a history's end
+
+The tester of the rule language found both of these, with no fault.
+
+## rules-10: a second start was taken for the first
+
+A `Book` came again 4 s after its `Delivered`. Ten double releases of ten were held, and ten correct ones were reported. The end had freed all of the key's events, the history's own included.
+
+`EndedHistories` now keeps a code of each ended key for 10 minutes, or the longest `within` of the rules with that history. A start that finds its code is marked. It discounts no loss, and a window that reaches back
+to the freed events is unchecked unless a seen event decides it.
+
+Keeping the end's own event in the key's row would have been simpler. By estimate, that is 90 bytes for each of 14 million keys at the reference load, which is several times all other state. A code takes about 16 bytes of heap, and 8 in a checkpoint.
+A partition keeps at most one code for each 512 bytes of the heap for slices. Past that it drops the oldest, and marks every start until they would have expired.
+
+## rules-11: a trigger after the end stayed open for ever
+
+Only an end after the trigger closed its window. Now a trigger whose history has ended, with no start since, is unchecked after 2 s unless its event has come. One with no known start may belong to a flow that is older than
+the rule, so it waits as long as an end is remembered. Flagging it at once would have put every flow in flight under a gap when a rule is added.
+
+The first try also counted an end that was in the row but not yet old enough to be judged, and so gave up on triggers before their end. Four of the property test's cases showed that.
+
+`HistoryEndTest` shows both.

@@ -1,0 +1,9 @@
+package io.causeline.recorder;
+
+/**
+ * The fields of a {@link io.causeline.wire.JournalMark}.
+ *
+ * @param state a code of a persistence id and a sequence number
+ * @param writer a code of who wrote the event with that number, or 0 if that is unknown
+ */
+public record JournalState(long state, long writer) {}
