@@ -10,6 +10,10 @@ import org.apache.pekko.pattern.StatusReply
 final case class ShipmentId(value: String) extends AnyVal
 object Units { final case class Grams(count: Long) extends AnyVal }
 final case class Truck(plate: String)
+final case class Money(value: Long, currency: String)
+sealed abstract class Hazard(val value: Int)
+case object Flammable extends Hazard(3)
+final case class Product(sku: String)
 
 sealed trait Priority
 case object High extends Priority
@@ -30,6 +34,8 @@ final case class Order(
     weight: Option[Units.Grams] = Some(Units.Grams(5)),
     coupon: Option[String] = Some("C1"),
     truck: Option[Truck] = Some(Truck("T1")),
+    fee: Option[Money] = Some(Money(120, "EUR")),
+    hazard: Option[Hazard] = Some(Flammable),
     note: Optional[String] = Optional.of("N1"),
     priority: Priority = High,
     mode: Mode.Value = Mode.Rail,
@@ -74,6 +80,9 @@ object Samples {
     "failed" -> StatusReply.error[String]("no slot"),
     "text" -> Value.newBuilder.setStringValue("s").build,
     "options" -> FieldOptions.newBuilder.setCtype(FieldOptions.CType.CORD).build,
+    "unsetField" -> com.google.protobuf.DescriptorProtos.FieldDescriptorProto.getDefaultInstance,
+    "newKind" -> com.google.protobuf.Field.newBuilder.setKindValue(99).build,
+    "product" -> Product("P1"),
     "uint32" -> UInt32Value.of(0xf0000000),
     "uint64" -> UInt64Value.of(-1L),
     "int32" -> Int32Value.of(-1),

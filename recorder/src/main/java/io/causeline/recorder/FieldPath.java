@@ -61,11 +61,15 @@ final class FieldPath {
       }
       member = member(part, owner.getClass());
       if (member == Member.ABSENT) {
+        Object wrapper = owner;
         owner = holder(part, owner);
         if (owner == null) {
           return null;
         }
         member = member(part, owner.getClass());
+        if (member == Member.ABSENT && owner != wrapper && parts[part].equals(FieldNames.CONTENT)) {
+          member = Member.SELF;
+        }
       }
     }
     return into != null && member.putPrimitive(owner, into)
@@ -95,6 +99,10 @@ final class FieldPath {
   }
 
   private Member find(Class<?> type, String part) {
+    // Some's own field would hide one of the same name in its content.
+    if (part.equals(FieldNames.CONTENT) && type.getName().equals("scala.Some")) {
+      return Member.ABSENT;
+    }
     boolean erased =
         part.equals(FieldNames.CONTENT)
             && Modules.isJdk(type)

@@ -40,7 +40,7 @@ final class ProtobufFields {
     if (field == null) {
       // The lite runtime has no schema, so a negative number there may be an unsigned one.
       boolean has = java && stored(type, name) != Member.ABSENT;
-      Member getter = has ? getter(type, name) : Member.ABSENT;
+      Member getter = has ? ifSet(type, name, getter(type, name)) : Member.ABSENT;
       return getter == Member.ABSENT ? getter : new Unsigned(getter, false);
     }
     Member member = scala ? ofScala(type, field) : ofJava(type, field);
@@ -73,9 +73,19 @@ final class ProtobufFields {
     Member getter = getter(type, nameOf(field));
     Object oneof = oneofOf(field);
     Member chosen = oneof == null ? Member.ABSENT : stored(type, nameOf(oneof) + "Case");
-    return chosen == Member.ABSENT
+    if (chosen != Member.ABSENT) {
+      return new IfSet(chosen, call(field, "getNumber"), getter);
+    }
+    return call(field, "hasDefaultValue").equals(true)
         ? getter
-        : new JavaChoice(chosen, call(field, "getNumber"), getter);
+        : ifSet(type, nameOf(field), getter);
+  }
+
+  /** Only a field that tells "not set" from a default has a method that says which. */
+  private static Member ifSet(Class<?> type, String name, Member getter)
+      throws IllegalAccessException {
+    Member has = method(type, "has" + name);
+    return has == Member.ABSENT || getter == Member.ABSENT ? getter : new IfSet(has, true, getter);
   }
 
   private static Member ofScala(Class<?> type, Object field) throws ReflectiveOperationException {
@@ -100,8 +110,15 @@ final class ProtobufFields {
   }
 
   private static Member getter(Class<?> type, String name) throws IllegalAccessException {
+    Member getter = method(type, "get" + name);
+    boolean isOpenEnum =
+        getter != Member.ABSENT && method(type, "get" + name + "Value") != Member.ABSENT;
+    return isOpenEnum ? new KnownConstant(getter) : getter;
+  }
+
+  private static Member method(Class<?> type, String name) throws IllegalAccessException {
     for (Method method : type.getDeclaredMethods()) {
-      if (FieldNames.loosely(method.getName()).equals(FieldNames.loosely("get" + name))) {
+      if (FieldNames.loosely(method.getName()).equals(FieldNames.loosely(name))) {
         return Members.method(type, method.getName());
       }
     }
@@ -130,21 +147,37 @@ final class ProtobufFields {
     return Objects.requireNonNull(target.getClass().getMethod(method).invoke(target));
   }
 
-  /** The getter of a oneof's member that is not the chosen one would give a default. */
-  private static final class JavaChoice extends Member.Derived {
-    private final Member chosen;
-    private final Object number;
+  /** The getter of a field that is not set would give a default. */
+  private static final class IfSet extends Member.Derived {
+    private final Member sign;
+    private final Object whenSet;
     private final Member getter;
 
-    JavaChoice(Member chosen, Object number, Member getter) {
-      this.chosen = chosen;
-      this.number = number;
+    IfSet(Member sign, Object whenSet, Member getter) {
+      this.sign = sign;
+      this.whenSet = whenSet;
       this.getter = getter;
     }
 
     @Override
     @Nullable Object object(Object owner) throws Throwable {
-      return number.equals(chosen.object(owner)) ? getter.object(owner) : Optional.empty();
+      return whenSet.equals(sign.object(owner)) ? getter.object(owner) : Optional.empty();
+    }
+  }
+
+  /** All the numbers that an enum's class lacks share one constant, and would seem equal. */
+  private static final class KnownConstant extends Member.Derived {
+    private final Member getter;
+
+    KnownConstant(Member getter) {
+      this.getter = getter;
+    }
+
+    @Override
+    @Nullable Object object(Object owner) throws Throwable {
+      Object value = getter.object(owner);
+      boolean unknown = value instanceof Enum<?> constant && constant.name().equals("UNRECOGNIZED");
+      return unknown ? Values.UNREADABLE : value;
     }
   }
 

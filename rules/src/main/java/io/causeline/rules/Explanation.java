@@ -3,6 +3,7 @@ package io.causeline.rules;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -63,6 +64,12 @@ public final class Explanation {
       }
     }
     for (Rule rule : rules.rules()) {
+      if (!Normalizer.isNormalized(rule.text(), Normalizer.Form.NFC)) {
+        warnings.add(
+            rule.name()
+                + ": quoted text has a decomposed accent or a variant character, and equals only"
+                + " text that is spelt the same way. If that is not meant, save the file in Unicode's NFC");
+      }
       if (rule.when().size() > 1 && !freesKeys(rule)) {
         warnings.add(
             rule.name()

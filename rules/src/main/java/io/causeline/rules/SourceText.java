@@ -9,9 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.text.Normalizer;
+import java.util.regex.Matcher;
 
 /** Reads the files that people write: rules, and tests of rules. */
 public final class SourceText {
+  private static final java.util.regex.Pattern UNQUOTED_OR_QUOTED =
+      java.util.regex.Pattern.compile("(#[^\\n]*+|[^#\"]++)|\"(?:[^\"\\\\\\n]++|\\\\.)*+\"");
+
   private SourceText() {}
 
   /** Reads a UTF-8 file, and no more of it than the size limit allows. */
@@ -30,11 +34,21 @@ public final class SourceText {
     }
   }
 
-  /** Removes what editors vary: a byte-order mark, line endings, and how accents are composed. */
+  /**
+   * Removes what editors vary: a byte-order mark, line endings, and how accents are composed.
+   * Quoted text keeps its characters, since it is compared with the application's.
+   */
   public static String normalize(String fileName, String text) throws RuleException {
     checkSize(fileName, text.getBytes(StandardCharsets.UTF_8).length);
     String bare = text.startsWith("\uFEFF") ? text.substring(1) : text;
-    return Normalizer.normalize(bare.replaceAll("\r\n?", "\n"), Normalizer.Form.NFC);
+    return UNQUOTED_OR_QUOTED
+        .matcher(bare.replaceAll("\r\n?", "\n"))
+        .replaceAll(
+            part ->
+                Matcher.quoteReplacement(
+                    part.group(1) == null
+                        ? part.group()
+                        : Normalizer.normalize(part.group(), Normalizer.Form.NFC)));
   }
 
   private static void checkSize(String fileName, int bytes) throws RuleException {

@@ -94,6 +94,19 @@ class RuleCompilerTest {
   }
 
   @Test
+  void quotedTextKeepsItsCharactersAndAnUnusualFormIsWarnedOf() throws RuleException {
+    String port = "Go\u0308teborg \uFA19";
+    RuleSet rules = compile("# \"\nrule r { never any sends Route(port: \"" + port + "\") }");
+
+    assertThat(rules.patterns().get(0).fields())
+        .containsExactly(new FieldPattern("port", new Term.Literal(port)));
+    assertThat(Explanation.warnings(rules)).anyMatch(it -> it.contains("decomposed"));
+    assertThat(
+            Explanation.warnings(compile("rule r { never any sends Route(port: \"Göteborg\") }")))
+        .isEmpty();
+  }
+
+  @Test
   void readsAFileTheSameHoweverItWasSaved() throws RuleException {
     String clean =
         SourceText.read(Samples.FREIGHT).replace("yes", "sí 是 🚚").replace("Dock", "Quaì");
@@ -105,7 +118,7 @@ class RuleCompilerTest {
             clean.replace("  ", "\t"),
             clean.replace("  ", "\u00A0"),
             clean.strip(),
-            Normalizer.normalize(clean, Normalizer.Form.NFD))) {
+            Normalizer.normalize(clean, Normalizer.Form.NFD).replace("si\u0301", "sí"))) {
       // A rule's text keeps its author's indentation, and nothing else may differ.
       assertThat(compile(saved))
           .usingRecursiveComparison()

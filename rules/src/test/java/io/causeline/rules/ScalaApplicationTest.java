@@ -47,6 +47,10 @@ class ScalaApplicationTest {
           full       | Order  | truck.plate         | "T1"
           full       | Order  | truck.value.plate   | "T1"
           empty      | Order  | truck.plate         | null
+          full       | Order  | fee.value           | 120
+          full       | Order  | fee.currency        | "EUR"
+          full       | Order  | hazard.value        | 3
+          product    | Product | sku                | "P1"
           full       | Order  | note                | "N1"
           empty      | Order  | note                | null
           full       | Order  | priority            | "High"
@@ -80,6 +84,10 @@ class ScalaApplicationTest {
           text       | protobuf.Value       | number_value | null
           text       | protobuf.Value       | kind_case    | "STRING_VALUE"
           options    | DescriptorProtos.FieldOptions      | ctype        | "CORD"
+          options    | DescriptorProtos.FieldOptions      | deprecated   | false
+          unsetField | DescriptorProtos.FieldDescriptorProto | json_name | null
+          unsetField | DescriptorProtos.FieldDescriptorProto | number    | null
+          unsetField | DescriptorProtos.FieldDescriptorProto | options.ctype | null
           uint32     | protobuf.UInt32Value | value        | 4026531840
           uint64     | protobuf.UInt64Value | value        | 18446744073709551615
           int32      | protobuf.Int32Value  | value        | -1
@@ -119,6 +127,7 @@ class ScalaApplicationTest {
     "half, Load, kg",
     "parcel, Parcel, text",
     "full, Order, parts",
+    "newKind, protobuf.Field, kind",
     "full, Order, day.value",
     "full, Order, id.length"
   })
@@ -184,6 +193,15 @@ class ScalaApplicationTest {
       })
   void acceptsEachWayToNameAnActorOrAMessage(String pattern) throws RuleException {
     assertThat(both.get(0).check(rule(pattern))).isEmpty();
+  }
+
+  @Test
+  void aSimpleNameNeverMeansWhatTheCompilerAdds() throws RuleException {
+    String text = rule("any receives Product or any receives Order");
+    for (ScalaApplication application : both) {
+      assertThat(Objects.requireNonNull(application.record(text, "full").shape()).types())
+          .containsExactly("Order");
+    }
   }
 
   @Test

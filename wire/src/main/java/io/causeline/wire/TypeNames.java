@@ -1,9 +1,18 @@
 package io.causeline.wire;
 
+import java.util.regex.Pattern;
+
 /** Says which classes a type name in a rule stands for. */
 public final class TypeNames {
   /** How Scala spells a failed reply, which has no class of its own. */
   public static final String FAILED_REPLY = "StatusReply.Error";
+
+  /** Supertypes that a compiler or a generator adds. An application's class may share the name. */
+  private static final Pattern ADDED =
+      Pattern.compile(
+          "scala\\.(Product\\d*|Equals|reflect\\.Enum|runtime\\.EnumValue|deriving\\.Mirror.*)"
+              + "|java\\.lang\\.(Record|Enum|constant\\.Constable)"
+              + "|.*\\.protobuf(\\w*\\.internal)?\\.Message");
 
   private TypeNames() {}
 
@@ -16,7 +25,9 @@ public final class TypeNames {
     if (isFailedReply(binaryName) && written.endsWith(FAILED_REPLY)) {
       dotted += ".Error";
     }
-    return dotted.equals(written) || dotted.endsWith("." + written);
+    return dotted.equals(written)
+        || (dotted.endsWith("." + written)
+            && (written.contains(".") || !ADDED.matcher(dotted).matches()));
   }
 
   /** A successful {@code StatusReply} is unwrapped, so one that rules see has failed. */

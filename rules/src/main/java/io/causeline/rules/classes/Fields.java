@@ -117,7 +117,11 @@ public final class Fields {
       return rest.isEmpty() && !type.isPrimitive() ? reach.orNull() : reach;
     }
     if (!rest.isEmpty() && rest.get(0).equals(FieldNames.CONTENT)) {
-      return follow(label, content, rest.subList(1, rest.size())).orNull();
+      Reach inside = follow(label, content, rest);
+      return (inside.holds() != null
+              ? inside
+              : follow(label, content, rest.subList(1, rest.size())))
+          .orNull();
     }
     Reach own = rest.isEmpty() ? null : enter(label, type, rest);
     // What the wrapper lacks is looked for in its content.
