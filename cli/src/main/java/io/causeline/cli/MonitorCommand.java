@@ -135,6 +135,7 @@ final class MonitorCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }
+    monitor.ownProcess();
     Runtime.getRuntime().addShutdownHook(new Thread(monitor::close));
     Out.line("Monitor " + address + " is running");
     if (!members.contains(address)) {

@@ -40,6 +40,10 @@ final class DataFolder implements AutoCloseable {
   private final AppliedMark applied;
 
   DataFolder(Path dir) throws IOException {
+    this(dir, Limits.DEFAULT);
+  }
+
+  DataFolder(Path dir, Limits limits) throws IOException {
     this.dir = Files.createDirectories(dir).toRealPath();
     long format = highest("format-");
     if (format > Format.CURRENT) {
@@ -52,11 +56,12 @@ final class DataFolder implements AutoCloseable {
       lock.close();
       throw new IOException("another monitor is using " + dir);
     }
+    FileUtils.deleteFully(dir.resolve("scratch"));
+    DiskRoom.makeRoomToStart(this.dir, limits);
     if (lock.size() == 0) {
       lock.write(UTF_8.encode(Release.NAME));
     }
     deleteAllBut(dir, "format-", mark);
-    FileUtils.deleteFully(dir.resolve("scratch"));
     Files.createDirectories(dir.resolve("scratch"));
     Files.createDirectories(dir.resolve("logs"));
     NativeLibraries.loadFrom(this.dir.resolve("scratch"));

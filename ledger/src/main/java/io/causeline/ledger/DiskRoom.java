@@ -31,6 +31,11 @@ public final class DiskRoom {
   private static final long SPARE_DELETED_BELOW_BYTES = 16 * MEGABYTE;
   private static final long FLOOR_BYTES = 4 * MEGABYTE;
 
+  /** About what the {@link NativeLibraries} take. */
+  private static final long START_BYTES = 20 * MEGABYTE;
+
+  private static final String SPARE = "spare";
+
   private final Path dir;
   private final Path spare;
   private final Limits limits;
@@ -41,7 +46,7 @@ public final class DiskRoom {
   DiskRoom(Path dir, Limits limits) {
     this.dir = dir;
     this.limits = limits;
-    spare = dir.resolve("spare");
+    spare = dir.resolve(SPARE);
     spareWritten = spare.toFile().length() == limits.spareMegabytes() * MEGABYTE;
     reserveBytes = reserveBytes(dir);
   }
@@ -49,6 +54,13 @@ public final class DiskRoom {
   /** The free space that a monitor's other files must leave, for reports to be stored. */
   public static long bytesToLeave(Path dir) {
     return reserveBytes(dir) + 4 * RECOVERY_BYTES;
+  }
+
+  /** Gives up the spare file if a start would take the disk to where that is due. */
+  static void makeRoomToStart(Path dir, Limits limits) throws IOException {
+    if (limits.freeBytes().applyAsLong(dir) < START_BYTES + SPARE_DELETED_BELOW_BYTES) {
+      Files.deleteIfExists(dir.resolve(SPARE));
+    }
   }
 
   boolean low() {

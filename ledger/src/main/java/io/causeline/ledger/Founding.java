@@ -125,6 +125,10 @@ final class Founding {
     if (askedForTail || proposal.forced() || replica.clusterId() != proposal.clusterId()) {
       return null;
     }
+    // The proposer applied some of the entries under an earlier release, which did other things.
+    if (!replica.isOfCurrentFormat()) {
+      return null;
+    }
     askedForTail = true;
     try {
       return TailTransfer.fetch(peers, new TailTransfer.Request(proposal, replica.applied()))

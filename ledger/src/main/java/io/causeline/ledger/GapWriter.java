@@ -120,7 +120,8 @@ final class GapWriter {
     if (stored == null
         || gaps.contains(gap)
         || writing.has(Layout.cleared(suspect.id()))
-        || writing.has(Layout.report(suspect.id()))) {
+        || writing.has(Layout.report(suspect.id()))
+        || new DeletedReports(head, writing).covers(suspect)) {
       return;
     }
     gaps.add(gap);

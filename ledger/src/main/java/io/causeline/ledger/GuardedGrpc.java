@@ -13,12 +13,17 @@ import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.ProtoUtils;
 
 /**
  * Ratis's gRPC transport, except that a follower refuses entries which overlap some that it is
@@ -26,8 +31,12 @@ import org.apache.ratis.server.leader.LogAppender;
  *
  * <p>Ratis takes an entry that it is still writing for one that it has, and so would acknowledge a
  * repeat of it before it is synced.
+ *
+ * <p>It also passes requests for votes through {@link Ballots}, and notes the {@link Senders}.
  */
 public final class GuardedGrpc implements RpcType {
+  static final String SENDERS = "causeline.senders";
+
   @Override
   public String name() {
     return GuardedGrpc.class.getName();
@@ -39,8 +48,10 @@ public final class GuardedGrpc implements RpcType {
       @Override
       public LogAppender newLogAppender(
           RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-        return new CommitTeller(
-            server, leader, follower, GrpcConfigKeys.TLS.conf(parameters) != null);
+        LogAppender sender =
+            new CommitTeller(server, leader, follower, GrpcConfigKeys.TLS.conf(parameters) != null);
+        parameters.getNonNull(SENDERS, Senders.class).add(sender);
+        return sender;
       }
 
       @Override
@@ -57,6 +68,7 @@ public final class GuardedGrpc implements RpcType {
   private static final class Guard implements InvocationHandler {
     private final RaftServer server;
     private final List<Append> unanswered = new ArrayList<>();
+    private final Ballots ballots = new Ballots();
 
     Guard(RaftServer server) {
       this.server = server;
@@ -65,15 +77,41 @@ public final class GuardedGrpc implements RpcType {
     @Override
     public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
       if (method.getName().equals("appendEntriesAsync")
-          && arguments[0] instanceof AppendEntriesRequestProto request
-          && request.getEntriesCount() > 0) {
-        return append(request);
+          && arguments[0] instanceof AppendEntriesRequestProto request) {
+        finishCopy(request);
+        return request.getEntriesCount() > 0 ? append(request) : server.appendEntriesAsync(request);
+      }
+      if (method.getName().equals("requestVote")
+          && arguments[0] instanceof RequestVoteRequestProto request) {
+        return server.requestVote(ballots.admit(request, groupOf(request.getServerRequest())));
       }
       try {
         return method.invoke(server, arguments);
       } catch (InvocationTargetException e) {
         throw e.getCause();
       }
+    }
+
+    /**
+     * Ratis refuses all entries from the start of a copy until it gets the same notice again. A new
+     * leader with a longer log never sends that, so the follower gives it to itself.
+     */
+    private void finishCopy(AppendEntriesRequestProto request) throws IOException {
+      if (groupOf(request.getServerRequest()).getStateMachine() instanceof RaftMachine machine) {
+        TermIndex noticed = machine.copiedFor();
+        if (noticed != null) {
+          var notice =
+              InstallSnapshotRequestProto.newBuilder()
+                  .setServerRequest(request.getServerRequest())
+                  .setLeaderTerm(request.getLeaderTerm());
+          notice.getNotificationBuilder().setFirstAvailableTermIndex(noticed.toProto());
+          server.installSnapshot(notice.build());
+        }
+      }
+    }
+
+    private RaftServer.Division groupOf(RaftRpcRequestProto request) throws IOException {
+      return server.getDivision(ProtoUtils.toRaftGroupId(request.getRaftGroupId()));
     }
 
     private synchronized CompletableFuture<?> append(AppendEntriesRequestProto request)

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Layout {
   static final String HEAD = "head";
   static final String RULES = "rules";
+  static final String RECENT_CHANGES = "recent-changes";
+  static final String DELETION_ROUNDS = "deletion-rounds";
   static final String NODES = "node/";
 
   /** By sequence number, the id of the report that last changed then. */
@@ -54,6 +56,10 @@ final class Layout {
       return packed == null
           ? requireNonNull(report)
           : packed.unpack().acknowledged(Times.instant(acknowledgedAt));
+    }
+
+    PackedReport asPacked() {
+      return packed == null ? PackedReport.of(whole()) : packed;
     }
 
     /** The JSON of {@link #whole}. */
@@ -144,6 +150,11 @@ final class Layout {
     return "cleared/" + suspect;
   }
 
+  /** Followed by the id of each of the {@link DeletedReports} of a round. */
+  static String deletedIn(long round) {
+    return "deleted/" + round + "/";
+  }
+
   static String byRule(String rule) {
     return prefix("by/rule/", rule);
   }
@@ -162,9 +173,7 @@ final class Layout {
 
   /** Each index key of a report: an index's prefix, then its settling time and id. */
   static List<String> indexKeys(StoredReport stored) {
-    PackedReport report =
-        stored.packed() == null ? PackedReport.of(stored.whole()) : stored.packed();
-    return indexKeys(report, stored.group());
+    return indexKeys(stored.asPacked(), stored.group());
   }
 
   static List<String> indexKeys(PackedReport report, String group) {

@@ -26,13 +26,13 @@ final class LedgerThread implements Executor, Timers {
 
   @Override
   public void execute(Runnable task) {
-    thread.execute(task);
+    thread.execute(() -> runReporting(task));
   }
 
   @Override
   public void after(long nanos, Runnable task) {
     try {
-      var unused = thread.schedule(task, nanos, TimeUnit.NANOSECONDS);
+      var unused = thread.schedule(() -> runReporting(task), nanos, TimeUnit.NANOSECONDS);
     } catch (RejectedExecutionException e) {
       LOG.debug("the ledger is closing", e);
     }
@@ -60,9 +60,19 @@ final class LedgerThread implements Executor, Timers {
     long pauseMillis = TICK_MILLIS;
     try {
       pauseMillis = task.getAsBoolean() ? CALM_TICK_MILLIS : TICK_MILLIS;
-    } catch (RuntimeException e) {
-      LOG.error("the ledger hit an unexpected error", e);
+    } finally {
+      after(TimeUnit.MILLISECONDS.toNanos(pauseMillis), () -> runAndRepeat(task));
     }
-    after(TimeUnit.MILLISECONDS.toNanos(pauseMillis), () -> runAndRepeat(task));
+  }
+
+  /** The executor would keep a task's failure in a future that nobody reads. */
+  private static void runReporting(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      Thread.currentThread()
+          .getUncaughtExceptionHandler()
+          .uncaughtException(Thread.currentThread(), e);
+    }
   }
 }

@@ -64,6 +64,7 @@ final class Life implements AutoCloseable {
   /** For calls that come in. Ratis would take two seconds to stop a thread of its own making. */
   private final EventLoopGroup network = NettyUtils.newEventLoopGroup("ledger-network", 1, true);
 
+  private final Senders senders = new Senders();
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private volatile @Nullable RaftMachine machine;
@@ -81,6 +82,7 @@ final class Life implements AutoCloseable {
     String life = Long.toHexString(ThreadLocalRandom.current().nextLong());
     self = new Voter(config.self().name(), life, config.self().ledgerAddress());
     Parameters parameters = new Parameters();
+    parameters.put(GuardedGrpc.SENDERS, senders, Senders.class);
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, types) ->
@@ -170,11 +172,26 @@ final class Life implements AutoCloseable {
       stalledChecks = 0;
     } else if (++stalledChecks == STALLED_CHECKS_MAX) {
       stalledChecks = 0;
-      var unused =
-          server.transferLeadershipAsync(
-              new TransferLeadershipRequest(
-                  client, self.id(), groupId(), calls.incrementAndGet(), null, 1_000));
+      handLeadTo(null);
     }
+  }
+
+  /** If this life leads, and another voter could, that one takes over. */
+  void resign() throws IOException {
+    RaftPeerId successor = leading() ? senders.best(voters()).orElse(null) : null;
+    if (successor != null) {
+      handLeadTo(successor);
+    }
+  }
+
+  Senders senders() {
+    return senders;
+  }
+
+  /** After a cut, gRPC and TCP would each wait for up to two minutes before they tried again. */
+  void reconnect(Voter other) {
+    BLOCKING_CALLS.execute(
+        () -> server.getServerRpc().handleException(other.id(), new IOException("cut off"), true));
   }
 
   @Nullable Voter leader() {
@@ -231,6 +248,14 @@ final class Life implements AutoCloseable {
     return FREQUENT_CALLS.contains(call.getMethodDescriptor().getBareMethodName())
         ? null
         : BLOCKING_CALLS;
+  }
+
+  /** With null, to whoever is elected. */
+  private void handLeadTo(@Nullable RaftPeerId successor) throws IOException {
+    var unused =
+        server.transferLeadershipAsync(
+            new TransferLeadershipRequest(
+                client, self.id(), groupId(), calls.incrementAndGet(), successor, 1_000));
   }
 
   private RaftGroupId groupId() {

@@ -89,6 +89,19 @@ record Membership(List<Member> members, Map<String, String> replacing, List<Vote
     return without(Set.of(name));
   }
 
+  /** Refuses to take a running voter's seat away if most of the other seats are silent. */
+  void requireMajorityWithout(String name, Set<String> running) {
+    Set<String> silent = seated(voters);
+    silent.remove(name);
+    int seats = silent.size();
+    silent.removeAll(running);
+    if (running.contains(name) && seats > 0 && seats - silent.size() <= seats / 2) {
+      throw new RefusedException(
+          "without %s there would be no majority; first start, remove or replace %s"
+              .formatted(name, String.join(", ", silent)));
+    }
+  }
+
   /** Takes note of a configuration. A monitor whose replacement now votes instead is dismissed. */
   Membership withVoters(List<Voter> current) {
     Set<String> voting = names(current);

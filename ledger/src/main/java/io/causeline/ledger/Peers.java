@@ -45,6 +45,8 @@ final class Peers implements AutoCloseable {
     SEAT(1_000),
     /** Asks the leader for a vote for a {@link Voter}. */
     JOIN(1_000),
+    /** Tells the leader that a {@link Voter} hears nothing; see {@link Contact}. */
+    UNHEARD(1_500),
     /** Hands the leader a {@link Command.Batch}. */
     WRITE(2_000),
     /** The same, for a batch that may wait to share an entry with others. */

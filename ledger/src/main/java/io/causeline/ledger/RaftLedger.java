@@ -102,7 +102,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
             ? null
             : MonitorTrust.mutualTls(new RenewedCredentials(config.credentials()));
     this.config = config;
-    folder = new DataFolder(config.dir());
+    folder = new DataFolder(config.dir(), limits);
     views = new Views(config.founders());
     replica = new Replica(folder, this::onStored);
     peers = new Peers(tls, Format.CURRENT);
@@ -222,6 +222,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
+  public void resign() {
+    supervision.after(0, supervisor::resign);
+  }
+
+  @Override
   public long outage() {
     return supervisor.outage();
   }
@@ -290,7 +295,12 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
       return CompletableFuture.failedFuture(
           new RefusedException(Loopback.refusal(admit.monitor().name())));
     }
-    return CompletableFuture.completedFuture(null);
+    Store.Summary known = latest.get();
+    return command instanceof Command.Dismiss dismiss && known != null
+        ? Survey.running(known.membership().voters(), peers)
+            .thenAccept(
+                running -> known.membership().requireMajorityWithout(dismiss.name(), running))
+        : CompletableFuture.completedFuture(null);
   }
 
   private CompletableFuture<Done> acknowledge(long outcome) {

@@ -30,6 +30,7 @@ final class RaftMachine extends BaseStateMachine {
   private volatile LifeCycle.State state = LifeCycle.State.NEW;
   private volatile @Nullable Throwable failure;
   private volatile @Nullable LogEntryProto configuration;
+  private volatile @Nullable TermIndex copiedFor;
 
   /** {@code copyFrom} brings the replica up to the store at an address. */
   RaftMachine(Replica replica, Function<String, CompletableFuture<?>> copyFrom) {
@@ -41,6 +42,11 @@ final class RaftMachine extends BaseStateMachine {
   /** What has stopped this life from writing to disk, if anything. */
   @Nullable Throwable failure() {
     return failure;
+  }
+
+  /** The leader's first entry, if a copy was made for want of it and Ratis has yet to take it. */
+  @Nullable TermIndex copiedFor() {
+    return copiedFor;
   }
 
   @Override
@@ -105,11 +111,17 @@ final class RaftMachine extends BaseStateMachine {
     }
     return copyFrom
         .apply(role.getFollowerInfo().getLeaderInfo().getId().getAddress())
-        .thenApply(done -> TermIndex.valueOf(replica.applied().term(), replica.applied().index()));
+        .thenApply(
+            done -> {
+              copiedFor = firstInLog;
+              Position reached = replica.applied();
+              return TermIndex.valueOf(reached.term(), reached.index());
+            });
   }
 
   @Override
   public void pause() {
+    copiedFor = null;
     state = LifeCycle.State.PAUSED;
   }
 

@@ -17,7 +17,6 @@ record RecentChanges(long after, List<Made> made) {
    */
   static final long UNACKNOWLEDGED_MILLIS = 400;
 
-  private static final String KEY = "recent-changes";
   private static final int KEPT = 256;
 
   /**
@@ -36,7 +35,7 @@ record RecentChanges(long after, List<Made> made) {
    */
   static void beginAfresh(long generation, Head head, Database.Writing writing) {
     head.lastChange = Math.max(head.lastChange + 1, generation * 1_000);
-    writing.put(KEY, new RecentChanges(head.lastChange, List.of()));
+    writing.put(Layout.RECENT_CHANGES, new RecentChanges(head.lastChange, List.of()));
   }
 
   /** Runs the change, unless it is a repeat or comes too late. */
@@ -44,7 +43,8 @@ record RecentChanges(long after, List<Made> made) {
       Command.Change change, LongSupplier effect, Head head, Database.Writing writing) {
     RecentChanges recent =
         Objects.requireNonNullElse(
-            writing.get(KEY, RecentChanges.class), new RecentChanges(head.lastChange, List.of()));
+            writing.get(Layout.RECENT_CHANGES, RecentChanges.class),
+            new RecentChanges(head.lastChange, List.of()));
     Basis basis = change.basis();
     String subject = Codec.digest(Codec.write(change.subject()));
     for (Made earlier : recent.made) {
@@ -64,7 +64,7 @@ record RecentChanges(long after, List<Made> made) {
     }
     Made next = new Made(basis.id(), subject, head.time, effect.getAsLong());
     head.lastChange++;
-    writing.put(KEY, recent.with(next));
+    writing.put(Layout.RECENT_CHANGES, recent.with(next));
     return next.value;
   }
 

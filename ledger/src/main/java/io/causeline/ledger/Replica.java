@@ -74,6 +74,10 @@ final class Replica implements AutoCloseable {
     return current == null ? Membership.NONE : current.membership();
   }
 
+  boolean isOfCurrentFormat() {
+    return use(Store::isOfCurrentFormat);
+  }
+
   UUID group() {
     return new UUID(clusterId(), applied().generation());
   }

@@ -4,6 +4,7 @@ import io.causeline.ledger.Layout.StoredGroup;
 import io.causeline.ledger.Layout.StoredReport;
 import io.causeline.report.Report;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 
 /** Merges one entry's reports into the database. A repeat changes nothing. */
@@ -11,15 +12,20 @@ final class ReportWriter {
   private final Head head;
   private final Database.Writing writing;
   private final GapWriter gaps;
+  private final DeletedReports deleted;
 
   ReportWriter(Head head, Database.Writing writing, GapWriter gaps) {
     this.head = head;
     this.writing = writing;
     this.gaps = gaps;
+    deleted = new DeletedReports(head, writing);
   }
 
   void add(PackedReport report) {
     StoredReport old = writing.get(Layout.report(report.id()), StoredReport.class);
+    if (old == null && deleted.covers(report)) {
+      return;
+    }
     if (old == null) {
       joinGroup(report);
       head.reports++;
@@ -44,7 +50,14 @@ final class ReportWriter {
     }
   }
 
-  boolean delete(String id) {
+  /** Gives the number that existed. */
+  long delete(List<String> ids, boolean asTheOldest) {
+    long existed = ids.stream().filter(id -> delete(id, asTheOldest)).count();
+    deleted.save();
+    return existed;
+  }
+
+  private boolean delete(String id, boolean asTheOldest) {
     StoredReport old = writing.get(Layout.report(id), StoredReport.class);
     if (old == null) {
       return false;
@@ -54,6 +67,7 @@ final class ReportWriter {
     Layout.indexKeys(old).forEach(writing::delete);
     leaveGroup(old);
     head.deleted(old.settledMicros(), old.sequence(), new View.Missed(1, 0));
+    deleted.add(old.asPacked(), asTheOldest);
     head.reports--;
     head.reportBytes -= old.diskBytes();
     return true;

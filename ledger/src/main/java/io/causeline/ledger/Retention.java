@@ -14,7 +14,9 @@ public record Retention(long reportSeconds, long reportBytes, long gapSeconds, l
 
   private static final long SECONDS_MAX = 100L * 366 * 86_400;
 
-  /** A report or gap must stay long enough to be read, and not be found again by a replay. */
+  /**
+   * A report or gap must stay long enough to be read, and a gap until no replay can state it again.
+   */
   private static final long SECONDS_MIN = 3_600;
 
   private static final long BYTES_MIN = 1 << 20;

@@ -2,13 +2,16 @@ package io.causeline.ledger;
 
 import io.causeline.ledger.Peers.Call;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,13 +28,22 @@ final class Seats {
   /** A vacancy is held this long for a monitor that has stopped asking. */
   private static final long HELD_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+  /** A change that takes longer makes way for any other that is due. */
+  private static final long TURN_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private record Candidate(Voter voter, long askedAtNanos) {}
 
   private final Supplier<@Nullable Life> life;
   private final Supplier<Membership> membership;
   private final Map<String, Candidate> candidates = new HashMap<>();
   private final Map<String, Long> vacancyAskedAtNanos = new HashMap<>();
+
+  /** The candidates that a change has been started for, least recent first. */
+  private final Set<Voter> tried = new LinkedHashSet<>();
+
   private Future<?> change = CompletableFuture.completedFuture(null);
+  private Set<Voter> changingTo = Set.of();
+  private long changingSinceNanos;
 
   Seats(Supplier<@Nullable Life> life, Supplier<Membership> membership) {
     this.life = life;
@@ -53,22 +65,50 @@ final class Seats {
             one ->
                 voters.contains(one.voter())
                     || System.nanoTime() - one.askedAtNanos() > CANDIDATE_NANOS);
-    List<Voter> target =
-        membership
-            .get()
-            .target(voters, candidates.values().stream().map(Candidate::voter).toList());
-    if (change.isDone() && !Set.copyOf(target).equals(Set.copyOf(voters))) {
+    List<Voter> asking = candidates.values().stream().map(Candidate::voter).toList();
+    tried.retainAll(asking);
+    List<Set<Voter>> targets = targets(current, voters, asking);
+    if (!change.isDone()) {
+      if (System.nanoTime() - changingSinceNanos > TURN_NANOS
+          && targets.stream().anyMatch(target -> !target.equals(changingTo))) {
+        current.senders().abandonNewcomers(voters);
+      }
+      current.senders().checkNewcomers();
+    } else if (!targets.isEmpty()) {
+      changingTo = targets.get(0);
+      changingSinceNanos = System.nanoTime();
+      List<Voter> newcomers = asking.stream().filter(changingTo::contains).toList();
+      tried.removeAll(newcomers);
+      tried.addAll(newcomers);
       try {
-        change = current.changeVoters(target);
+        change = current.changeVoters(List.copyOf(changingTo));
       } catch (IOException e) {
         LOG.debug("cannot change the voters yet", e);
       }
     }
   }
 
+  /**
+   * The changes that are due, in order. Candidates that have failed are tried one by one, so that
+   * none keeps another out. A change with no live majority could neither finish nor be undone.
+   */
+  private List<Set<Voter>> targets(Life current, List<Voter> voters, List<Voter> asking) {
+    List<List<Voter>> groups = new ArrayList<>();
+    groups.add(asking.stream().filter(one -> !tried.contains(one)).toList());
+    tried.forEach(one -> groups.add(List.of(one)));
+    Predicate<Voter> live =
+        one -> one.equals(current.self()) || asking.contains(one) || current.senders().hears(one);
+    return groups.stream()
+        .map(group -> Set.copyOf(membership.get().target(voters, group)))
+        .filter(target -> !target.equals(Set.copyOf(voters)))
+        .filter(target -> target.stream().filter(live).count() > target.size() / 2)
+        .toList();
+  }
+
   private synchronized boolean grant(String name) throws IOException {
     Life current = life.get();
-    if (current == null || !current.leading()) {
+    // An empty disk that copied a deposed leader's would pass for one that has lost nothing.
+    if (current == null || !current.leading() || !current.senders().areBackedBy(current.voters())) {
       throw new IOException("not the leader");
     }
     Membership members = membership.get();

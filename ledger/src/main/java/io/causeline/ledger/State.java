@@ -135,7 +135,7 @@ final class State {
       retain.retention().requireSound();
       head.retention = retain.retention();
     } else if (command instanceof Command.Expire old) {
-      old.reports().forEach(new ReportWriter(head, writing, gaps)::delete);
+      new ReportWriter(head, writing, gaps).delete(old.reports(), true);
       old.gaps().forEach(gaps::deleteIfClosed);
       deletions += (long) old.reports().size() + old.gaps().size();
       old.nodes().forEach(node -> roster.forget(node, head, writing));
@@ -186,7 +186,7 @@ final class State {
       head.fleetOff = !wish.on();
     } else if (command instanceof Command.DeleteReports doomed) {
       deletions += Store.DELETIONS_WORTH_A_FLUSH;
-      return doomed.ids().stream().filter(new ReportWriter(head, writing, gaps)::delete).count();
+      return new ReportWriter(head, writing, gaps).delete(doomed.ids(), false);
     } else if (command instanceof Command.AdvanceCursor cursor) {
       Map<String, Long> cursors = new HashMap<>(head.cursors);
       cursors.merge(cursor.consumer(), cursor.sequence(), Math::max);

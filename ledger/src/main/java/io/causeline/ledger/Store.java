@@ -109,6 +109,11 @@ final class Store implements AutoCloseable {
     return next != null && other.compareTo(next.getValue()) > 0;
   }
 
+  /** Whether this release has written it last. */
+  boolean isOfCurrentFormat() {
+    return state.head.format == Format.CURRENT;
+  }
+
   /** Applies the next entry, unless the store already has it. */
   void apply(LogEntryProto entry) {
     if (entry.getIndex() <= state.head.applied.index()) {

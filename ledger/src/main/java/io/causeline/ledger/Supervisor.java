@@ -32,9 +32,6 @@ final class Supervisor implements AutoCloseable {
   /** Longer than an ordinary election. */
   private static final long LEADERLESS_MILLIS = 1_500;
 
-  /** Longer than a leader stays one without a majority. */
-  private static final long IGNORED_MILLIS = 4_000;
-
   /** How long a wait may last that nothing shows to be hopeless. */
   static final long PATIENCE_MILLIS = 10_000;
 
@@ -56,6 +53,7 @@ final class Supervisor implements AutoCloseable {
 
   private volatile @Nullable Life life;
   private volatile @Nullable Founding founding;
+  private volatile @Nullable Contact contact;
   private volatile @Nullable Consent consent;
   private volatile long outage = ThreadLocalRandom.current().nextLong();
   private volatile @Nullable String problem = Views.STARTING.problem();
@@ -68,7 +66,6 @@ final class Supervisor implements AutoCloseable {
   private boolean wasLed;
   private long calmAtNanos;
   private long waitedAtNanos;
-  private long unledAtNanos;
 
   Supervisor(
       LedgerConfig config,
@@ -114,6 +111,17 @@ final class Supervisor implements AutoCloseable {
     Life current = life;
     Voter own = current == null ? null : current.leader();
     return own == null ? observer.leader() : own;
+  }
+
+  void resign() {
+    Life current = life;
+    try {
+      if (current != null) {
+        current.resign();
+      }
+    } catch (IOException e) {
+      LOG.debug("the lead could not be handed on", e);
+    }
   }
 
   long outage() {
@@ -202,7 +210,10 @@ final class Supervisor implements AutoCloseable {
     handlers.put(Call.STANDING, question -> survey.answer(question, standing()));
     handlers.put(
         Call.TAIL, request -> fresh.tailFor(Codec.read(request, TailTransfer.Request.class)));
-    life = new Life(config, folder, tls, Peers.service(handlers), limits.entriesKept());
+    handlers.put(Call.UNHEARD, voter -> contact().answer(Codec.read(voter, Voter.class)));
+    Life next = new Life(config, folder, tls, Peers.service(handlers), limits.entriesKept());
+    contact = new Contact(next, peers);
+    life = next;
   }
 
   @Override
@@ -296,14 +307,17 @@ final class Supervisor implements AutoCloseable {
         observer.stop();
       }
       if (current.leading()) {
+        if (contact().isSuperseded(replica.clusterId(), replica.applied().generation())) {
+          throw new IOException("the cluster was recovered without this monitor");
+        }
         seats.reconcile(current);
       }
       problem = null;
+      contact().onLed();
       calmAtNanos = System.nanoTime();
       waitedAtNanos = calmAtNanos;
     } else if (votes && calmMillis() < LEADERLESS_MILLIS) {
       problem = "the monitors are electing a leader";
-      unledAtNanos = System.nanoTime();
     } else {
       regroup(current, votes);
     }
@@ -314,10 +328,11 @@ final class Supervisor implements AutoCloseable {
     List<Standing> answers = survey.take(standing());
     Standing leader = leaderAmong(answers).orElse(null);
     if (leader == null) {
-      unledAtNanos = System.nanoTime();
+      contact().onLeaderless(answers);
       Recovery plan = Recovery.plan(answers, 0);
       problem = survey.explain(plan.problem());
-      List<Voter> voters = replica.membership().voters();
+      // This monitor may have missed the latest changes of voters.
+      List<Voter> voters = Recovery.best(answers).voters();
       long alive =
           answers.stream().filter(one -> !one.idle() && voters.contains(one.self())).count();
       boolean hopeless = alive <= Membership.names(voters).size() / 2;
@@ -339,9 +354,7 @@ final class Supervisor implements AutoCloseable {
         || (voted && !leader.voters().contains(current.self()))) {
       throw new IOException("this monitor has lost its vote");
     }
-    // The leader's sender may be stuck, and it has shown that it keeps a majority without this
-    // life.
-    if (votes && millisSince(unledAtNanos) > IGNORED_MILLIS) {
+    if (votes && contact().isIgnoredBy(leader.self())) {
       throw new IOException("the leader sends this monitor nothing");
     }
     problem =
@@ -354,6 +367,10 @@ final class Supervisor implements AutoCloseable {
       }
       var unused = peers.call(leader.self().address(), Call.JOIN, Codec.write(current.self()));
     }
+  }
+
+  private Contact contact() {
+    return Objects.requireNonNull(contact);
   }
 
   private void endOutage() {

@@ -72,6 +72,21 @@ final class Survey {
     return answers;
   }
 
+  /** The names of those of these voters that answer, in the life that has the vote. */
+  static CompletableFuture<Set<String>> running(List<Voter> voters, Peers peers) {
+    Set<String> running = ConcurrentHashMap.newKeySet();
+    return CompletableFuture.allOf(
+            voters.stream()
+                .map(
+                    voter ->
+                        peers
+                            .call(voter.address(), Call.STANDING, Peers.NOTHING)
+                            .thenApply(json -> Codec.read(json, Standing.class).self())
+                            .thenApply(life -> life.equals(voter) && running.add(life.name())))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((all, someSilent) -> running);
+  }
+
   /** The problem as given, unless the last survey met a monitor of another format or cluster. */
   String explain(String problem) {
     return Objects.requireNonNullElse(mismatch, strangers + problem);

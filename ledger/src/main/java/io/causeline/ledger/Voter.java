@@ -21,11 +21,12 @@ record Voter(String name, String life, String address) {
 
   static Voter of(RaftPeer peer) {
     String id = peer.getId().toString();
-    int split = id.indexOf('@');
-    return new Voter(
-        URLDecoder.decode(id.substring(split + 1), UTF_8),
-        id.substring(0, split),
-        peer.getAddress());
+    return new Voter(nameOf(peer.getId()), id.substring(0, id.indexOf('@')), peer.getAddress());
+  }
+
+  static String nameOf(RaftPeerId life) {
+    String id = life.toString();
+    return URLDecoder.decode(id.substring(id.indexOf('@') + 1), UTF_8);
   }
 
   /** Everyone with a say: during a change, both the new and the old voters. */

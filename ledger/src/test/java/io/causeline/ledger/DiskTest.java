@@ -88,12 +88,26 @@ class DiskTest {
       assertThat(
               ledger.deleteReports(IntStream.range(0, 3_000).mapToObj(Samples::id).toList()).get())
           .isEqualTo(2_000);
-      cluster.await("space is back", () -> storeBytes(cluster.dir(0)) < before / 50);
+      long marks = 2_000 * 48;
+      cluster.await("space is back", () -> storeBytes(cluster.dir(0)) < before / 50 + marks);
       cluster.freeBytes.clear();
       cluster.await("room", () -> ledger.view().storage().lowMonitors().isEmpty());
-      ledger.submit(Samples.reports(0, 3)).get();
-      cluster.assertAllServe(3);
+      ledger.submit(Samples.reports(5_000, 5_003)).get();
+      for (int i = 0; i < 3; i++) {
+        assertThat(TestCluster.allReports(cluster.get(i)))
+            .map(change -> change.value().id())
+            .containsExactly(Samples.id(5_000), Samples.id(5_001), Samples.id(5_002));
+      }
     }
+  }
+
+  @Test
+  void theSpareFileMakesRoomForWhatAStartUnpacks() throws Exception {
+    Path spare = Files.createFile(dir.resolve("spare"));
+    new DataFolder(dir, new Limits(32, disk -> 60L << 20, 1)).close();
+    assertThat(spare).exists();
+    new DataFolder(dir, new Limits(32, disk -> 8L << 20, 1)).close();
+    assertThat(spare).doesNotExist();
   }
 
   @Test

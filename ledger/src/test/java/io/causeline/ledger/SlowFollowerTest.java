@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.MetadataProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -70,6 +73,54 @@ class SlowFollowerTest {
     }
   }
 
+  @Test
+  @Timeout(60)
+  void takesEntriesAfterACopyThoughNoLeaderAsksAboutItAgain(@TempDir Path dir) throws Exception {
+    Member self = TestCluster.member(0, TestCluster.freePort());
+    LedgerConfig config = new LedgerConfig(dir, self, List.of(self), null, () -> 0);
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(config.listenAddress()).usePlaintext().build();
+    try (DataFolder folder = new DataFolder(dir);
+        Replica replica = new Replica(folder, stored -> {});
+        Life life = new Life(config, folder, null, Peers.service(Map.of()), 4096)) {
+      new Store(Files.createDirectories(folder.store()), true).close();
+      replica.reopen();
+      CompletableFuture<?> copied = new CompletableFuture<>();
+      life.enter(GROUP, List.of(), new RaftMachine(replica, from -> copied));
+      var notice =
+          InstallSnapshotRequestProto.newBuilder()
+              .setServerRequest(fromLeaderTo(life.self()))
+              .setLeaderTerm(1);
+      notice.getNotificationBuilder().getFirstAvailableTermIndexBuilder().setTerm(1).setIndex(2);
+      CompletableFuture<InstallSnapshotReplyProto> reply = new CompletableFuture<>();
+      RaftServerProtocolServiceGrpc.newStub(channel)
+          .installSnapshot(firstTo(reply))
+          .onNext(notice.build());
+      assertThat(reply.get().getResult()).isEqualTo(InstallSnapshotResult.IN_PROGRESS);
+      for (int index = 0; index < 3; index++) {
+        replica.apply(LogEntryProto.newBuilder().setTerm(1).setIndex(index).build());
+      }
+      copied.complete(null);
+
+      var next =
+          AppendEntriesRequestProto.newBuilder()
+              .setServerRequest(fromLeaderTo(life.self()))
+              .setLeaderTerm(2);
+      next.getPreviousLogBuilder().setTerm(1).setIndex(2);
+      next.addEntriesBuilder()
+          .setTerm(2)
+          .setIndex(3)
+          .setMetadataEntry(MetadataProto.getDefaultInstance());
+
+      // Ratis takes the copy in on another thread, and refuses entries until it has.
+      while (send(channel, next.build()).get() != 3) {
+        Thread.sleep(10);
+      }
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
   private void stallDiskOf(Voter voter) {
     CodeInjectionForTesting.put(
         "SegmentedRaftLogWorker.runWorker",
@@ -86,12 +137,7 @@ class SlowFollowerTest {
             .setLeaderTerm(1)
             .setLeaderCommit(-1)
             .setInitializing(true)
-            .setServerRequest(
-                RaftRpcRequestProto.newBuilder()
-                    .setRaftGroupId(
-                        ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(GROUP)))
-                    .setRequestorId(new Voter("leader", "its-life", "").id().toByteString())
-                    .setReplyId(to.id().toByteString()));
+            .setServerRequest(fromLeaderTo(to));
     for (int index = 0; index < entries; index++) {
       request.addEntries(
           LogEntryProto.newBuilder()
@@ -99,24 +145,37 @@ class SlowFollowerTest {
               .setIndex(index)
               .setMetadataEntry(MetadataProto.getDefaultInstance()));
     }
-    CompletableFuture<Long> acknowledged = new CompletableFuture<>();
-    RaftServerProtocolServiceGrpc.newStub(channel)
-        .appendEntries(
-            new StreamObserver<>() {
-              @Override
-              public void onNext(AppendEntriesReplyProto reply) {
-                acknowledged.complete(reply.getMatchIndex());
-              }
+    return send(channel, request.build());
+  }
 
-              @Override
-              public void onError(Throwable refusal) {
-                acknowledged.complete(-1L);
-              }
+  private static CompletableFuture<Long> send(
+      ManagedChannel channel, AppendEntriesRequestProto request) {
+    CompletableFuture<AppendEntriesReplyProto> reply = new CompletableFuture<>();
+    RaftServerProtocolServiceGrpc.newStub(channel).appendEntries(firstTo(reply)).onNext(request);
+    return reply.thenApply(AppendEntriesReplyProto::getMatchIndex).exceptionally(refusal -> -1L);
+  }
 
-              @Override
-              public void onCompleted() {}
-            })
-        .onNext(request.build());
-    return acknowledged;
+  private static RaftRpcRequestProto.Builder fromLeaderTo(Voter follower) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(GROUP)))
+        .setRequestorId(new Voter("leader", "its-life", "").id().toByteString())
+        .setReplyId(follower.id().toByteString());
+  }
+
+  private static <T> StreamObserver<T> firstTo(CompletableFuture<T> reply) {
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(T first) {
+        reply.complete(first);
+      }
+
+      @Override
+      public void onError(Throwable refusal) {
+        reply.completeExceptionally(refusal);
+      }
+
+      @Override
+      public void onCompleted() {}
+    };
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.NetUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Ledgers in this process, on real sockets and disks. Monitor {@code i} is named "mi". */
@@ -41,6 +43,8 @@ final class TestCluster implements AutoCloseable {
   private final int size;
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
   private final Map<Integer, Ledger> running = new ConcurrentHashMap<>();
+
+  private final Map<Integer, Gate> gates = new ConcurrentHashMap<>();
 
   /** By monitor; any other has plenty. */
   final Map<Integer, Long> freeBytes = new ConcurrentHashMap<>();
@@ -79,6 +83,14 @@ final class TestCluster implements AutoCloseable {
     return members.computeIfAbsent(i, key -> member(i, freePort()));
   }
 
+  /** A monitor listens behind its gate if this was called before its start. */
+  Gate gate(int i) throws IOException {
+    if (!gates.containsKey(i)) {
+      gates.put(i, new Gate(NetUtils.createSocketAddr(member(i).ledgerAddress()).getPort()));
+    }
+    return gates.get(i);
+  }
+
   Path dir(int i) {
     return root.resolve("m" + i);
   }
@@ -96,7 +108,14 @@ final class TestCluster implements AutoCloseable {
   void start(int... monitors) throws IOException {
     List<Member> listed = founders.stream().map(this::member).toList();
     for (int i : monitors) {
-      LedgerConfig config = new LedgerConfig(dir(i), member(i), listed, credentials, clock);
+      LedgerConfig config =
+          new LedgerConfig(
+              dir(i),
+              member(i),
+              listed,
+              credentials,
+              clock,
+              gates.containsKey(i) ? Gate.BEHIND : null);
       running.put(
           i,
           RaftLedger.open(
@@ -140,6 +159,12 @@ final class TestCluster implements AutoCloseable {
   void awaitReady() {
     await(
         "all are ready", () -> running.values().stream().allMatch(l -> l.view().health().ready()));
+  }
+
+  void awaitReady(int... monitors) {
+    await(
+        "some are ready",
+        () -> Arrays.stream(monitors).allMatch(i -> get(i).view().health().ready()));
   }
 
   void awaitProblem(int i, String words) {
@@ -196,6 +221,13 @@ final class TestCluster implements AutoCloseable {
   @Override
   public void close() {
     stop(running.keySet().stream().mapToInt(i -> i).toArray());
+    for (Gate gate : gates.values()) {
+      try {
+        gate.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   /** Overwrites the middle of the chosen files. */

@@ -66,6 +66,11 @@ public final class Monitor implements AutoCloseable {
     workers.close();
   }
 
+  /** Treats a failure of any thread of the process, such as the ledger's, as one of its own. */
+  public void ownProcess() {
+    Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> counters.bug(failure));
+  }
+
   static void closeAll(ArrayDeque<AutoCloseable> opened, Counters counters) {
     while (!opened.isEmpty()) {
       try {

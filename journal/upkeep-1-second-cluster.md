@@ -1,0 +1,17 @@
+# A majority that was given up went on as a second cluster
+
+Found as upkeep-1 by a second tester of the operator's tools.
+
+**How it showed.** Three monitors were cut off, and the operator recovered without them. When the network was mended, the three still had a leader of their own, and went on acknowledging.
+
+**Cause.** A monitor asked how the others stood only while it had no leader.
+
+**Fix.** A leader asks each voter that does not answer its entries. If one is in a later generation of the same cluster, the leader ends its life, and its followers then find the new
+group as they would after any outage. What they acknowledged meanwhile is [kept aside](operator-3-old-consent.md). A restore at wholly new addresses is not noticed, on purpose: it may be a drill.
+
+**Test.** `ElectionTest.aMajorityThatARecoveryGaveUpDoesNotGoOnAsASecondCluster`. **Cost.** One call every 0.4 s to each voter that is down.
+
+## Found on the way
+
+A test that wiped three disks did not always make the cluster wait. A surviving leader had not yet noticed its loss, so the empty monitors copied its database, and then passed for sound. That is
+harmless unless the leader had been deposed while it was paused. It now gives out a seat only while a majority has answered something that it sent within 1.4 s. This was read from the code, and has no test.

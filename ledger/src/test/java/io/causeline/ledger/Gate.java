@@ -1,0 +1,92 @@
+package io.causeline.ledger;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Stands before one monitor's port, so that a test can stop the calls that come in. */
+final class Gate implements AutoCloseable {
+  /** Where the monitor itself listens. */
+  static final String BEHIND = "127.0.0.2";
+
+  private final ServerSocket listener;
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private volatile boolean open = true;
+
+  Gate(int port) throws IOException {
+    listener = new ServerSocket(port, 50, InetAddress.getLoopbackAddress());
+    inBackground(this::accept);
+  }
+
+  void open() {
+    open = true;
+  }
+
+  /** The connections that exist go on. */
+  void refuseNew() {
+    open = false;
+  }
+
+  synchronized void shut() throws IOException {
+    refuseNew();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    shut();
+  }
+
+  private void accept() throws IOException {
+    while (true) {
+      passOn(listener.accept());
+    }
+  }
+
+  private synchronized void passOn(Socket caller) throws IOException {
+    try {
+      if (open) {
+        Socket monitor = new Socket(InetAddress.getAllByName(BEHIND)[0], listener.getLocalPort());
+        inBackground(() -> pump(caller, monitor));
+        inBackground(() -> pump(monitor, caller));
+        sockets.add(caller);
+        return;
+      }
+    } catch (IOException down) {
+      // The caller is refused, as it would be without the gate.
+    }
+    caller.close();
+  }
+
+  private void pump(Socket from, Socket to) throws IOException {
+    try (from;
+        to) {
+      to.setTcpNoDelay(true);
+      from.getInputStream().transferTo(to.getOutputStream());
+    }
+  }
+
+  private interface Task {
+    void run() throws IOException;
+  }
+
+  private static void inBackground(Task task) {
+    Thread thread =
+        new Thread(
+            () -> {
+              try {
+                task.run();
+              } catch (IOException closed) {
+                // Each task ends when its socket is closed.
+              }
+            });
+    thread.setDaemon(true);
+    thread.start();
+  }
+}
