@@ -162,6 +162,7 @@ public final class Exchange {
         storing,
         able,
         stages.keeper.diskFails(),
+        stages.hasItsShare(),
         stages.loadPercent(),
         peers.longUnheard(),
         stages.keys.judging(),
@@ -183,7 +184,10 @@ public final class Exchange {
     long sinceOutage = outages.microsSinceLast();
     if (leads) {
       silence.judge(view, clock.now(), monotonic);
-      watchdog.watch(view, stages.rulebook.current().rules(), clock.now(), sinceOutage);
+    }
+    if (peers.self().equals(view.health().leader()) && clock.known()) {
+      watchdog.watch(
+          view, stages.rulebook.current().rules(), live, clock.now(), sinceOutage, starvedAt);
     }
   }
 
@@ -231,7 +235,8 @@ public final class Exchange {
             ? stages.marks.ofRunningNodes(view)
             : agents.keySet().stream().map(stages.marks::of).toList();
     ByteWriter common =
-        Heartbeat.common(peers.lineage(), standing, marks, detailed ? details() : null);
+        Heartbeat.common(
+            peers.lineage(), view.rosterTime(), standing, marks, detailed ? details() : null);
     for (String member : peers.members()) {
       if (!member.equals(peers.self())) {
         Heartbeat.Times times = peers.timesFor(member, clock, machine.wallClock());

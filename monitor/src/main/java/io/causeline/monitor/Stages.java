@@ -40,6 +40,9 @@ public final class Stages {
   /** A takeover starts from a checkpoint, and searches back from there. */
   private static final long REPLAY_MICROS_MAX = 2 * Timing.PROMISE;
 
+  /** How far before the present checking a takeover usually starts. */
+  private static final long CHECKPOINT_AGE_MICROS = Timing.PROMISE * 6 / 10;
+
   final Surroundings around;
   final NodeMarks marks = new NodeMarks();
   final Rulebook rulebook;
@@ -196,6 +199,11 @@ public final class Stages {
     }
   }
 
+  /** Whether it has the copies of records that it should, recent and archived. */
+  boolean hasItsShare() {
+    return refill.isDone() && old.hasItsShare();
+  }
+
   int loadPercent() {
     return load.percent(
         machine.monotonic(),
@@ -241,7 +249,8 @@ public final class Stages {
     }
     // An overloaded monitor reads little of what it writes, and needs the processor.
     machine.segmentFiles().cache(view.rosterTime() - judging().skippedAt() > Timing.PROMISE);
-    boolean more = store.upkeep(lineage, view.rosterTime(), needed - searchMicros);
+    long unchecked = view.overallCheckedThrough() - CHECKPOINT_AGE_MICROS;
+    boolean more = store.upkeep(lineage, view.rosterTime(), needed - searchMicros, unchecked);
     boolean refilling = refill.tick(view, needed - searchMicros);
     return more
         ? 0

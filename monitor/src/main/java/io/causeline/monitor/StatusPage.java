@@ -6,10 +6,10 @@ import io.causeline.engine.host.InstalledRule;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
-import io.causeline.monitor.checkpoint.Keeper;
 import io.causeline.monitor.leader.Watchdog;
 import io.causeline.monitor.net.PeerNetwork;
 import io.causeline.monitor.peer.ChainTip;
+import io.causeline.monitor.peer.Copies;
 import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Peers;
@@ -19,9 +19,7 @@ import io.causeline.monitor.peer.Topic;
 import io.causeline.report.NodeState;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
-import io.causeline.wire.Keys;
 import io.causeline.wire.Release;
-import io.causeline.wire.Slices;
 import io.causeline.wire.protocol.Frames;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,7 +28,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts together this monitor's view of the cluster, without waiting for anything. */
@@ -61,7 +61,7 @@ final class StatusPage {
         Times.instant(now),
         view.clusterId() == 0 ? null : Times.instant(Watchdog.checkedThrough(view)),
         problem(view),
-        view.health().warning() != null ? view.health().warning() : tooFewCopies(view),
+        warning(view),
         view.reports(),
         view.gaps(),
         view.openGaps(),
@@ -91,25 +91,13 @@ final class StatusPage {
     return null;
   }
 
-  /** A monitor votes again before it has copied the checkpoints that it should keep. */
-  private @Nullable String tooFewCopies(View view) {
+  private @Nullable String warning(View view) {
     List<Standing> live = new ArrayList<>(List.of(stages.standing()));
     peers.live().forEach(peer -> live.add(peer.standing()));
-    int wanted = Math.min(Standing.COPIES, peers.members().size());
-    int lacking = 0;
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      long recent = Slices.of(view.checkedThrough().get(partition) - Keeper.RECENT_MICROS);
-      int copies = 0;
-      for (Standing standing : live) {
-        ChainTip chain = standing.chains().get(partition);
-        copies += chain.exists() && chain.nextSlice() >= recent ? 1 : 0;
-      }
-      lacking += copies < wanted ? 1 : 0;
-    }
-    return lacking == 0
-        ? null
-        : "%d of %d partitions have fewer than %d current copies: %s"
-            .formatted(lacking, Keys.PARTITIONS, wanted, Status.STOP_NO_MONITOR);
+    return Stream.of(view.health().warning(), Copies.shortage(view, live, peers.members().size()))
+        .filter(Objects::nonNull)
+        .reduce((one, other) -> one + "; " + other)
+        .orElse(null);
   }
 
   private Status.Rule rule(RuleSet.Installed installed, View view) {

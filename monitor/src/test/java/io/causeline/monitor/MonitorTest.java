@@ -2,7 +2,6 @@ package io.causeline.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.awaitility.Awaitility.await;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Status;
@@ -17,55 +16,18 @@ import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import io.causeline.wire.protocol.Frame;
 import io.causeline.wire.protocol.Frames;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocket;
-import org.awaitility.core.ConditionFactory;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Whole monitors on real sockets and disks, with mutual TLS, and the real recorder as client. */
-class MonitorTest {
-  private static final String RULES =
-      """
-      rule paid {
-        when any sends Release(id: s)
-        must be preceded by any receives Ack(id: s) within 1h
-      }
-      """;
-
-  record Ack(long id) {}
-
-  record Release(long id) {}
-
-  @TempDir Path folder;
-
-  private final List<Monitor> monitors = new ArrayList<>();
-  private final List<MonitorAddress> addresses = new ArrayList<>();
-
-  @BeforeEach
-  void issueCredentials() throws Exception {
-    TestCredentials.issue(folder);
-  }
-
-  @AfterEach
-  void stop() {
-    monitors.forEach(Monitor::close);
-  }
-
+class MonitorTest extends WithMonitors {
   @Test
   void reportsAcrossTheLossOfTheLeaderWithNoGap() throws IOException {
     ApiClient client = start(3);
@@ -145,12 +107,6 @@ class MonitorTest {
     recorder.send(context, new Release(id));
   }
 
-  private static ActorState dock(Recorder recorder) {
-    ActorState dock = new ActorState("Dock", "1", Object.class, () -> "");
-    recorder.start(new Context(), dock, 0, 0);
-    return dock;
-  }
-
   @Test
   void garbageAndWrongRolesAreCountedAndTurnedAway() throws Exception {
     ApiClient client = start(1);
@@ -197,71 +153,7 @@ class MonitorTest {
         .withMessageContaining("another monitor is using");
   }
 
-  private ApiClient start(int count) throws IOException {
-    int firstPort = freePorts(count * MonitorAddress.PORTS);
-    IntStream.range(0, count).forEach(at -> addresses.add(MonitorAddress.local(firstPort, at)));
-    for (int at = 0; at < count; at++) {
-      monitors.add(Monitor.start(config(at)));
-    }
-    ApiClient client =
-        new ApiClient(
-            addresses.stream().map(it -> it.member().httpAddress()).toList(),
-            Credentials.load(credentials(Access.ADMIN)));
-    eventually().until(client::allReady);
-    return client;
-  }
-
-  private MonitorConfig config(int index) {
-    return MonitorConfig.of(
-        folder.resolve("monitor-" + index),
-        addresses.get(index),
-        addresses,
-        credentials(Access.MONITOR));
-  }
-
   private boolean isAt(Status.Monitor monitor, int index) {
     return monitor.name().equals(addresses.get(index).toString());
-  }
-
-  private Path credentials(Access role) {
-    return folder.resolve(role.unit());
-  }
-
-  private Frame ask(int port, Access role, byte[] bytes) throws IOException {
-    try (Socket socket = connect(port, role)) {
-      return ask(socket, bytes);
-    }
-  }
-
-  private SSLSocket connect(int port, Access role) throws IOException {
-    var sockets = Credentials.load(credentials(role)).context().getSocketFactory();
-    return (SSLSocket) sockets.createSocket(InetAddress.getLoopbackAddress(), port);
-  }
-
-  private static Frame ask(Socket socket, byte[] bytes) throws IOException {
-    socket.getOutputStream().write(bytes);
-    return Frames.read(new DataInputStream(socket.getInputStream()));
-  }
-
-  private static ConditionFactory eventually() {
-    return await().atMost(Duration.ofSeconds(60)).ignoreExceptions();
-  }
-
-  /** Below the ports that the system hands out by itself. */
-  private static int freePorts(int count) {
-    while (true) {
-      int first = ThreadLocalRandom.current().nextInt(10_000, 20_000);
-      if (IntStream.range(first, first + count).allMatch(MonitorTest::isFree)) {
-        return first;
-      }
-    }
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException taken) {
-      return false;
-    }
   }
 }

@@ -49,6 +49,7 @@ final class LiveNode implements Uplink.Source {
   private volatile @Nullable Long closeBy;
   private volatile long closingSince;
   private volatile boolean suspended;
+  private volatile boolean waitsToBeHeard;
 
   private KeyedHash hash = KeyedHash.NONE;
   private Identity identity;
@@ -143,8 +144,14 @@ final class LiveNode implements Uplink.Source {
     return uplink.hasBacklog() ? Math.min(drainAt - now, DRAIN_EVERY_MIN) + now : drainAt;
   }
 
-  /** With every monitor down there is no point in holding up the exit. */
+  /**
+   * With every monitor down there is no point in holding up the exit, as long as they know of this
+   * run and so will flag its silence.
+   */
   private boolean isCutOff() {
+    if (waitsToBeHeard && uplink.acked() < 0) {
+      return false;
+    }
     return uplink.allFailed() && !uplink.isConnected() && (encoder == null || goodbye != null);
   }
 
@@ -345,6 +352,11 @@ final class LiveNode implements Uplink.Source {
   /** For any thread. */
   void sighted(byte[] sighting) {
     uplink.sightings.add(sighting);
+  }
+
+  /** For any thread. Says that closing holds no application up, so it may take all its time. */
+  void waitToBeHeard() {
+    waitsToBeHeard = true;
   }
 
   /** For any thread. */

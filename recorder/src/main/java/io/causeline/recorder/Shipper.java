@@ -30,7 +30,9 @@ public final class Shipper {
   /** It leaves when its container has less than this free. */
   static final long FREE_BYTES_MIN = 16 << 20;
 
-  private static final Duration LINGER = Duration.ofSeconds(10);
+  /** The monitors flag an outage of over 10 s themselves, and need a moment after a shorter one. */
+  private static final Duration LINGER = Duration.ofSeconds(15);
+
   private static final Duration CHECK_EVERY = Duration.ofMillis(100);
 
   /** Beyond either of these the sender is behind, well before a record is shed or a gap opens. */
@@ -136,6 +138,7 @@ public final class Shipper {
     }
     SegmentFile.delete(file);
     priority.end(System.nanoTime());
+    node.waitToBeHeard();
     sender.close(LINGER);
   }
 

@@ -24,6 +24,8 @@ import java.util.concurrent.locks.LockSupport;
 final class MockMonitor implements AutoCloseable {
   enum Fault {
     NONE,
+    /** Turns every agent away for now. */
+    STARTING,
     /** Accepts connections, as the kernel does for a stopped process, and reads nothing. */
     PAUSED,
     /** Answers pings but stores nothing, as when it is cut off from its peers. */
@@ -125,6 +127,10 @@ final class MockMonitor implements AutoCloseable {
   private void serve(Socket socket, DataInputStream in) throws IOException {
     Frame.Hello hello = (Frame.Hello) next(socket, in);
     hellos.incrementAndGet();
+    if (fault == Fault.STARTING) {
+      send(socket, new Frame.Refused(Frame.Reason.UNAVAILABLE, "starting"));
+      return;
+    }
     if (hello.node() != 0 && hello.cluster() != cluster.id) {
       send(socket, new Frame.Refused(Frame.Reason.UNKNOWN_NODE, "another cluster's"));
       return;

@@ -109,6 +109,22 @@ class ShipperTest {
   }
 
   @Test
+  void aRunWithinAShortOutageIsToldAfterTheApplicationsExit() {
+    monitor.fault = MockMonitor.Fault.STARTING;
+    Recorder recorder = ShipperKeeper.prepare(options, CLASSES);
+    recorder.connect();
+    assertThat(recorder.awaitPlan(PATIENCE)).isFalse();
+    long ranAt = cluster.now();
+    steps(recorder, actor);
+    recorder.close();
+    monitor.fault = MockMonitor.Fault.NONE;
+
+    awaitGoodbye(1);
+    assertThat(cluster.transcriptOf(1).notices())
+        .anyMatch(it -> it instanceof Notice.Loss loss && loss.from() < ranAt && loss.to() > ranAt);
+  }
+
+  @Test
   void aProcessThatCannotStartIsAGap(@TempDir Path noClasses) {
     Recorder recorder = connected(options, noClasses.toString());
     steps(recorder, actor);

@@ -13,6 +13,9 @@ public final class Timing {
   /** The leader flags whatever is not checked by now. The rest is for storing and reading that. */
   public static final long OVERDUE = PROMISE * 85 / 100;
 
+  /** Short of processor time it flags sooner, since an election and a write then take seconds. */
+  public static final long OVERDUE_WHILE_STARVED = PROMISE * 60 / 100;
+
   /** A partition that is this late, and does not catch up, puts the time in between aside. */
   public static final long OVERLOADED = PROMISE * 75 / 100;
 

@@ -94,9 +94,9 @@ public final class PieceIndex {
     return covers && header.slice() != slice ? entry.getValue() : null;
   }
 
-  /** Every node's {@link #spanning} piece. */
-  public synchronized List<Piece> spanning(long slice) {
-    List<Piece> pieces = new ArrayList<>();
+  /** The slice's own pieces, and every node's {@link #spanning} piece. */
+  public synchronized List<Piece> bearingOn(long slice) {
+    List<Piece> pieces = new ArrayList<>(of(slice));
     for (int node : spans.keySet()) {
       Piece piece = spanning(node, slice);
       if (piece != null) {

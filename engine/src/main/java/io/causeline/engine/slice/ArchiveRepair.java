@@ -15,6 +15,7 @@ import io.causeline.wire.Slices;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +24,9 @@ import java.util.Set;
 /**
  * Gives a monitor the old slices of which the others have too few copies, newest first. Without it,
  * replacing the disks one after the other would lose all old time, and a lost message would lose a
- * copy for good. It counts all slices at its start, and from then on those that have been checked
- * since. It asks one monitor at a time and at a set pace, so checking hardly notices. One thread
- * uses it.
+ * copy for good. It counts all slices at its start and when a further monitor is heard, and
+ * otherwise those that have been checked since. It asks one monitor at a time and at a set pace, so
+ * checking hardly notices. One thread uses it.
  */
 final class ArchiveRepair {
   private static final long BATCH_BYTES = 8 << 20;
@@ -55,6 +56,14 @@ final class ArchiveRepair {
   /** The monitors that may still have something, in the order in which they will be asked. */
   private final Set<String> sources = new LinkedHashSet<>();
 
+  /** The monitors that were live throughout the last round over all slices. */
+  private final Set<String> consulted = new HashSet<>();
+
+  /** The slice that was the present when that round began. */
+  private long presentAtFullRound;
+
+  private boolean hasItsShare;
+
   private Holdings scarce = new Holdings();
 
   /** The slices whose copies are being counted, or were counted last. */
@@ -80,7 +89,22 @@ final class ArchiveRepair {
   void tick(Situation situation) {
     long now = situation.now();
     List<String> live = situation.owners().live();
-    if (now < nextAt || live.size() < 2) {
+    if (live.size() < 2) {
+      hasItsShare = live.size() == 1;
+      return;
+    }
+    boolean between = counted && sources.isEmpty();
+    if (between && !consulted.containsAll(live)) {
+      consulted.addAll(live);
+      presentAtFullRound = Slices.of(now);
+      last = -1;
+      hasItsShare = false;
+    } else if (between) {
+      hasItsShare |= last >= presentAtFullRound;
+    } else if (first == 0) {
+      consulted.retainAll(live);
+    }
+    if (now < nextAt) {
       return;
     }
     long checked = Collections.min(situation.checkedThrough());
@@ -106,6 +130,11 @@ final class ArchiveRepair {
       askedAt = now;
       nextAt = now + (late ? Timing.ARCHIVE_AWAITED : Timing.RETRY);
     }
+  }
+
+  /** Whether it has fetched what was scarce at its start, as far as there is room. */
+  boolean hasItsShare() {
+    return hasItsShare;
   }
 
   /** A slice's copies are on their way by the time that it is checked. */

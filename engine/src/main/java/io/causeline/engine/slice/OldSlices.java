@@ -68,6 +68,7 @@ public final class OldSlices {
   private volatile long now;
   private volatile long bytes;
   private volatile long firstSlice;
+  private volatile boolean hasItsShare;
 
   /**
    * @param files is asked once the slices' owner has taken a turn
@@ -92,6 +93,11 @@ public final class OldSlices {
   /** What it takes on disk. Any thread may ask. */
   public long bytes() {
     return bytes;
+  }
+
+  /** Whether it has fetched the old slices that have too few copies. Any thread may ask. */
+  public boolean hasItsShare() {
+    return hasItsShare;
   }
 
   /** How far back its slices go. Any thread may ask. */
@@ -169,6 +175,7 @@ public final class OldSlices {
         open.repair.take(message.getKey(), message.getValue());
       }
       open.repair.tick(known);
+      hasItsShare = open.repair.hasItsShare() || known.roster().isEmpty();
       open.archive.dropBefore(Slices.of(now - config.archiveMicros));
       bytes = open.archive.bytes();
       firstSlice = open.archive.firstSlice();

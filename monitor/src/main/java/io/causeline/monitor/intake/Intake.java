@@ -166,8 +166,9 @@ public final class Intake implements FetchServer.Spools {
     } else {
       relay.abandon();
     }
+    boolean lags = lags(view);
     for (Session session : List.copyOf(byNode.values())) {
-      if (!inTouch) {
+      if (!inTouch || lags) {
         refuse(session.link, Reason.UNAVAILABLE, "this monitor has lost touch with the others");
         continue;
       }
@@ -182,6 +183,15 @@ public final class Intake implements FetchServer.Spools {
         refuse(session.link, Reason.UNKNOWN_NODE, "this node was declared gone");
       }
     }
+  }
+
+  /**
+   * Whether another monitor knows much later rules and switches, so that agents are better off
+   * there. While the ledger stands still for all, they stay.
+   */
+  private boolean lags(View view) {
+    return around.peers().live().stream()
+        .anyMatch(peer -> peer.latest().rosterTime() - view.rosterTime() > Timing.AGENT_RESENDS);
   }
 
   @Override
@@ -216,7 +226,10 @@ public final class Intake implements FetchServer.Spools {
       reject(link, "a node's name must have 1 to " + NAME_LENGTH_MAX + " characters");
       return;
     }
-    if (!started || !around.peers().inTouchFor(0) || view.lineageId() != around.peers().lineage()) {
+    if (!started
+        || !around.peers().inTouchFor(0)
+        || lags(view)
+        || view.lineageId() != around.peers().lineage()) {
       refuse(link, Reason.UNAVAILABLE, "this monitor is starting, or hears too few others");
       return;
     }

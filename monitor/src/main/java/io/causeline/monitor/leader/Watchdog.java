@@ -2,24 +2,27 @@ package io.causeline.monitor.leader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.monitor.peer.Standing;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
-import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The leader's duty of flagging what will not be checked in time. An engine that is too busy cannot
@@ -35,8 +38,18 @@ public final class Watchdog {
   /** A gap reaches this much further than it must, so that it need not be stated again at once. */
   private static final long AHEAD_MICROS = 500_000;
 
+  /** After a skip the monitors are up to date for a moment, and as overloaded as before. */
+  private static final long SKIPS_COUNT_MICROS = 2 * Timing.PROMISE;
+
+  private static final int WRITES_MAX = 8;
+  private static final String LATE = "checking fell over 8 s behind, so reports may come late";
+  private static final String OVERLOADED =
+      "checking fell behind under overload, so reports may come late";
+
+  private record Stretch(long from, long to) {}
+
   private final Ledger ledger;
-  private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
+  private final List<CompletableFuture<Void>> writes = new ArrayList<>();
   private long flaggedThrough;
   private long stalledAt;
 
@@ -49,66 +62,111 @@ public final class Watchdog {
     return Math.max(view.overallCheckedThrough(), view.cursors().getOrDefault(CURSOR, 0L));
   }
 
-  /** Call it only while this monitor leads. {@code now} is cluster time. */
-  public void watch(View view, RuleEdition rules, long now, long sinceOutage) {
-    if (write.isDone()
-        // A view that stands still says nothing of what has been checked.
-        && now - view.rosterTime() < Timing.AGENT_RESENDS
-        && now - checkedThrough(view) >= Timing.OVERDUE
-        // What an outage has made late already gets the usual time from its end.
-        && sinceOutage >= Timing.OVERDUE
+  /**
+   * Call it only while this monitor leads. {@code now} is cluster time.
+   *
+   * @param live the members that are live, this one among them
+   * @param starvedAt when it last lacked processor time
+   */
+  public void watch(
+      View view,
+      RuleEdition rules,
+      Map<String, Standing> live,
+      long now,
+      long sinceOutage,
+      long starvedAt) {
+    boolean skipping =
+        live.values().stream().anyMatch(it -> now - it.judging().skippedAt() < SKIPS_COUNT_MICROS);
+    boolean overloaded = skipping || areSaturated(view.workers(), live);
+    // Under overload a gap is coming anyway, and this monitor's death must fit in the time left.
+    long overdue =
+        !overloaded
+            ? Timing.OVERDUE
+            : now - starvedAt < SKIPS_COUNT_MICROS
+                ? Timing.OVERDUE_WHILE_STARVED
+                : Timing.OVERLOADED;
+    // A view that stands still says nothing of what has been checked, and what an outage has made
+    // late already gets the usual time from its end. But overload slows the ledger down too.
+    boolean ledgerWorks =
+        view.health().ready()
+            && now - view.rosterTime() < Timing.AGENT_RESENDS
+            && sinceOutage >= Timing.OVERDUE;
+    writes.removeIf(CompletableFuture::isDone);
+    long from = Math.max(checkedThrough(view), writes.isEmpty() ? 0 : flaggedThrough);
+    if ((skipping || ledgerWorks)
+        && now - from >= overdue
+        && writes.size() < WRITES_MAX
         && rules.version() == view.rules().version()) {
-      flag(view, rules.rules(), now - Timing.OVERDUE + AHEAD_MICROS);
+      flag(view, rules, now - overdue + AHEAD_MICROS, overloaded ? OVERLOADED : LATE);
     }
   }
 
-  private CompletableFuture<Void> submit(List<Gap> gaps) {
-    return ledger.submit(new Findings(List.of(), gaps, List.of(), Map.of(), Map.of()));
+  private static boolean areSaturated(List<String> workers, Map<String, Standing> live) {
+    long saturated =
+        workers.stream().map(live::get).filter(it -> it != null && it.isSaturated()).count();
+    return 2 * saturated > workers.size();
   }
 
-  private void flag(View view, List<InstalledRule> rules, long to) {
+  /** It starts from what is stored, so that it depends on no earlier write that is still out. */
+  private void flag(View view, RuleEdition rules, long to, String reason) {
     long from = checkedThrough(view);
-    if (view.roster().stream().noneMatch(node -> mayHaveRun(node, from, to))) {
-      return;
-    }
-    stalledAt = from == flaggedThrough ? stalledAt : from;
-    flaggedThrough = to;
     List<Integer> late =
         IntStream.range(0, Keys.PARTITIONS)
             .filter(partition -> view.checkedThrough().get(partition) < to)
             .boxed()
             .toList();
-    Map<Long, List<String>> rulesByStart = new TreeMap<>();
-    for (InstalledRule rule : rules) {
-      String name = rule.rule().name();
+    Map<Stretch, Set<String>> rulesByStretch = new LinkedHashMap<>();
+    for (EndedRule rule : inForceAfter(from, rules)) {
       long openSince =
-          late.stream().mapToLong(part -> view.openSince().get(name, part)).min().orElse(0);
-      long start =
-          Math.max(rule.installedAt(), Math.max(openSince, from - rule.rule().reachMicros()));
-      if (start <= to) {
-        rulesByStart.computeIfAbsent(start, unused -> new ArrayList<>()).add(name);
+          late.stream().mapToLong(part -> view.openSince().get(rule.name(), part)).min().orElse(0);
+      // What is known of open matches is of the rule's latest version.
+      long open = rule.endedAt() == Long.MAX_VALUE ? openSince : 0;
+      long start = Math.max(rule.installedAt(), Math.max(open, from - rule.reachMicros()));
+      var stretch = new Stretch(start, Math.min(to, rule.endedAt()));
+      if (stretch.from <= stretch.to && anyMayHaveRun(view, stretch)) {
+        rulesByStretch.computeIfAbsent(stretch, unused -> new LinkedHashSet<>()).add(rule.name());
       }
     }
+    if (rulesByStretch.isEmpty() && !anyMayHaveRun(view, new Stretch(from, to))) {
+      return;
+    }
+    stalledAt = from == flaggedThrough || !writes.isEmpty() ? stalledAt : from;
+    flaggedThrough = to;
     List<Gap> gaps = new ArrayList<>();
-    rulesByStart.forEach((start, names) -> gaps.add(gap(names, start, to, late)));
-    write = CompletableFuture.allOf(submit(gaps), ledger.advanceCursor(CURSOR, to));
+    rulesByStretch.forEach((stretch, names) -> gaps.add(gap(names, stretch, reason, late)));
+    writes.add(
+        CompletableFuture.allOf(
+            ledger.submit(new Findings(List.of(), gaps, List.of(), Map.of(), Map.of())),
+            ledger.advanceCursor(CURSOR, to)));
   }
 
-  private Gap gap(List<String> rules, long from, long to, List<Integer> late) {
+  /** A rule that has ended gets its own gap from each partition's owner, which may stand still. */
+  private static List<EndedRule> inForceAfter(long time, RuleEdition rules) {
+    return Stream.concat(
+            rules.rules().stream().map(rule -> new EndedRule(rule, Long.MAX_VALUE)),
+            rules.ended().stream().filter(rule -> rule.endedAt() > time))
+        .toList();
+  }
+
+  private Gap gap(Set<String> rules, Stretch stretch, String reason, List<Integer> late) {
     byte[] name = ("behind " + stalledAt + " " + rules).getBytes(UTF_8);
     return new Gap(
         UUID.nameUUIDFromBytes(name).toString().replace("-", ""),
-        rules,
-        Times.instant(from - Timing.CLOCK_ERROR_MAX),
-        Times.instant(to),
-        "checking fell over 8 s behind, so reports may come late",
+        List.copyOf(rules),
+        Times.instant(stretch.from - Timing.CLOCK_ERROR_MAX),
+        Times.instant(stretch.to),
+        reason,
         null,
         null,
         late.size() == Keys.PARTITIONS ? null : late,
         List.of());
   }
 
-  private static boolean mayHaveRun(NodeState node, long from, long to) {
-    return node.joinedAt() <= to && (!NodeMarks.hasEnded(node) || node.since() >= from);
+  private static boolean anyMayHaveRun(View view, Stretch stretch) {
+    return view.roster().stream()
+        .anyMatch(
+            node ->
+                node.joinedAt() <= stretch.to
+                    && (!NodeMarks.hasEnded(node) || node.since() >= stretch.from));
   }
 }

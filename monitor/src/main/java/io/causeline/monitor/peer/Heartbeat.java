@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * What a monitor tells every other several times a second.
  *
  * @param lineage the id of the history that the sender works in; 0 until it knows one
+ * @param rosterTime how far its view of the ledger reaches
  * @param marks those of its own agents, and with {@code details} those of all running nodes
  * @param details sent about once a second
  */
 public record Heartbeat(
     Times times,
     long lineage,
+    long rosterTime,
     Standing standing,
     List<NodeMarks.Mark> marks,
     @Nullable Details details) {
@@ -47,8 +49,12 @@ public record Heartbeat(
 
   /** Encodes the part that is the same for every peer. */
   public static ByteWriter common(
-      long lineage, Standing standing, List<NodeMarks.Mark> marks, @Nullable Details details) {
-    ByteWriter out = new ByteWriter(2048).int64(lineage);
+      long lineage,
+      long rosterTime,
+      Standing standing,
+      List<NodeMarks.Mark> marks,
+      @Nullable Details details) {
+    ByteWriter out = new ByteWriter(2048).int64(lineage).int64(rosterTime);
     standing.write(out);
     out.varint(marks.size());
     marks.forEach(mark -> mark.write(out));
@@ -71,6 +77,7 @@ public record Heartbeat(
     ByteReader in = new ByteReader(body);
     return new Heartbeat(
         new Times(in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64()),
+        in.int64(),
         in.int64(),
         Standing.read(in),
         in.list(NodeMarks.Mark::read),

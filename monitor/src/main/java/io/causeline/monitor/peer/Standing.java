@@ -13,6 +13,7 @@ import java.util.List;
  * @param storing whether it takes pieces
  * @param able whether it is in touch with the ledger and its peers, and its findings get stored
  * @param diskFails whether it has lately failed to write a checkpoint
+ * @param hasItsShare whether it has fetched its copies of the records, recent and archived
  * @param loadPercent how busy the busier half of its engine is, unless that is catching up
  * @param unheard the members that it has not heard for a while
  * @param chains its checkpoints, by partition
@@ -21,6 +22,7 @@ public record Standing(
     boolean storing,
     boolean able,
     boolean diskFails,
+    boolean hasItsShare,
     int loadPercent,
     List<String> unheard,
     Judging judging,
@@ -32,7 +34,7 @@ public record Standing(
   public static final int SATURATED_PERCENT = 90;
 
   public static final Standing STARTING =
-      new Standing(false, false, false, 0, List.of(), Judging.NONE, ChainTip.NONE_OF_ANY);
+      new Standing(false, false, false, false, 0, List.of(), Judging.NONE, ChainTip.NONE_OF_ANY);
 
   /**
    * How far a monitor has come with its partitions.
@@ -58,7 +60,7 @@ public record Standing(
   }
 
   void write(ByteWriter out) {
-    out.int8((storing ? 1 : 0) | (able ? 2 : 0) | (diskFails ? 4 : 0));
+    out.int8((storing ? 1 : 0) | (able ? 2 : 0) | (diskFails ? 4 : 0) | (hasItsShare ? 8 : 0));
     out.varint(loadPercent).texts(unheard);
     out.int64(judging.held).int64(judging.awaited);
     out.int64(judging.frontier)
@@ -82,6 +84,7 @@ public record Standing(
         (flags & 1) != 0,
         (flags & 2) != 0,
         (flags & 4) != 0,
+        (flags & 8) != 0,
         loadPercent,
         unheard,
         judging,

@@ -69,10 +69,9 @@ public final class FetchServer {
   private int sendPieces(String asker, Fetch fetch) {
     Map<Integer, Fetch.Wanted> wanted = new HashMap<>();
     fetch.nodes().forEach(node -> wanted.put(node.node(), node));
-    List<Piece> pieces = new ArrayList<>(store.index().of(fetch.slice()));
-    pieces.addAll(store.index().spanning(fetch.slice()));
+
     int sent = 0;
-    for (Piece piece : pieces) {
+    for (Piece piece : store.index().bearingOn(fetch.slice())) {
       Fetch.Wanted node = wanted.get(piece.header().node());
       if (node == null || node.held().contains(piece.header().number())) {
         continue;

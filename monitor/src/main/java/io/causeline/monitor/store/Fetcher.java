@@ -221,7 +221,7 @@ public final class Fetcher implements PieceSource {
   private Fetch request(long slice, List<NodeState> missing, boolean fromSpools) {
     Map<Integer, List<Long>> held = new TreeMap<>();
     missing.forEach(node -> held.put(node.id(), new ArrayList<>()));
-    for (Piece piece : index().of(slice)) {
+    for (Piece piece : index().bearingOn(slice)) {
       List<Long> numbers = held.get(piece.header().node());
       if (numbers != null) {
         numbers.add(piece.header().number());

@@ -93,8 +93,10 @@ public final class PieceStore {
    * Loads, trims and writes. It returns whether there is more to do at once.
    *
    * @param neededFrom only the limits of size may drop what is later than this
+   * @param uncheckedFrom what is later than this has yet to be checked, or would be after a
+   *     takeover
    */
-  public boolean upkeep(long cluster, long now, long neededFrom) {
+  public boolean upkeep(long cluster, long now, long neededFrom, long uncheckedFrom) {
     try {
       Segments open = segments;
       if (open == null) {
@@ -106,7 +108,7 @@ public final class PieceStore {
       }
       loadNext(open);
       // Trimming comes first, since it is what frees a full disk.
-      trim(open, now, neededFrom);
+      trim(open, now, neededFrom, uncheckedFrom);
       open.flush();
       writeFailed = false;
     } catch (IOException e) {
@@ -132,9 +134,11 @@ public final class PieceStore {
     }
   }
 
-  private void trim(Segments open, long now, long neededFrom) throws IOException {
+  private void trim(Segments open, long now, long neededFrom, long uncheckedFrom)
+      throws IOException {
     boolean needsRoom = writeFailed && open.oldest() < neededFrom;
-    long dropped = open.expire(Math.min(neededFrom, now - limits.ageMicros()), needsRoom);
+    long dropped =
+        open.expire(Math.min(neededFrom, now - limits.ageMicros()), uncheckedFrom, needsRoom);
     if (dropped != 0) {
       firstKept = Math.max(firstKept, Slices.of(dropped) + 1);
       index.dropBefore(firstKept);

@@ -30,6 +30,14 @@ final class Segments {
   /** A segment ends after this much stream time, so that a quiet store expires too. */
   private static final long SPAN_MICROS = 20_000_000;
 
+  /**
+   * The index is trimmed a segment at a time, so each holds only a part of what it has room for.
+   */
+  private static final int SEGMENTS_PER_INDEX = 8;
+
+  /** Pieces that are yet to be checked may take the index to this many times its limit. */
+  private static final int UNCHECKED_FACTOR = 2;
+
   /** A written segment leaves memory at this age, since a takeover replays no more. */
   private static final long IN_MEMORY_MICROS = Timing.PROMISE;
 
@@ -137,6 +145,7 @@ final class Segments {
       Segment last = inMemory.peekLast();
       if (last == null
           || last.size + PREFIX_BYTES + batch.length > limits.segmentBytes()
+          || last.pieces.size() > limits.pieces() / SEGMENTS_PER_INDEX
           || newestWatermark - last.begunAt > SPAN_MICROS) {
         last = open();
       }
@@ -182,14 +191,16 @@ final class Segments {
    * Drops the oldest segments while they are too many or too old, and one more if the disk needs
    * room. It returns the latest time at which a dropped piece begins, or 0.
    */
-  long expire(long keepFrom, boolean needsRoom) throws IOException {
+  long expire(long keepFrom, long uncheckedFrom, boolean needsRoom) throws IOException {
     List<Long> expired = new ArrayList<>();
     long dropped = 0;
     synchronized (this) {
       while (all.size() > 1) {
         Segment oldest = all.firstEntry().getValue();
         boolean tooLarge = totalBytes > limits.diskBytes() || (needsRoom && expired.isEmpty());
-        boolean tooMany = (tooLarge && oldest.memory == null) || totalPieces > limits.pieces();
+        long piecesMax =
+            limits.pieces() * (oldest.newestSince < uncheckedFrom ? 1 : UNCHECKED_FACTOR);
+        boolean tooMany = (tooLarge && oldest.memory == null) || totalPieces > piecesMax;
         if (!tooMany && oldest.newestSince >= keepFrom) {
           break;
         }

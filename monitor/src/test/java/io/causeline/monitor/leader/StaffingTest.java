@@ -129,7 +129,8 @@ class StaffingTest {
     staffing.choose(workers, live, strain, now);
     var judging = new Standing.Judging(1, 0, 1, 1, 0, 0);
     for (String name : List.of("a", "b", "c")) {
-      live.put(name, new Standing(true, true, false, 0, List.of(), judging, ChainTip.NONE_OF_ANY));
+      live.put(
+          name, new Standing(true, true, false, true, 0, List.of(), judging, ChainTip.NONE_OF_ANY));
     }
 
     assertThat(after(1)).isEqualTo(ALL);
@@ -152,6 +153,7 @@ class StaffingTest {
             true,
             true,
             false,
+            true,
             load,
             List.of(unheard),
             Standing.Judging.NONE,

@@ -15,7 +15,8 @@ public final class FiveMonitors implements PeerLinks {
   public static final List<String> MEMBERS = List.of("a", "b", "c", "d", "e");
 
   private static final Standing STORING =
-      new Standing(true, true, false, 0, List.of(), Standing.Judging.NONE, ChainTip.NONE_OF_ANY);
+      new Standing(
+          true, true, false, true, 0, List.of(), Standing.Judging.NONE, ChainTip.NONE_OF_ANY);
 
   public final List<Sent> sent = new ArrayList<>();
   public final Set<String> backedUp = new HashSet<>();
@@ -35,7 +36,7 @@ public final class FiveMonitors implements PeerLinks {
     var times = new Heartbeat.Times(0, now, 0, 0, 0, 0);
     for (String name : MEMBERS.subList(1, MEMBERS.size())) {
       if (!unheard.contains(name)) {
-        peers.heard(name, new Heartbeat(times, 0, STORING, List.of(), null));
+        peers.heard(name, new Heartbeat(times, 0, 0, STORING, List.of(), null));
       }
     }
     peers.tick();

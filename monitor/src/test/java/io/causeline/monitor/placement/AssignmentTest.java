@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AssignmentTest {
   private static final Standing STORING =
-      new Standing(true, true, false, 0, List.of(), Standing.Judging.NONE, ChainTip.NONE_OF_ANY);
+      new Standing(
+          true, true, false, true, 0, List.of(), Standing.Judging.NONE, ChainTip.NONE_OF_ANY);
 
   @Test
   void anyTwoOfFiveLeaveTheirPartitionsAndSlicesEvenlyToTheRest() {

@@ -32,6 +32,9 @@ final class Oracle {
   private int shipmentsSeen;
   int violations;
 
+  /** What is settled after the rules were removed is no violation. */
+  long rulesEndAt = Long.MAX_VALUE;
+
   /** The longest that a violation has waited for its report or gap. */
   long longestWait;
 
@@ -104,7 +107,8 @@ final class Oracle {
     for (Shipment shipment : undecided) {
       for (String rule : shipment.releasedAt == 0 ? List.<String>of() : Workload.RULE_NAMES) {
         var violation = new Violation(rule, shipment);
-        if (broke(violation) && known.add(violation)) {
+        boolean inForce = shipment.releasedAt + violation.settlesAfter() + SLACK < rulesEndAt;
+        if (inForce && broke(violation) && known.add(violation)) {
           open.add(violation);
           violations++;
         }

@@ -54,6 +54,14 @@ final class SimAgent {
     return memory != null && !exiting && !dead;
   }
 
+  /** Whether it sends to this monitor. */
+  boolean isAt(SimMonitor monitor) {
+    return connection != null
+        && !connection.broken
+        && connection.cursor >= 0
+        && connection.process.equals(monitor.process);
+  }
+
   Recorder recorder() {
     return Objects.requireNonNull(memory).recorder();
   }

@@ -69,6 +69,21 @@ final class SimLedger implements AutoCloseable {
     return node != null && node.status() == Status.EXITED;
   }
 
+  View view() {
+    return stored;
+  }
+
+  void electNoSoonerThan(long micros) {
+    leader = null;
+    electionAt = timeline.now() + micros;
+  }
+
+  void clearRules() {
+    world.oracle.rulesEndAt = timeline.now();
+    store.applyRules("", List.of(), timeline.now());
+    readBack();
+  }
+
   List<NodeState> roster() {
     return stored.roster();
   }

@@ -50,6 +50,9 @@ final class SimMonitor {
   /** Its disk is so full that it has left the ledger. */
   boolean cannotVote;
 
+  /** The thread that judges keys takes no turn. */
+  boolean keysStandStill;
+
   /** The engine's state cannot grow. */
   boolean outOfRoom;
 
@@ -232,7 +235,10 @@ final class SimMonitor {
 
     private void send(String to, Topic topic, byte[] body) {
       Jvm receiver = world.monitor(to).process;
-      if (receiver == null || !world.reaches(name, to) || world.dice.chance(world.lossRate)) {
+      if (receiver == null
+          || !world.reaches(name, to)
+          || world.lostTopics.contains(topic)
+          || world.dice.chance(world.lossRate)) {
         return;
       }
       // A paused receiver's socket fills up, and then all but heartbeats are dropped.
@@ -291,6 +297,10 @@ final class SimMonitor {
 
       private void takeTurn(long scheduled) {
         if (scheduled != generation) {
+          return;
+        }
+        if (keysStandStill && workPerTurnMax == 1) {
+          schedule(timeline.now() + Exchange.TICK_MICROS);
           return;
         }
         begunAt = timeline.now();

@@ -2,6 +2,7 @@ package io.causeline.monitor.sim;
 
 import static io.causeline.monitor.sim.Timeline.MILLI;
 
+import io.causeline.monitor.peer.Topic;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +33,9 @@ final class World {
 
   /** The share of messages between monitors that are lost. */
   double lossRate;
+
+  /** Messages about these are all lost. */
+  final Set<Topic> lostTopics = new HashSet<>();
 
   /** How far every wall clock has been stepped. */
   long wallClockStep;

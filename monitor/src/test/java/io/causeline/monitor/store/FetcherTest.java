@@ -86,7 +86,7 @@ class FetcherTest {
   private Fetcher fetcher() {
     var store =
         new PieceStore(new SimDisk(), new PieceStore.Limits(256, 512, 512, 9, 0), new Counters());
-    store.upkeep(1, 0, 0);
+    store.upkeep(1, 0, 0, 0);
     marks.merge(new NodeMarks.Mark(NODE, SLICE + 1, Slices.lastMicro(SLICE), false, 0));
     return new Fetcher(cluster.surroundings(), store, marks, cluster::assignment);
   }

@@ -24,6 +24,9 @@ class PieceStoreTest {
   private static final long NOW = 40_000_000;
   private static final PieceStore.Limits SMALL = new PieceStore.Limits(256, 512, 4096, 1_000, NOW);
 
+  private static final PieceStore.Limits SMALL_INDEX =
+      new PieceStore.Limits(1 << 16, 1 << 18, 1 << 20, 80, NOW);
+
   @TempDir Path folder;
 
   private final BatchWriter writer = new BatchWriter(1);
@@ -45,7 +48,7 @@ class PieceStoreTest {
     assertThat(reopened.isLoading(99)).isFalse();
     assertThat(read(reopened, 99)).isEqualTo(batches.get(99));
     while (reopened.isLoading(0)) {
-      reopened.upkeep(CLUSTER, NOW, 0);
+      reopened.upkeep(CLUSTER, NOW, 0, NOW);
     }
 
     assertThat(IntStream.range(0, 100).filter(at -> read(reopened, at) == null)).hasSize(1);
@@ -56,7 +59,7 @@ class PieceStoreTest {
     fill(open(new DiskSegments(folder), SMALL), 10, 0);
 
     PieceStore other = new PieceStore(new DiskSegments(folder), SMALL, new Counters());
-    other.upkeep(CLUSTER + 1, NOW, 0);
+    other.upkeep(CLUSTER + 1, NOW, 0, NOW);
 
     assertThat(other.index().newest(1)).isNull();
     assertThat(folder).isEmptyDirectory();
@@ -73,6 +76,31 @@ class PieceStoreTest {
     assertThat(read(store, 350)).isEqualTo(batches.get(350));
     assertThat(add(store, 200)).isTrue();
     assertThat(read(store, 200)).isNull();
+  }
+
+  @Test
+  void aFullIndexDropsOnlyItsOldestPieces() {
+    PieceStore store = open(new SimDisk(), SMALL_INDEX);
+    for (int number = 0; number < batches.size(); number++) {
+      add(store, number);
+      store.upkeep(CLUSTER, Slices.firstMicro(number), 0, NOW);
+      assertThat(store.hasExpired(Math.max(0, number - 60))).as("at %d", number).isFalse();
+    }
+
+    assertThat(store.hasExpired(300)).isTrue();
+    assertThat(store.retentionMicros()).isBetween(6_000_000L, 9_000_000L);
+  }
+
+  @Test
+  void aFullIndexSparesWhatIsUncheckedUpToTwiceItsLimit() {
+    PieceStore store = open(new SimDisk(), SMALL_INDEX);
+    for (int number = 0; number < batches.size(); number++) {
+      add(store, number);
+      store.upkeep(CLUSTER, Slices.firstMicro(number), 0, 0);
+      assertThat(store.hasExpired(Math.max(0, number - 140))).as("at %d", number).isFalse();
+    }
+
+    assertThat(store.hasExpired(230)).isTrue();
   }
 
   @Test
@@ -113,14 +141,14 @@ class PieceStoreTest {
 
   private static PieceStore open(SegmentFiles files, PieceStore.Limits limits) {
     PieceStore store = new PieceStore(files, limits, new Counters());
-    store.upkeep(CLUSTER, NOW, 0);
+    store.upkeep(CLUSTER, NOW, 0, NOW);
     return store;
   }
 
   private PieceStore fill(PieceStore store, int count, long neededFrom) {
     for (int number = 0; number < count; number++) {
       add(store, number);
-      store.upkeep(CLUSTER, NOW, neededFrom);
+      store.upkeep(CLUSTER, NOW, neededFrom, NOW);
     }
     return store;
   }

@@ -1,0 +1,42 @@
+# What was made under a lost history outlived it
+
+Covers operator-1, operator-2, operator-13 and review-5. The tester of the operator's tools found the first three, and the review of the
+ledger and the recorder found the last, with its lead about a spool file that blocks its folder.
+
+## How it showed
+
+- operator-1: after a restore, a node that had joined since the backup was refused for ever. 45 of 45 violations had no report and no gap.
+- review-5: the same, for a node that `retention --nodes` had deleted.
+- operator-2: agents kept the lost rules' plan, since its version was higher. Checking stopped, and once the version had caught up, 248 of 482 correct flows were reported.
+- operator-13: a monitor without a vote ran on with the lost rules, and handed them to new agents.
+
+## Cause
+
+Node ids, rule versions, batches, checkpoints and archives bore the cluster's id, which a restore keeps. All of them count on a ledger that only goes forward.
+And `Intake` took any id that its roster lacked for a sign that it lagged itself.
+
+## The fix
+
+A forced recovery in which no majority of the seats has data begins a new `Lineage`. Its id takes the place of the cluster's id in all that is kept outside the ledger.
+So the code that already dealt with another cluster deals with a restore: an agent joins anew, drops its plan and its spool and distrusts older stamps, and
+a monitor deletes batches, checkpoints and archives with another mark. Three things are new:
+
+- Heartbeats carry the lineage, and a monitor hears nothing from a peer in another.
+- A monitor that sees the lineage change closes its stages and starts new ones (`RunningStages`). Its ledger stays open, since a group that was just founded may need its vote.
+- Progress that a survivor's outbox sends again from the lost history is not stored. It would have narrowed the gaps of the matches that were open at the backup.
+
+For an unknown id, `Intake` now makes one write, and looks again. If the node is still unknown, the agent is told to join anew. A dead node's spool file is then deleted, which answers the lead; that was read, and not run.
+
+## Options that lost
+
+- Keeping the nodes, and comparing plans by generation. A node that joined after the backup is on no roster, so slices do not wait for it, yet its peers take it for monitored.
+  Until it reconnects, a missing event could be reported. With a new mark its stamps are foreign, and the past behind them unknown.
+- Ending all the backup's nodes at the recovery. That spares the operator `nodes gone`, but a node that is cut off and runs on would have no gap.
+- A new lineage at every forced recovery. With three intact disks nothing is lost, and days of archive would have been thrown away.
+
+## Tests and cost
+
+`RestoreTest` restores five of six real monitors under two running recorders, and `UnheardTimeTest` has the ledger's side. The scripts of all four ids pass.
+
+The ledger's format and the monitors' protocol are 3. After a restore, what the agents had spooled is no longer checked late, where it was if nothing had changed
+since the backup. It lies in the gap. Old spool files of JVMs that died meanwhile stay in their folder, and their nodes stay silent.

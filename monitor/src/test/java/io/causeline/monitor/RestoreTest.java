@@ -1,0 +1,138 @@
+package io.causeline.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.api.ApiClient;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
+import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.Sender;
+import io.causeline.wire.protocol.Credentials.Access;
+import io.causeline.wire.protocol.Frame;
+import io.causeline.wire.protocol.Frames;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RestoreTest extends WithMonitors {
+  private static final int VOTERS = 5;
+
+  /** Even ids are acknowledged before their release, and odd ones break the rule. */
+  private final AtomicLong lastId = new AtomicLong();
+
+  @Test
+  void agentsAndAMonitorThatRanOnTakeTheRestoredState() throws IOException {
+    ApiClient client = start(VOTERS + 1);
+    client.applyRules("test.rules", RULES.replace("1h", "1s"));
+    try (Sender sender = Sender.start()) {
+      Recorder older = open(sender, "older");
+      monitors.get(0).close();
+      copy(ledgerOf(0), folder.resolve("backup"));
+      monitors.set(0, Monitor.start(config(0)));
+      eventually().until(client::allReady);
+      client.applyRules("test.rules", "rule lost { never any sends Other }");
+      Recorder newer = open(sender, "newer");
+      Instant lost = Instant.now();
+
+      for (int at = 0; at < VOTERS; at++) {
+        monitors.get(at).close();
+      }
+      for (int at = 0; at < VOTERS; at++) {
+        Files.move(config(at).dir(), folder.resolve("lost-" + at));
+      }
+      copy(folder.resolve("backup"), ledgerOf(0));
+      for (int at = 0; at < VOTERS; at++) {
+        monitors.set(at, Monitor.start(config(at)));
+      }
+      eventually().until(() -> !client.recoverWithout(List.of()).isEmpty());
+      eventually().until(client::allReady);
+
+      for (Recorder recorder : List.of(older, newer)) {
+        long first = lastId.get();
+        eventually()
+            .until(
+                () -> {
+                  runTwoFlows(recorder);
+                  return reportedIds(client).anyMatch(id -> id > first);
+                });
+      }
+      eventually()
+          .until(
+              () ->
+                  client.status().monitors().stream()
+                      .allMatch(it -> it.state().equals("checking")));
+      assertThat(reportedIds(client)).allMatch(id -> id % 2 == 1);
+      eventually()
+          .untilAsserted(
+              () ->
+                  assertThat(client.status().nodes())
+                      .extracting(node -> node.name() + " " + node.state())
+                      .containsExactlyInAnyOrder("older gone", "older live", "newer live"));
+      assertThat(client.gaps())
+          .anyMatch(
+              gap ->
+                  gap.reason().contains("recovered")
+                      && gap.nodes() == null
+                      && gap.from().isBefore(lost)
+                      && gap.to() != null
+                      && gap.to().isAfter(lost));
+    }
+  }
+
+  @Test
+  void aNodeThatTheRosterLacksIsToldToJoinAnew() throws IOException {
+    start(1);
+    int port = addresses.get(0).agentPort();
+    var welcome =
+        (Frame.Welcome)
+            ask(port, Access.AGENT, Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0)));
+    var forgotten = new Frame.Hello("other", 2, welcome.cluster(), welcome.node() + 1, 0, 0);
+
+    assertThat(ask(port, Access.AGENT, Frames.encode(forgotten)))
+        .isInstanceOfSatisfying(
+            Frame.Refused.class,
+            it -> assertThat(it.reason()).isEqualTo(Frame.Reason.UNKNOWN_NODE));
+  }
+
+  private Recorder open(Sender sender, String name) {
+    Recorder recorder =
+        sender.open(
+            RecorderConfig.of(name, addresses.stream().map(MonitorAddress::toString).toList())
+                .withCredentials(credentials(Access.AGENT)));
+    eventually().until(() -> recorder.nodeId() != 0);
+    return recorder;
+  }
+
+  private void runTwoFlows(Recorder recorder) {
+    for (int flow = 0; flow < 2; flow++) {
+      long id = lastId.incrementAndGet();
+      Object message = id % 2 == 0 ? new Ack(id) : "go";
+      Context context = new Context();
+      recorder.root(context, "main", message);
+      recorder.step(context, dock(recorder), message, context.stampId(), context.stampBits());
+      recorder.send(context, new Release(id));
+    }
+  }
+
+  private static Stream<Long> reportedIds(ApiClient client) {
+    return client.reports().stream().map(report -> (Long) report.bindings().get("s"));
+  }
+
+  private Path ledgerOf(int index) {
+    return config(index).dir().resolve("ledger");
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    Files.createDirectories(to.resolve("..").normalize());
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+}

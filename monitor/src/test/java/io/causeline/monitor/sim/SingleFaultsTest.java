@@ -1,0 +1,141 @@
+package io.causeline.monitor.sim;
+
+import static io.causeline.monitor.sim.Timeline.MILLI;
+import static io.causeline.monitor.sim.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.monitor.peer.Copies;
+import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.Topic;
+import io.causeline.report.Gap;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Faults that chance would seldom draw, each in a healthy cluster, with the oracle watching. */
+class SingleFaultsTest {
+  private final World world = new World(1);
+  private final Faults faults = new Faults(world);
+  private boolean booking = true;
+
+  @BeforeEach
+  void start() {
+    world.monitors.forEach(SimMonitor::start);
+    for (int i = 0; i < 3; i++) {
+      world.addAgent();
+    }
+    world.timeline.every(
+        60 * MILLI,
+        () -> {
+          world.workload.book();
+          return booking;
+        });
+    pass(20 * SECOND);
+  }
+
+  @AfterEach
+  void close() {
+    world.ledger.close();
+  }
+
+  @Test
+  void theLeadersGapCoversARuleThatEndedWhileNoPartitionTookATurn() {
+    world.monitors.forEach(it -> it.keysStandStill = true);
+    pass(5 * SECOND);
+    world.ledger.clearRules();
+    long endedAt = world.timeline.now();
+    pass(12 * SECOND);
+
+    assertThat(world.ledger.checkedThrough()).isGreaterThan(endedAt);
+    assertThat(world.ledger.gaps.values()).flatMap(Gap::rules).containsAll(Workload.RULE_NAMES);
+    assertThat(world.oracle.longestWait).isLessThan(10 * SECOND);
+  }
+
+  @Test
+  void theLeadersGapCoversDeadlinesThatFallAfterTheLastNodesExit() {
+    booking = false;
+    world.agents.forEach(SimAgent::exit);
+    pass(1_500 * MILLI);
+    world.monitors.forEach(it -> it.keysStandStill = true);
+    long stalledAt = world.timeline.now();
+    pass(15 * SECOND);
+
+    assertThat(world.ledger.checkedThrough()).isGreaterThan(stalledAt);
+  }
+
+  @ParameterizedTest(name = "starved: {0}, with an election of {1} ms")
+  @CsvSource({"false, 2000", "true, 3500"})
+  void theLeadersDeathUnderOverloadMakesNoAnswerLate(boolean starved, long electionMillis) {
+    faults.burst(60 * SECOND);
+    pass(4 * SECOND);
+    world.monitors.forEach(it -> it.pause(starved));
+    pass(500 * MILLI);
+    world.monitors.forEach(it -> it.pause(false));
+    while (world.timeline.now() - world.ledger.checkedThrough() < 8_400 * MILLI
+        && world.ledger.gaps.isEmpty()) {
+      pass(10 * MILLI);
+    }
+    Objects.requireNonNull(world.ledger.leader()).kill();
+    world.ledger.electNoSoonerThan(electionMillis * MILLI);
+    pass(20 * SECOND);
+
+    assertThat(world.oracle.longestLag).isLessThan(10 * SECOND);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FETCH", "FOR_SLICE_OWNER"})
+  void copiesAreShortUntilAnEmptyMonitorHasFetchedItsRecords(Topic neededForCopies) {
+    assertThat(shortage()).isNull();
+    world.lostTopics.add(neededForCopies);
+    faults.wipe(world.monitors.subList(0, 1), SECOND);
+    pass(40 * SECOND);
+    assertThat(shortage()).contains("fetching their copies");
+
+    world.lostTopics.clear();
+    pass(30 * SECOND);
+    assertThat(shortage()).isNull();
+  }
+
+  @Test
+  void aMonitorThatWasPausedFetchesWhatItMissed() {
+    world.monitors.get(0).pause(true);
+    pass(5 * SECOND);
+    world.lostTopics.add(Topic.FETCH);
+    world.monitors.get(0).pause(false);
+    pass(3 * SECOND);
+    assertThat(shortage()).contains("fetching their copies");
+
+    world.lostTopics.clear();
+    pass(15 * SECOND);
+    assertThat(shortage()).isNull();
+  }
+
+  @Test
+  void agentsLeaveAMonitorThatHasLeftTheLedger() {
+    SimAgent agent = world.agents.get(0);
+    SimMonitor intake = world.monitors.stream().filter(agent::isAt).findAny().orElseThrow();
+    intake.cannotVote = true;
+    pass(10 * SECOND);
+
+    assertThat(world.agents).noneMatch(it -> it.isAt(intake));
+    assertThat(world.ledger.gaps).isEmpty();
+  }
+
+  private @Nullable String shortage() {
+    List<Standing> standings =
+        world.monitors.stream()
+            .map(it -> Objects.requireNonNull(it.process).stages.standing())
+            .toList();
+    return Copies.shortage(world.ledger.view(), standings, standings.size());
+  }
+
+  private void pass(long micros) {
+    world.timeline.runUntil(world.timeline.now() + micros);
+  }
+}
