@@ -281,7 +281,7 @@ record FutureScenes(ActorSystem system) {
           stage.complete("root");
           promise.success("root");
         };
-    new Thread(complete, "database-driver").start();
+    Scene.startOutside(new Thread(complete, "database-driver"));
   }
 
   private void scheduler() {

@@ -3,7 +3,9 @@ package testapp;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,12 +18,39 @@ final class Scene {
   private static final Semaphore RECEIVES = new Semaphore(0);
   private static volatile String current = "";
 
+  private static final BlockingQueue<Thread> UNSTARTED = new LinkedBlockingQueue<>();
+  private static final Semaphore STARTED = new Semaphore(0);
+
   /** A scenario. */
   interface Script {
     void play() throws Exception;
   }
 
   private Scene() {}
+
+  // This is before the application has sent anything, so the thread has no past.
+  static {
+    Thread outside = new Thread(Scene::startThreads, "outside");
+    outside.setDaemon(true);
+    outside.start();
+  }
+
+  /** Starts a thread with no past, as a library does for its I/O. */
+  static void startOutside(Thread thread) throws InterruptedException {
+    UNSTARTED.add(thread);
+    STARTED.acquire();
+  }
+
+  private static void startThreads() {
+    try {
+      while (true) {
+        UNSTARTED.take().start();
+        STARTED.release();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
 
   static Config config(String overrides) {
     Config settings = ConfigFactory.parseResources(Scene.class.getClassLoader(), "testapp.conf");

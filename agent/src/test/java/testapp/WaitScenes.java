@@ -45,7 +45,7 @@ record WaitScenes(ActorSystem system, ActorRef sink, ActorRef echo) {
           }
         };
     Thread thread = new Thread(body, name);
-    thread.start();
+    Scene.startOutside(thread);
     thread.join();
     if (!failure.isEmpty()) {
       throw failure.remove();
@@ -137,7 +137,7 @@ record WaitScenes(ActorSystem system, ActorRef sink, ActorRef echo) {
               Claims.precedes((Note) future.join(), mark());
               done.countDown();
             });
-    reader.start();
+    Scene.startOutside(reader);
     done.await();
   }
 

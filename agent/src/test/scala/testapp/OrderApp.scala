@@ -18,6 +18,7 @@ object OrderApp {
     new WaitScenes(system, shared.sink, shared.echo).playAll()
     new ScalaWaitScenes(shared).playAll()
     new CompositionScenes(shared).playAll()
+    new ThreadScenes(shared).playAll()
     new StreamScenes(shared).playAll()
     new HttpScenes(shared).playAll()
   }

@@ -130,8 +130,8 @@ final class StreamScenes(shared: Shared) {
     val early = Note.root("early")
     val source = mailbox.mapMaterializedValue { in =>
       val writer = new Thread(() => in ! early)
-      writer.start()
-      writer.join()
+      Scene.startOutside(writer)
+      while (writer.isAlive) Thread.sleep(1)
     }
     Claims.mayCause(early, Await.result(source.map(_ => mark()).runWith(Sink.head), patience))
   }
@@ -152,8 +152,8 @@ final class StreamScenes(shared: Shared) {
     val switch = KillSwitches.shared("switch")
     val before = new LinkedBlockingQueue[Note]
     val closer = new Thread(() => { before.add(mark()); switch.shutdown() })
-    closer.start()
-    closer.join()
+    Scene.startOutside(closer)
+    while (closer.isAlive) Thread.sleep(1)
     val last = Source.never[Int].via(switch.flow).fold(0)(_ + _).map(_ => mark()).runWith(Sink.head)
     Claims.mayCause(take(before), Await.result(last, patience))
   }

@@ -39,6 +39,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -398,9 +399,31 @@ final class Scene {
       return new Entity(agent, actor);
     }
 
+    /** Begins a task that this actor gave to an executor. */
+    Strand task(Entity giver) {
+      Sent given = giver.sends(BuiltIn.TASK);
+      Strand strand = new Strand(agent.recorder());
+      now++;
+      strand.recorder.strand(strand.own, giver.actor, BuiltIn.TASK, given.id(), given.bits());
+      return strand;
+    }
+
     /** Starts a stream's interpreter, and stays in its first step. */
     Strand streamStep() {
       Sent wake = fromOutside("wake");
+      Strand step = streamStart();
+      now++;
+      step.recorder.step(
+          step.own,
+          Objects.requireNonNull(step.own.actor()),
+          wake.message(),
+          wake.id(),
+          wake.bits());
+      return step;
+    }
+
+    /** Starts a stream's interpreter, and stays in its set-up. */
+    Strand streamStart() {
       ActorState actor =
           new ActorState(null, "flow", Object.class, () -> "") {
             {
@@ -410,8 +433,6 @@ final class Scene {
       Strand step = new Strand(agent.recorder());
       now++;
       agent.recorder().start(step.own, actor, 0, 0);
-      now++;
-      agent.recorder().step(step.own, actor, wake.message(), wake.id(), wake.bits());
       return step;
     }
 

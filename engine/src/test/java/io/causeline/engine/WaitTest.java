@@ -88,6 +88,14 @@ class WaitTest {
   }
 
   @Test
+  void whatAStreamPollsWhileItStartsMayCauseItsSends() {
+    Sent ack = ack();
+    scene.east.streamStart().waitsFor(ack).sends(new Release(7));
+
+    assertVerdicts("held", "held", "unchecked");
+  }
+
+  @Test
   void whatAStreamPollsMayAlsoCauseWhatItsReceiversSend() {
     Strand stream = scene.east.streamStep();
     scene.pass(ofMillis(300));

@@ -130,13 +130,13 @@ final class Catalog {
   private RoleReader resolve(ActorState actor, boolean withheld) {
     boolean maybeSecret = withheld || mayTurnOutHashed(actor) || isUnderHashed(actor);
     Class<?> type = actor.type == null ? Object.class : actor.type;
-    List<String> byGlob = type == THREAD ? List.of() : kindsByGlob(actor);
+    List<String> byGlob = type == THREAD ? kindsOfGiver(actor) : kindsByGlob(actor);
     RoleKey key =
         new RoleKey(actor.entityType, type, actor.nature(), byGlob, maybeSecret, actor.home);
     RoleReader reader = roles.get(key);
     if (reader == null) {
       RoleReader made =
-          type == THREAD ? new RoleReader(this, Role.THREAD, IdForm.CLEAR) : newReader(key);
+          type == THREAD ? new RoleReader(this, threadRole(byGlob), IdForm.CLEAR) : newReader(key);
       RoleReader earlier = roles.putIfAbsent(key, made);
       reader = earlier == null ? made : earlier;
     }
@@ -170,6 +170,17 @@ final class Catalog {
     }
     return new RoleReader(
         this, role, noRules || key.maybeSecret() ? IdForm.WITHHELD : IdForm.CLEAR);
+  }
+
+  /** A thread has a parent only while it goes on with that actor's long task. */
+  private List<String> kindsOfGiver(ActorState thread) {
+    return thread.parent == null ? List.of() : readerOf(thread.parent).role.kinds();
+  }
+
+  private Role threadRole(List<String> giversKinds) {
+    return giversKinds.isEmpty()
+        ? Role.THREAD
+        : new Role("", giversKinds, "", Role.Nature.THREAD, plan.version()).withoutId();
   }
 
   private List<String> kindsByGlob(ActorState actor) {

@@ -153,7 +153,7 @@ public final class Recorder implements AutoCloseable {
    */
   public void strand(
       Context context, @Nullable ActorState owner, BuiltIn setUp, long id, long bits) {
-    boolean owned = owner != null && owner.type != Catalog.THREAD;
+    boolean owned = giverOf(owner) != null;
     Activity activity =
         enterStrand(
             context, owned ? requireNonNull(owner) : thread(Thread.currentThread().getName()));
@@ -162,7 +162,11 @@ public final class Recorder implements AutoCloseable {
 
   /** Enters a new strand of a thread's own. Its sends are roots, in order with its waits. */
   public void thread(Context context, String name) {
-    Activity activity = enterStrand(context, thread(name));
+    enterThread(context, thread(name));
+  }
+
+  private static void enterThread(Context context, ActorState thread) {
+    Activity activity = enterStrand(context, thread);
     activity.ofThread = true;
     activity.head = Stamp.NONE;
     activity.generation = 0;
@@ -183,10 +187,15 @@ public final class Recorder implements AutoCloseable {
     scribe.take(context, entered(context), RecordKind.WAIT, message, received(id), bits);
   }
 
-  /** Leaves a continuation that has run for too long, and goes on as a strand of its thread. */
+  /**
+   * Leaves a continuation that has run for too long, and goes on as a strand of its thread. It is
+   * then unknown whether it still acts for its owner.
+   */
   public void overrun(Context context, String thread) {
     send(context, BuiltIn.LONG_TASK);
-    thread(context, thread);
+    ActorState standIn = new ActorState(null, thread, Catalog.THREAD, () -> "");
+    standIn.setParent(giverOf(context.actor()));
+    enterThread(context, standIn);
     scribe.record(
         context,
         context.current(),
@@ -303,6 +312,11 @@ public final class Recorder implements AutoCloseable {
   @Override
   public void close() {
     lifecycle.close();
+  }
+
+  /** The actor itself, or for a thread, the actor whose long task it goes on with. */
+  private static @Nullable ActorState giverOf(@Nullable ActorState actor) {
+    return actor != null && actor.type == Catalog.THREAD ? actor.parent : actor;
   }
 
   /** A message that arrives with no stamp is never a root. */

@@ -69,6 +69,14 @@ public record Role(
     PERSISTENT
   }
 
+  /**
+   * Whether this is a thread that goes on with an actor's long task. Its {@link #kinds} are that
+   * actor's, and it is unknown whether what it does is the actor's doing.
+   */
+  public boolean mayActForAnother() {
+    return nature == Nature.THREAD && !kinds.isEmpty();
+  }
+
   /** Whether several incarnations are one actor. */
   public boolean outlivesIncarnations() {
     return nature == Nature.ENTITY || nature == Nature.PERSISTENT;

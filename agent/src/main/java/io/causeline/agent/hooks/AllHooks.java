@@ -19,6 +19,7 @@ public final class AllHooks {
           StageHooks.class,
           WaitHooks.class,
           TaskHooks.class,
+          ThreadHooks.class,
           StreamHooks.class,
           HttpHooks.class,
           ArteryHooks.class);

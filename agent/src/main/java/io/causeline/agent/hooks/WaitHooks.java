@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -46,11 +47,27 @@ public final class WaitHooks {
     }
   }
 
-  @Hook(in = TASK, method = Hook.CONSTRUCTOR)
+  /** What {@code invokeAny} waits for is never forked. JDK 22 moved its class. */
+  @Hook(
+      in = {TASK, "java.util.concurrent.ForkJoinPool$InvokeAnyRoot", FORKED + "$InvokeAnyRoot"},
+      method = Hook.CONSTRUCTOR)
   public static final class MakeTask {
     @OnMethodExit
     public static void exit(@This Object task) {
       Waits.made(task);
+    }
+  }
+
+  /** Nor is the task at the root of a parallel stream. */
+  @Hook(
+      in = FORKED,
+      method = {"invoke", "quietlyInvoke"})
+  public static final class Invoke {
+    @OnMethodEnter
+    public static void enter(@This Future<?> task) {
+      if (!task.isDone()) {
+        Waits.made(task);
+      }
     }
   }
 
@@ -95,7 +112,7 @@ public final class WaitHooks {
       if (thrown == null
           || thrown instanceof ExecutionException
           || thrown instanceof CompletionException
-          || thrown instanceof CancellationException) {
+          || (thrown instanceof CancellationException && future instanceof CompletableFuture)) {
         Waits.read(future);
       }
     }
@@ -138,7 +155,7 @@ public final class WaitHooks {
   public static final class JoinForked {
     @OnMethodExit(onThrow = true)
     public static void exit(@This Future<?> task, @Thrown @Nullable Throwable thrown) {
-      if (task.isDone() && !(thrown instanceof TimeoutException)) {
+      if (task.isDone() && !task.isCancelled() && !(thrown instanceof TimeoutException)) {
         Waits.read(task);
       }
     }

@@ -42,7 +42,9 @@ final class Answers {
   @DontInline
   static void send(Frame frame, Object message, Slot out) {
     Cell cell = frame.cell;
-    if (cell == null || !answers(frame, cell, message)) {
+    if (cell == null && endsRelaying(frame, message)) {
+      out.causelineCarry(frame.record, frame.tick, message);
+    } else if (cell == null || !answers(frame, cell, message)) {
       out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
     } else if (!cell.conduct.keepsState() && !Stamp.isRecord(frame.record)) {
       out.causelineCarry(Stamp.NONE, 0, message);
@@ -51,6 +53,13 @@ final class Answers {
       Node.recorder().send(frame.context, message);
       out.causelineCarry(frame.context.stampId(), frame.context.stampBits(), message);
     }
+  }
+
+  /** A router that waits for its routees answers later, as when they have taken too long. */
+  private static boolean endsRelaying(Frame frame, Object message) {
+    return frame.continuation.servesRelayed()
+        && (message == BuiltIn.COMPLETION
+            || Framework.nameOf(message.getClass()).equals("actor.Status$Failure"));
   }
 
   private static boolean answers(Frame frame, Cell cell, Object message) {

@@ -100,7 +100,13 @@ public final class Continuation {
     Slot relayed = extras == null ? null : extras.relayed();
     if (relayed != null && frame.payload == null) {
       frame.causelineCarry(relayed.record, relayed.tick, relayed.payload);
-      mode = hasPast ? Mode.STRAND : Mode.FRAMEWORK;
+      boolean addsNothing =
+          !setUp.hasPast()
+              && received != null
+              && received.also == null
+              && received.record == relayed.record
+              && received.tick == relayed.tick;
+      mode = hasPast && !addsNothing ? Mode.STRAND : Mode.FRAMEWORK;
     }
     return frame.push(mode, frame.payload == null ? Relays.NOTHING : Relays.SAME);
   }
@@ -152,6 +158,16 @@ public final class Continuation {
   /** The message of the timer that is firing, if one is and has a message. */
   @Nullable Object timerMessage() {
     return setUp == null || setUp.extras == null ? null : setUp.extras.timerMessage();
+  }
+
+  /** Says that the run began earlier than its frame did. */
+  void beganIn(int tick) {
+    begunInTick = tick;
+  }
+
+  /** Whether this is the framework's own work on a message that a relay had in hand. */
+  boolean servesRelayed() {
+    return setUp != null && setUp.extras != null && setUp.extras.relayed() != null;
   }
 
   /** Such a run may be a loop that polls the outside. */

@@ -77,6 +77,9 @@ public final class Frame extends Slot {
   /** What to call that strand, in place of the thread's name. */
   private @Nullable String rootName;
 
+  /** Who does the rest of a task that has run for too long. It may be the task's owner. */
+  private @Nullable ActorState standIn;
+
   /** See {@link #turn}. It is 0 until somebody asks. */
   private long turn;
 
@@ -198,7 +201,7 @@ public final class Frame extends Slot {
 
   /** The actor for which continuations are set up here. */
   @Nullable ActorState owner() {
-    return mode == Mode.ACTOR ? cell : mode == Mode.STRAND ? continuation.setUp().owner : null;
+    return mode == Mode.ACTOR ? cell : mode == Mode.STRAND ? continuation.setUp().owner : standIn;
   }
 
   /** Stamps what is passed on through shared memory. A relayed message keeps its own stamp. */
@@ -386,6 +389,7 @@ public final class Frame extends Slot {
       continuation.open();
       if (continuation.hasRunLong()) {
         Node.recorder().overrun(context, Thread.currentThread().getName());
+        standIn = context.actor();
         mode = Mode.THREAD;
         onOwnStrand = true;
       }
@@ -407,6 +411,7 @@ public final class Frame extends Slot {
   void clear() {
     startAfresh();
     rootName = null;
+    standIn = null;
     if (saved) {
       saved = false;
       context.pop();

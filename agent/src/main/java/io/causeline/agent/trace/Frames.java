@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.Context;
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
 import java.util.Arrays;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * number, and the frames are replaced now and then, which keeps them young.
  */
 public final class Frames {
-  private static final ThreadLocal<Frames> CURRENT = ThreadLocal.withInitial(Frames::new);
+  private static final ThreadLocal<@Nullable Frames> CURRENT = new ThreadLocal<>();
 
   private static final int TURNS_AT_ONCE = 1 << 16;
   private static final AtomicLong TURNS = new AtomicLong();
@@ -43,13 +44,22 @@ public final class Frames {
     // The first test is the cheap one, and where the class was woven it settles the second.
     if (!(Thread.currentThread() instanceof ForkJoinWorkerThread worker
         && worker instanceof Holder dispatcher)) {
-      return CURRENT.get();
+      Frames own = CURRENT.get();
+      return own == null ? begin() : own;
     }
     Frames own = (Frames) dispatcher.causelineHeld();
     if (own == null) {
       own = new Frames();
       dispatcher.causelineHold(own);
     }
+    return own;
+  }
+
+  @DontInline
+  private static Frames begin() {
+    Frames own = new Frames();
+    CURRENT.set(own);
+    Threads.begin();
     return own;
   }
 

@@ -5,6 +5,7 @@ import io.causeline.recorder.jit.DontInline;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledFuture;
 import org.jspecify.annotations.Nullable;
@@ -180,7 +181,8 @@ public final class Tasks {
   /** Notes that the running code completes a task, or one of the parts that it waits for. */
   public static void complete(Object task, @Nullable Object result) {
     Frame frame = Frames.current().top();
-    if (frame.hasPast()) {
+    // A task that was cancelled may still run to its end, which nobody then waits for.
+    if (frame.hasPast() && !(task instanceof Future<?> future && future.isDone())) {
       add(Outcomes.noted(task), Completion.send(frame, result));
     }
   }
@@ -208,6 +210,11 @@ public final class Tasks {
   /** Whether the task is of a class that the application may look for, and no wrapper. */
   static boolean isApplicationsOwn(Object task) {
     return ORIGINS.get(task.getClass()) == Origin.APPLICATION && !Firing.isDisguised(task);
+  }
+
+  /** Whether this class is neither the platform's, the framework's, nor a known library's. */
+  static boolean isApplicationsCode(Class<?> type) {
+    return ORIGINS.get(type) == Origin.APPLICATION && !Framework.isPlatform(type.getName());
   }
 
   private static boolean isApplications(Object task) {

@@ -7,6 +7,7 @@ import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /** Says whether a path under a {@code through} may pass a record. */
@@ -76,6 +77,9 @@ final class Passage {
         isThreads(record)
             ? isOnOwnStrand(record, mayAsk)
             : sameActor(record, from).or(sameActor(record, to));
+    if (own == Answer.NO && (mayBeOne(record, from) || mayBeOne(record, to))) {
+      own = Answer.UNKNOWN;
+    }
     Answer admitted = own == Answer.YES ? own : own.or(through.names(record));
     metUnknownId |= admitted == Answer.UNKNOWN;
     return admitted == Answer.YES;
@@ -120,6 +124,14 @@ final class Passage {
         one.idComparable() && other.idComparable() && one.idScheme() == other.idScheme();
     boolean entities = one.nature() == Role.Nature.ENTITY && other.nature() == Role.Nature.ENTITY;
     return !comparable && entities && one.kind().equals(other.kind()) ? Answer.UNKNOWN : Answer.NO;
+  }
+
+  /** A long task may or may not act for the actor that gave it. */
+  private static boolean mayBeOne(Vertex record, Vertex end) {
+    Role one = record.type.role;
+    Role other = end.type.role;
+    return (one.mayActForAnother() || other.mayActForAnother())
+        && !Collections.disjoint(one.kinds(), other.kinds());
   }
 
   /** One thread runs many strands, so only the links between its records tell them apart. */

@@ -56,7 +56,8 @@ public final class RecordType {
 
   /** The version of the rules that a reader needs in order to know all patterns that it can fit. */
   public int planVersion() {
-    int ofRole = role.nature() == Role.Nature.THREAD ? 0 : role.planVersion();
+    int ofRole =
+        role.nature() == Role.Nature.THREAD && !role.mayActForAnother() ? 0 : role.planVersion();
     return Math.max(ofRole, shape == null ? 0 : shape.planVersion());
   }
 
@@ -88,9 +89,13 @@ public final class RecordType {
     return mark == JournalMark.RECOVERED || (kind == RecordKind.START && boundsIncarnation());
   }
 
-  /** Whether this is a step of a stream's interpreter, through which causes are unknown. */
+  /**
+   * Whether this is a step of a stream's interpreter, through which causes are unknown. Its start
+   * is one too, since it takes the first elements there.
+   */
   public boolean hidesCauses() {
-    return kind == RecordKind.STEP && role.nature() == Role.Nature.OPAQUE;
+    return (kind == RecordKind.STEP || kind == RecordKind.START)
+        && role.nature() == Role.Nature.OPAQUE;
   }
 
   /** Whether this is a send or a read within such a step. */

@@ -57,6 +57,10 @@ public final class Route {
     if (pattern.actor().id() != null) {
       terms.add(pattern.actor().id());
       termPlaces.add(hidesId(type.role, pattern.actor()) ? -1 : 0);
+    } else if (pattern.actor().kind() != null && type.role.mayActForAnother()) {
+      // The kind is then one more term, which cannot be read.
+      terms.add(new Term.Literal(null));
+      termPlaces.add(-1);
     }
     for (FieldPattern field : pattern.fields()) {
       int place = type.fields().indexOf(field.path());
@@ -99,7 +103,9 @@ public final class Route {
     boolean actorFits =
         role.planVersion() >= slot.since
             && (kind == null || role.kinds().contains(kind))
-            && (pattern.actor().id() == null || role.nature() != Role.Nature.THREAD);
+            && (pattern.actor().id() == null
+                || role.nature() != Role.Nature.THREAD
+                || role.mayActForAnother());
     boolean messageFits =
         pattern.type() == null
             || (shape != null
@@ -203,6 +209,11 @@ public final class Route {
     int firstField = places.length - pattern.fields().size();
     for (int term = places.length - 1; term >= 0; term--) {
       if (places[term] < 0 || values[places[term]] == Values.UNREADABLE) {
+        if (term < firstField && type.role.mayActForAnother()) {
+          return "`"
+              + pattern.text()
+              + "` met a task that had run for over a second, whose sender is unknown";
+        }
         return term < firstField
             ? "`"
                 + pattern.text()
@@ -227,7 +238,7 @@ public final class Route {
     if (actor.kind() != null && !role.kinds().contains(actor.kind())) {
       return Answer.NO;
     } else if (actor.id() == null) {
-      return Answer.YES;
+      return actor.kind() != null && role.mayActForAnother() ? Answer.UNKNOWN : Answer.YES;
     }
     boolean unknown = wanted == UNBOUND || id == Values.UNREADABLE || hidesId(role, actor);
     return unknown ? Answer.UNKNOWN : Answer.of(Objects.equals(wanted, id));

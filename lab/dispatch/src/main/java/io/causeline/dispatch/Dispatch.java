@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 import org.apache.pekko.actor.Address;
@@ -179,10 +180,18 @@ public final class Dispatch implements Callable<Integer> {
       generate(new Generator(world, load, index - founderCount(), lanes), site, system);
     } else if (index < lanes) {
       // A thread's own waits cause all that it sends later, and placing takes over a thousand
-      // events.
-      var placing = new Thread(() -> placement().placeAll(system), "placing");
-      placing.start();
-      placing.join();
+      // events. Joining the thread would be such a wait, and a latch is none.
+      var placed = new CountDownLatch(1);
+      Runnable place =
+          () -> {
+            try {
+              placement().placeAll(system);
+            } finally {
+              placed.countDown();
+            }
+          };
+      new Thread(place, "placing").start();
+      placed.await();
       generate(new Generator(world, load, index, lanes), site, system);
     } else {
       pause(leave ? seconds : warmUpSeconds + rampSeconds + seconds + Generator.TAIL_SECONDS);

@@ -1,0 +1,53 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Threads;
+import io.causeline.agent.trace.Waits;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Hook;
+
+/** The application's own threads, virtual ones too. */
+public final class ThreadHooks {
+  private static final String THREAD = "java.lang.Thread";
+  private static final String VIRTUAL = "java.lang.VirtualThread";
+
+  private ThreadHooks() {}
+
+  @Hook(
+      in = {THREAD, VIRTUAL},
+      method = "start",
+      arity = 0)
+  public static final class StartThread {
+    @OnMethodEnter
+    public static void enter(@This Thread thread) {
+      Threads.start(thread);
+    }
+  }
+
+  @Hook(in = THREAD, method = "exit")
+  public static final class EndThread {
+    @OnMethodEnter
+    public static void enter() {
+      Threads.end();
+    }
+  }
+
+  @Hook(in = VIRTUAL, method = "run", arity = 1)
+  public static final class EndVirtualThread {
+    @OnMethodExit
+    public static void exit() {
+      Threads.end();
+    }
+  }
+
+  @Hook(in = THREAD, method = "join")
+  public static final class JoinThread {
+    @OnMethodExit
+    public static void exit(@This Thread thread) {
+      if (!thread.isAlive()) {
+        Waits.read(thread);
+      }
+    }
+  }
+}
