@@ -27,3 +27,7 @@ actor first needed it (`poolThread`). A subclass overrides `run`, so the task be
 
 Starting a thread from code that has a past walks a few frames of the stack, and a thread has an entry in a weak table. Neither was timed. What a thread sends in its first second
 is now its starter's, and no longer a root. No format changed.
+
+## A send by an actor of no known class (the rest of agent-7)
+
+Where `Props` name only `Actor`, a send that is made while they build the actor still has no record. It now declares a loss, where it was silent before.

@@ -45,6 +45,10 @@ final class Claims {
     System.out.println(String.join("\t", "CLAIM", claim, Scene.named(actor)));
   }
 
+  static void receivedAfter(Note note, Note earlier) {
+    claim(note, "is received after", earlier);
+  }
+
   static void sent(Note note, int times) {
     System.out.println(String.join("\t", "CLAIM", note.id(), "is sent", times + " times"));
   }

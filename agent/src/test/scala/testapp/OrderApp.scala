@@ -19,6 +19,7 @@ object OrderApp {
     new ScalaWaitScenes(shared).playAll()
     new CompositionScenes(shared).playAll()
     new ThreadScenes(shared).playAll()
+    new StashScenes(shared).playAll()
     new StreamScenes(shared).playAll()
     new HttpScenes(shared).playAll()
   }

@@ -7,6 +7,7 @@ import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Sighting;
 import java.util.List;
@@ -47,6 +48,19 @@ class NotesIT {
     assertThat(noted(EventKind.PERSIST))
         .containsExactlyInAnyOrder(
             "events single", "events secret1", "events secret2", "state secret", "classic secret");
+  }
+
+  @Test
+  void anActorsTrafficWithItsJournalIsNoSendOfItsOwn() throws Exception {
+    var anySend = new CapturePlan.Capture(EventKind.SEND, null, "Object", List.of());
+    var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), List.of(anySend));
+    try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
+      App.run(List.of(App.agent(monitor, "notes")), "NotesApp");
+      assertThat(monitor.records().of(RecordKind.SEND))
+          .filteredOn(send -> send.role().nature() != Role.Nature.OPAQUE)
+          .map(Entry::message)
+          .containsOnly("Receipt");
+    }
   }
 
   @Test

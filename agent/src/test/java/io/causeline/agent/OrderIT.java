@@ -69,12 +69,23 @@ class OrderIT {
     String found =
         switch (claim[2]) {
           case "is sent by" -> "is sent by " + first.actorId();
+          case "is received after" ->
+              isBefore(requireNonNull(sends.get(claim[3])), receiveOf(claim[1]))
+                  ? expected
+                  : "is received earlier";
           case "is sent" -> "is sent " + count(claim[1], true) + " times";
           case "is received" -> "is received " + count(claim[1], false) + " times";
           default ->
               relation(first, claim[2], requireNonNull(sends.get(claim[3]))) + " " + claim[3];
         };
     assertThat(claim[1] + " " + found).isEqualTo(claim[1] + " " + expected);
+  }
+
+  private Entry receiveOf(String note) {
+    return byId.values().stream()
+        .filter(entry -> !isSend(entry) && Records.idOf(entry).equals(note))
+        .findFirst()
+        .orElseThrow();
   }
 
   private long count(String note, boolean ofSends) {

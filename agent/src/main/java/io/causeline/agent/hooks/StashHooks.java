@@ -9,6 +9,8 @@ import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Slot;
+import io.causeline.agent.trace.StashReads;
+import io.causeline.agent.trace.Stashed;
 import io.causeline.agent.trace.Unstashing;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -70,8 +72,40 @@ public final class StashHooks {
   @Hook(in = BUFFER, method = "dropHeadForUnstash", probed = Probed.TYPED)
   public static final class TypedUnstash {
     @OnMethodExit
-    public static void exit(@Return Parcel node) {
+    public static void exit(@Return Stashed node) {
+      node.causelineSeen(true);
       Frames.current().top().resume(node);
+    }
+  }
+
+  /** Every way to look into a stash comes here. */
+  @Hook(in = BUFFER + "$Node", method = "message", probed = Probed.TYPED)
+  public static final class Look {
+    @OnMethodEnter
+    public static void enter(@This Stashed node) {
+      StashReads reads = Frames.current().top().stashReads();
+      if (reads != null) {
+        reads.read(node);
+      }
+    }
+  }
+
+  @Hook(in = BUFFER, method = "foreach")
+  public static final class HandEach {
+    @OnMethodEnter
+    public static @Nullable StashReads enter() {
+      StashReads reads = Frames.current().top().stashReads();
+      if (reads != null) {
+        reads.hand(true);
+      }
+      return reads;
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable StashReads reads) {
+      if (reads != null) {
+        reads.hand(false);
+      }
     }
   }
 

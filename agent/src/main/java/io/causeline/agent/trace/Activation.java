@@ -38,6 +38,9 @@ public final class Activation {
   private boolean inStep;
   private boolean failed;
 
+  /** Whether the step was recorded as it began, and has done nothing since. */
+  private boolean onlyReceived;
+
   /** Whether persistence has a command that it has yet to hand to the handler. */
   private boolean awaitsHandler;
 
@@ -92,6 +95,10 @@ public final class Activation {
     if (owed == Owed.STEP && stashed == null) {
       Stamps.copy(frame, place);
       stashed = place;
+    } else if (inStep && onlyReceived) {
+      // It had no stash when its step was recorded. It will go on with that step.
+      mark(place);
+      place.causelineCarry(place.causelineRecord(), place.causelineTick(), frame.payload);
     } else if (inStep) {
       frame.send(Objects.requireNonNull(frame.payload), place);
     }
@@ -126,6 +133,11 @@ public final class Activation {
   public void returnTo(Carrier mark, BuiltIn why) {
     settle();
     inStep = false;
+    goOnFrom(mark, why);
+  }
+
+  /** The same within the step that left the mark. */
+  void goOnFrom(Carrier mark, BuiltIn why) {
     Node.recorder().enter(frame.context, cell(), why, mark.causelineRecord(), mark.causelineTick());
   }
 
@@ -228,6 +240,7 @@ public final class Activation {
 
   /** Records whatever is owed, because something is about to be sent. */
   void open() {
+    onlyReceived = false;
     if (owed == Owed.NOTHING) {
       return;
     } else if (owed == Owed.START) {
@@ -253,6 +266,11 @@ public final class Activation {
     Object message = node.causelineMessage();
     if (frame.payload == null || Messages.kindOf(frame.payload) == Kind.INTERNAL) {
       enterBetweenSteps();
+    } else if (Stamp.index(frame.tick) == Stamp.OWN) {
+      goOnFrom(frame, BuiltIn.SIGNAL);
+      delivered = message;
+      inStep = true;
+      onlyReceived = true;
     } else {
       beginStep(frame.payload, message);
     }
@@ -332,6 +350,7 @@ public final class Activation {
     inStep = true;
     failed = false;
     awaitsHandler = false;
+    onlyReceived = cell.typed && !cell.mayStash;
     if (cell.mayStash) {
       owe(Owed.STEP);
     } else {

@@ -185,6 +185,7 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
     awaitType();
     Class<?> author = Authors.of(behavior);
     if (author != null) {
+      mayStash |= Stashers.mayMakeStash(author);
       become(TRAITS.get(author).role(), author);
     } else {
       become(isUsers() ? Role.APPLICATION : Role.RELAY, behavior.getClass());
@@ -213,6 +214,7 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   public void refine(Class<?> type) {
     if (isTypePending() && !Framework.owns(type)) {
       firstBehavior = null;
+      mayStash |= Stashers.mayMakeStash(type);
       Node.recorder().retype(this, Authors.named(type));
     }
   }

@@ -80,6 +80,8 @@ public final class Frame extends Slot {
   /** Who does the rest of a task that has run for too long. It may be the task's owner. */
   private @Nullable ActorState standIn;
 
+  private @Nullable StashReads stashReads;
+
   /** See {@link #turn}. It is 0 until somebody asks. */
   private long turn;
 
@@ -160,7 +162,11 @@ public final class Frame extends Slot {
     }
     try {
       if (mode == Mode.ACTOR) {
+        boolean handled = !activation.isPutAside();
         activation.end();
+        if (stashReads != null && handled) {
+          stashReads.record();
+        }
       }
     } finally {
       stack.popThrough(this);
@@ -286,6 +292,14 @@ public final class Frame extends Slot {
     }
   }
 
+  /** Null unless an application actor is running. */
+  public @Nullable StashReads stashReads() {
+    if (mode == Mode.ACTOR && stashReads == null) {
+      stashReads = new StashReads(this);
+    }
+    return stashReads;
+  }
+
   /** Takes a stashed message up again, in place of the one that was being handled. */
   public void resume(Parcel stashed) {
     turn = 0;
@@ -335,11 +349,13 @@ public final class Frame extends Slot {
       content = Messages.unwrap(timed);
     }
     boolean adapted = kind == Kind.ADAPTER;
-    boolean relayed = passesOn(content, adapted);
-    send(content, Messages.kindOf(content) == Kind.APPLICATION, adapted, out);
-    if (adapted && !relayed && !Messages.isDeclared(content)) {
+    boolean applications = Messages.kindOf(content) == Kind.APPLICATION;
+    if (adapted && !passesOn(content, true) && !Messages.isDeclared(content)) {
       // A future's failure or plain value: only the message made from it has a useful name.
-      out.causelineCarry(out.causelineRecord(), out.causelineTick(), null);
+      send(BuiltIn.COMPLETION, applications, true, out);
+      out.payload = null;
+    } else {
+      send(content, applications, adapted, out);
     }
   }
 
@@ -371,13 +387,19 @@ public final class Frame extends Slot {
     if (mode == Mode.FRAMEWORK) {
       Answers.send(this, content, out);
       return;
-    } else if (mode == Mode.LOST || !(applications || hasPast() || Messages.isRequest(content))) {
-      out.causelineCarry(Stamp.NONE, mode == Mode.LOST ? 0 : Stamps.NO_PAST, content);
+    } else if (mode == Mode.LOST) {
+      if (applications) {
+        Node.recorder().loss("a message was sent by an actor whose class was not known yet");
+      }
+      out.causelineCarry(Stamp.NONE, 0, content);
+      return;
+    } else if (!(applications || hasPast() || Messages.isRequest(content))) {
+      out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, content);
       return;
     }
     untouchedRequest &= !applications;
     open();
-    Node.recorder().send(context, content);
+    Node.recorder().send(context, applications ? content : Messages.asRecorded(content));
     out.causelineCarry(context.stampId(), context.stampBits(), content);
   }
 
@@ -385,6 +407,9 @@ public final class Frame extends Slot {
   void open() {
     if (mode == Mode.ACTOR) {
       activation.open();
+      if (stashReads != null) {
+        stashReads.record();
+      }
     } else if (mode == Mode.STRAND) {
       continuation.open();
       if (continuation.hasRunLong()) {
@@ -427,6 +452,7 @@ public final class Frame extends Slot {
     answering = false;
     if (cell != null) {
       cell = null;
+      stashReads = null;
       activation.clear();
     }
   }

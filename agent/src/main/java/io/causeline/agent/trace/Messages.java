@@ -89,6 +89,18 @@ public final class Messages {
           "persistence.AtLeastOnceDelivery$UnconfirmedWarning",
           "persistence.typed.internal.PublishedEventImpl");
 
+  /** What the framework sends to its own relays and streams from inside an application's actor. */
+  private static final List<String> PLUMBING =
+      List.of(
+          "persistence.",
+          "actor.typed.internal.RestartSupervisor$",
+          "stream.impl.",
+          "actor.UnhandledMessage");
+
+  private static final List<String> SENT_BY_APPLICATIONS =
+      List.of(
+          "persistence.query.", "persistence.fsm.", "persistence.AtLeastOnceDelivery$Unconfirmed");
+
   private static final Set<String> SUPERVISION =
       Set.of("dispatch.sysmsg.Failed", "dispatch.sysmsg.Recreate", "dispatch.sysmsg.Resume");
 
@@ -109,7 +121,8 @@ public final class Messages {
       boolean wraps,
       boolean holdsTry,
       boolean request,
-      boolean socketTraffic) {}
+      boolean socketTraffic,
+      boolean plumbing) {}
 
   private static final ClassFacts<Type> TYPES = ClassFacts.from(Messages::typeOf);
 
@@ -150,6 +163,11 @@ public final class Messages {
   public static @Nullable Object contentOf(Object message) {
     Field content = TYPES.get(message.getClass()).content();
     return content == null ? null : Reflect.read(content, message);
+  }
+
+  /** What to record as sent. No pattern matches the framework's own traffic, not even Object. */
+  static Object asRecorded(Object message) {
+    return TYPES.get(message.getClass()).plumbing() ? BuiltIn.REQUEST : message;
   }
 
   /** Whether one of the framework's services answers this at once. */
@@ -252,6 +270,8 @@ public final class Messages {
         content != null && kind != Kind.APPLICATION && kind != Kind.UNDELIVERED,
         kind == Kind.ADAPTER || (content != null && content.getName().equals("status")),
         Conduct.isRequest(type),
-        Framework.startsWithAny(Framework.nameOf(type), SOCKET) && !Conduct.isRequest(type));
+        Framework.startsWithAny(Framework.nameOf(type), SOCKET) && !Conduct.isRequest(type),
+        Framework.startsWithAny(Framework.nameOf(type), PLUMBING)
+            && !Framework.startsWithAny(Framework.nameOf(type), SENT_BY_APPLICATIONS));
   }
 }

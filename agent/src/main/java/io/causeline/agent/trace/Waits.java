@@ -67,6 +67,12 @@ public final class Waits {
       Frame frame, Object message, long record, long tick, String thread, boolean causes) {
     frame.untouchedRequest = false;
     frame.open();
+    receiveOpenly(frame, message, record, tick, thread, causes);
+  }
+
+  /** The same in a frame that owes no record. */
+  static void receiveOpenly(
+      Frame frame, Object message, long record, long tick, String thread, boolean causes) {
     Recorder recorder = Node.recorder();
     Context context = frame.context;
     boolean root = Stamps.hasNoPast(record, tick);

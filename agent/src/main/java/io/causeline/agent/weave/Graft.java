@@ -11,6 +11,7 @@ import io.causeline.agent.trace.Outcomes;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.SetUp;
 import io.causeline.agent.trace.StampedDeque;
+import io.causeline.agent.trace.Stashed;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.MethodVisitor;
@@ -19,11 +20,8 @@ import org.objectweb.asm.Type;
 
 /** The fields that the agent adds to the framework's classes. None is added to a user's message. */
 enum Graft {
-  PARCEL(
-      Parcel.class,
-      "dispatch.Envelope",
-      "util.MessageBuffer$Node",
-      "actor.typed.internal.StashBufferImpl$Node"),
+  PARCEL(Parcel.class, "dispatch.Envelope", "util.MessageBuffer$Node"),
+  STASHED(Stashed.class, "actor.typed.internal.StashBufferImpl$Node"),
   REUSED_PARCEL(
       Parcel.class,
       "remote.artery.ReusableOutboundEnvelope",
@@ -97,6 +95,10 @@ enum Graft {
       case PARCEL, REUSED_PARCEL -> {
         carrier(type);
         type.getter("causelineMessage", this == PARCEL ? "message" : "_message", Object.class);
+      }
+      case STASHED -> {
+        PARCEL.addTo(type);
+        type.variable("causelineSeen", boolean.class);
       }
       case HOLDER -> holder(type);
       case ACTOR -> {

@@ -1,0 +1,12 @@
+# `sends Object` matched an actor's traffic with its journal (rules-12)
+
+Found by the tester of the rules. `must cause Account sends Object` was held for an actor that only persisted, and its negation was reported for `WriteMessages`.
+
+**Cause.** Whatever was sent while an actor ran was recorded under its own class, the framework's inner messages too.
+
+**Fix.** Messages of persistence, of the restart supervisor and of streams' machinery are recorded as the built-in `(request)`, which keeps their order and fits no pattern. The test then
+showed two more: the notice of an unhandled message, which made a rule that an actor must answer hold just when it did not, and the plain value of a `pipeToSelf`.
+
+**Test.** `NotesIT.anActorsTrafficWithItsJournalIsNoSendOfItsOwn`.
+
+**Cost.** No rule can name those sends any more. **Left:** `any sends Object` still matches what the framework's own services send, such as distributed data's answers, which rules may name.
