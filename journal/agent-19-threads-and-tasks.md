@@ -20,8 +20,8 @@ actor first needed it (`poolThread`). A subclass overrides `run`, so the task be
 | A second callback beside `pipeTo` added a receive | Fixed for `failed`; see [agent-5](agent-5-replies-passed-on.md) |
 | `thenRunAsync` on an ask added a receive | Left. By the contract each of the application's callbacks receives the reply |
 | A step's sends before `pipeTo` are not before the piped reply | Left. A pipe is a relay, which orders nothing |
-| A typed group router drops a message with no dead letter | Left, since the framework gives it to no dead letters. It is now in the list of what is not seen |
-| A task that passes through a `SubmissionPublisher` | Not fixed. Its buffer is a queue with no hook, and is now in that list too |
+| A typed group router drops a message with no dead letter | Fixed as [connectors-9](connectors-1-unrecorded-hand-overs.md) |
+| A task that passes through a `SubmissionPublisher` | Not fixed. Its buffer is a queue with no hook, and is now in the list of what is not seen |
 
 ## Cost
 

@@ -1,6 +1,6 @@
 package testapp
 
-import java.util.concurrent.{Callable, CancellationException, CountDownLatch, Executors, ForkJoinPool, FutureTask, LinkedBlockingQueue}
+import java.util.concurrent.{Callable, CancellationException, CountDownLatch, ExecutorService, Executors, ForkJoinPool, FutureTask, LinkedBlockingQueue}
 import java.util.stream.IntStream
 import org.apache.pekko.actor.{AbstractActor, Props, Status}
 import org.apache.pekko.routing.{Group, ScatterGatherFirstCompletedGroup, TailChoppingGroup}
@@ -32,6 +32,10 @@ final class ThreadScenes(shared: Shared) {
     play("cancelledTask")(cancelledTask())
     play("parallelStreamCauses")(handsOut(inParallel))
     play("invokeAny")(handsOut(task => new ForkJoinPool(1).invokeAny(List[Callable[Unit]](() => task.run()).asJava)))
+    if (Runtime.version.feature >= 21) play("virtualInvokeAny")(handsOut { task =>
+      val pool = classOf[Executors].getMethod("newVirtualThreadPerTaskExecutor").invoke(null)
+      pool.asInstanceOf[ExecutorService].invokeAny(List[Callable[Unit]](() => task.run()).asJava)
+    })
     val mute = List(sink.path.toStringWithoutAddress)
     play("scatterGatherTimeOut")(routerGivesUp(ScatterGatherFirstCompletedGroup(mute, 1.milli)))
     play("scatterGatherToNobody")(routerGivesUp(ScatterGatherFirstCompletedGroup(List.empty[String], 1.milli)))

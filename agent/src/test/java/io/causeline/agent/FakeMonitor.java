@@ -80,6 +80,10 @@ final class FakeMonitor implements AutoCloseable {
     for (Thread reader : readers) {
       reader.join();
     }
+    return recordsSoFar();
+  }
+
+  Records recordsSoFar() {
     return new Records(nodes.values().stream().map(Session::transcript).toList());
   }
 

@@ -110,8 +110,16 @@ final class Reading {
       into.put(mark.state());
       into.put(mark.writer());
     }
+    if (message instanceof Snapshot early && early.reading == this) {
+      into.putWords(early.words);
+    } else if (fields.length > 0) {
+      packFields(Snapshot.messageOf(Objects.requireNonNull(message)), into);
+    }
+  }
+
+  void packFields(Object message, Payload into) {
     for (FieldPath field : fields) {
-      field.read(Objects.requireNonNull(message), into);
+      field.read(message, into);
     }
   }
 

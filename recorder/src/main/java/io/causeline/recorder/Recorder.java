@@ -77,6 +77,21 @@ public final class Recorder implements AutoCloseable {
     scribe.retype(actor, type);
   }
 
+  /** Reads a message's fields now, for a later {@link #step} that is given the result instead. */
+  public Object snapshot(Context context, ActorState actor, Object message) {
+    return scribe.snapshot(context, actor, message);
+  }
+
+  /** Whether a rule names the actor's receive of this message, or with none, its start. */
+  public boolean watchesBeginning(ActorState actor, @Nullable Object message) {
+    return scribe.watchesBeginning(actor, message);
+  }
+
+  /** Whether a rule names the actor's writing of this event. */
+  public boolean watchesWrite(ActorState actor, Object event) {
+    return scribe.watches(actor, EventKind.PERSIST, event);
+  }
+
   /** Records that the actor handles a message, and enters that step. */
   public void step(Context context, ActorState actor, Object message, long id, long bits) {
     Activity activity = enter(context, actor);

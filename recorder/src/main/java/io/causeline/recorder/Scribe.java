@@ -143,6 +143,32 @@ final class Scribe {
     return current != null && current.catalog().readerOf(actor).note(event, message).watched();
   }
 
+  /** Whether a rule names the actor's receive of this message, or with none, its start. */
+  boolean watchesBeginning(ActorState actor, @Nullable Object message) {
+    Recording current = recording;
+    RecordKind kind = message == null ? RecordKind.START : RecordKind.STEP;
+    return current != null
+        && reading(current.catalog().readerOf(actor), kind, message, Stamp.NONE).watched();
+  }
+
+  /** The message itself if none of its fields is read. */
+  Object snapshot(Context context, ActorState actor, Object message) {
+    Recording current = recording;
+    Reading reading = current == null ? null : current.catalog().readerOf(actor).receive(message);
+    if (reading == null || reading.fields().length == 0) {
+      return message;
+    }
+    Payload payload = context.payload();
+    payload.inUse = true;
+    try {
+      payload.at = 0;
+      reading.packFields(message, payload);
+      return new Snapshot(message, reading, payload.toArray());
+    } finally {
+      payload.inUse = false;
+    }
+  }
+
   /** Records what is persisted or left unhandled, as a send that nobody receives. */
   void note(Context context, Activity activity, ActorState actor, EventKind event, Object message) {
     Recording current = recordingOrMiss();
@@ -281,7 +307,7 @@ final class Scribe {
       };
     }
     if (kind == RecordKind.STEP) {
-      return role.receive(message);
+      return role.receive(Snapshot.messageOf(message));
     }
     return switch (kind) {
       case ROOT -> role.send(message);

@@ -4,6 +4,7 @@ import io.causeline.agent.trace.Activation;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Journals;
+import io.causeline.agent.trace.LateWrites;
 import io.causeline.agent.trace.Notes;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.weave.Advice.Argument;
@@ -122,6 +123,16 @@ public final class PersistenceHooks {
       if (activation != null) {
         activation.mark(callback);
       }
+    }
+  }
+
+  @Hook(
+      in = "persistence.Eventsourced",
+      method = {"aroundPreRestart", "aroundPostStop"})
+  public static final class LeaveWrites {
+    @OnMethodEnter
+    public static void enter(@This Object actor) {
+      LateWrites.leave(actor);
     }
   }
 

@@ -3,6 +3,7 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.Activation;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Cell;
+import io.causeline.agent.trace.DeadLetters;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
@@ -123,7 +124,8 @@ public final class StashHooks {
   @Hook(in = "actor.Dropped", method = Hook.CONSTRUCTOR)
   public static final class Dropped {
     @OnMethodExit
-    public static void exit(@Argument(0) @Nullable Object message) {
+    public static void exit(@This Object notice, @Argument(0) @Nullable Object message) {
+      DeadLetters.dropped(notice);
       Activation activation = Frames.current().top().activation();
       if (activation != null && message != null) {
         activation.drop(message);

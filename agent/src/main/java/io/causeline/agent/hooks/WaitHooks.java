@@ -1,6 +1,7 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Messages;
+import io.causeline.agent.trace.Tasks;
 import io.causeline.agent.trace.Waits;
 import io.causeline.agent.weave.Advice.AllArguments;
 import io.causeline.agent.weave.Advice.Argument;
@@ -32,6 +33,10 @@ public final class WaitHooks {
   private static final String TASK = "java.util.concurrent.FutureTask";
   private static final String FORKED = "java.util.concurrent.ForkJoinTask";
 
+  /** Where {@code invokeAny} takes its result from a thread for each task. */
+  private static final String ANY_RESULT =
+      "java.util.concurrent.ThreadPerTaskExecutor$AnyResultHolder";
+
   private WaitHooks() {}
 
   /** The other constructors make a future that is complete, or call these. */
@@ -49,7 +54,12 @@ public final class WaitHooks {
 
   /** What {@code invokeAny} waits for is never forked. JDK 22 moved its class. */
   @Hook(
-      in = {TASK, "java.util.concurrent.ForkJoinPool$InvokeAnyRoot", FORKED + "$InvokeAnyRoot"},
+      in = {
+        TASK,
+        "java.util.concurrent.ForkJoinPool$InvokeAnyRoot",
+        FORKED + "$InvokeAnyRoot",
+        ANY_RESULT
+      },
       method = Hook.CONSTRUCTOR)
   public static final class MakeTask {
     @OnMethodExit
@@ -169,6 +179,26 @@ public final class WaitHooks {
     @OnMethodExit
     public static void exit(@Return List<?> futures) {
       futures.forEach(Waits::read);
+    }
+  }
+
+  @Hook(in = ANY_RESULT, method = "complete")
+  public static final class GiveAny {
+    @OnMethodEnter
+    public static void enter(@This Object holder, @FieldValue("result") @Nullable Object earlier) {
+      if (earlier == null) {
+        Tasks.completeFirst(holder);
+      }
+    }
+  }
+
+  @Hook(in = ANY_RESULT, method = "result")
+  public static final class TakeAny {
+    @OnMethodExit
+    public static void exit(@This Object holder, @Return @Nullable Object result) {
+      if (result != null) {
+        Waits.read(holder);
+      }
     }
   }
 

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * An actor's turn on a thread, and what has been recorded of it so far.
  *
  * <p>A step is recorded as it begins, unless it may yet turn out to be none: the actor has a stash,
- * or the message is a timer's that may be stale. Then it is recorded at its first send or its end.
+ * or the message is a timer's that may be stale. Then it is recorded at its first send or its end,
+ * or as a {@link Debt} that is overdue.
  */
 public final class Activation {
   /** The thread that a root names when the framework made the message. */
@@ -33,7 +34,8 @@ public final class Activation {
   }
 
   private final Frame frame;
-  private final Debt debt = new Debt(this);
+  private final Opening opening;
+  private final Debt debt;
   private Owed owed = Owed.NOTHING;
   private boolean inStep;
   private boolean failed;
@@ -52,6 +54,8 @@ public final class Activation {
 
   Activation(Frame frame) {
     this.frame = frame;
+    opening = new Opening(frame);
+    debt = new Debt(opening);
   }
 
   /** Notes the message that the handler is about to get. */
@@ -92,6 +96,7 @@ public final class Activation {
 
   /** Notes that the handler puts the message that it was given in a stash. */
   public void stashCurrent(Carrier place) {
+    withdraw();
     if (owed == Owed.STEP && stashed == null) {
       Stamps.copy(frame, place);
       stashed = place;
@@ -144,7 +149,7 @@ public final class Activation {
   /** Puts the actor after a send, which is no cause of what it goes on to do. */
   void follow(Carrier send) {
     if (!Stamps.hasNoPast(send.causelineRecord(), send.causelineTick())) {
-      if (owed == Owed.START) {
+      if (owed == Owed.START && !catchUp()) {
         start();
       }
       Context context = frame.context;
@@ -161,6 +166,7 @@ public final class Activation {
 
   /** Makes the actor an incarnation of the persistent actor with this identity. */
   void becomePersistent(long identity) {
+    catchUp();
     cell().makePersistent(identity);
     if (cell().started) {
       Node.recorder().startAgain(frame.context, cell());
@@ -214,6 +220,7 @@ public final class Activation {
   public void stop() {
     if (!cell().stopped) {
       open();
+      LateWrites.leaveTyped(cell());
       cell().stopped = true;
       markJournal(JournalMark.LEAVING);
       Node.recorder().stop(frame.context, cell());
@@ -241,7 +248,7 @@ public final class Activation {
   /** Records whatever is owed, because something is about to be sent. */
   void open() {
     onlyReceived = false;
-    if (owed == Owed.NOTHING) {
+    if (owed == Owed.NOTHING || catchUp()) {
       return;
     } else if (owed == Owed.START) {
       start();
@@ -277,6 +284,8 @@ public final class Activation {
   }
 
   void clear() {
+    withdraw();
+    opening.forget();
     oweNothing();
     inStep = false;
     failed = false;
@@ -309,6 +318,7 @@ public final class Activation {
   @DontInline
   private void beginInternal(Object actorCell, Object message) {
     enterForMessage();
+    LateWrites.arrive(message);
     JournalPlace journal = cell().journal;
     if (journal != null && owed == Owed.NOTHING && journal.read(message)) {
       owed = Owed.RECOVERY;
@@ -340,6 +350,9 @@ public final class Activation {
 
   private void beginStep(Object payload, Object message) {
     Cell cell = cell();
+    if (owed != Owed.NOTHING) {
+      catchUp();
+    }
     if (!cell.started) {
       start();
     }
@@ -352,6 +365,7 @@ public final class Activation {
     awaitsHandler = false;
     onlyReceived = cell.typed && !cell.mayStash;
     if (cell.mayStash) {
+      opening.readFields();
       owe(Owed.STEP);
     } else {
       recordStep();
@@ -362,7 +376,7 @@ public final class Activation {
     debt.beginPaying();
     Object payload = Objects.requireNonNull(frame.payload);
     owed = Owed.NOTHING;
-    writeStep(frame.context, payload);
+    opening.writeStep(frame.context);
     debt.cancel();
     reached();
     Carrier place = stashed;
@@ -373,42 +387,39 @@ public final class Activation {
     }
   }
 
-  private void writeStep(Context context, Object payload) {
-    cell().endSetUp();
-    if (Stamps.hasNoPast(frame.record, frame.tick)) {
-      Node.recorder().root(context, FRAMEWORK_THREAD, payload);
-      frame.causelineCarry(context.stampId(), context.stampBits(), payload);
-    }
-    Node.recorder().step(context, cell(), payload, frame.record, frame.tick);
-  }
-
   @DontInline
   private void start() {
     debt.beginPaying();
     owed = Owed.NOTHING;
-    writeStart(frame.context);
+    opening.writeStart(frame.context);
     debt.cancel();
     reached();
   }
 
-  private void writeStart(Context context) {
-    Cell cell = cell();
-    cell.started = true;
-    cell.forecast();
-    if (!cell.isEntity() && Stamps.hasNoPast(cell.record, cell.tick)) {
-      Node.recorder().root(context, cell.spawner, BuiltIn.SPAWN);
-      cell.causelineCarry(context.stampId(), context.stampBits(), null);
-    }
-    long spawn = cell.record == Stamp.NONE ? Stamp.UNKNOWN : cell.record;
-    Node.recorder().start(context, cell, spawn, cell.tick);
+  boolean owesStart() {
+    return owed == Owed.START;
   }
 
-  /** Records what is owed, for a thread that is still in the application's code as the JVM ends. */
-  void recordAtExit() {
-    if (owed == Owed.START) {
-      writeStart(new Context());
-    } else if (owed == Owed.STEP && stashed == null && !awaitsHandler) {
-      writeStep(new Context(), Objects.requireNonNull(frame.payload));
+  /** Whether it owes a step whose message is with the handler. */
+  boolean owesStep() {
+    return owed == Owed.STEP && stashed == null && !awaitsHandler;
+  }
+
+  /** Goes on from the record that was owed, if another thread has written it. */
+  private boolean catchUp() {
+    boolean written = debt.recall();
+    if (written) {
+      owed = Owed.NOTHING;
+      goOnFrom(cell(), BuiltIn.SIGNAL);
+    }
+    return written;
+  }
+
+  /** Owns up if the step that is now put aside or dropped has been recorded after all. */
+  private void withdraw() {
+    boolean step = owed == Owed.STEP;
+    if (owed != Owed.NOTHING && catchUp() && step) {
+      Node.recorder().loss("a handler took long, and then stashed or dropped its message");
     }
   }
 
@@ -416,13 +427,10 @@ public final class Activation {
    * Notes the step that the actor has reached, to which whatever it sends between steps belongs.
    */
   public void reached() {
-    Context context = frame.context;
-    Node.recorder().mark(context);
-    cell().record = context.stampId();
-    cell().tick = context.stampBits();
+    opening.reached(frame.context);
   }
 
-  private boolean waitsForSetUp() {
+  boolean waitsForSetUp() {
     return frame.payload == null && cell().startsLate();
   }
 
@@ -437,6 +445,8 @@ public final class Activation {
   }
 
   private void enter(Carrier cause) {
+    withdraw();
+    opening.forget();
     stashed = null;
     inStep = false;
     if (cell().started) {

@@ -163,7 +163,7 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   }
 
   /** Learns a classic actor's class. */
-  public void identify(Class<?> type) {
+  public synchronized void identify(Class<?> type) {
     Traits traits = TRAITS.get(type);
     if (role == Role.UNIDENTIFIED) {
       mayStash |= traits.stashes();
@@ -211,7 +211,7 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   }
 
   /** Learns the class of a behavior object that a typed actor's set-up has made. */
-  public void refine(Class<?> type) {
+  public synchronized void refine(Class<?> type) {
     if (isTypePending() && !Framework.owns(type)) {
       firstBehavior = null;
       mayStash |= Stashers.mayMakeStash(type);

@@ -108,7 +108,12 @@ public final class Continuation {
               && received.tick == relayed.tick;
       mode = hasPast && !addsNothing ? Mode.STRAND : Mode.FRAMEWORK;
     }
-    return frame.push(mode, frame.payload == null ? Relays.NOTHING : Relays.SAME);
+    frame.push(mode, frame.payload == null ? Relays.NOTHING : Relays.SAME);
+    // The application's own function receives the reply now, however long it takes to send.
+    if (function != null && !Framework.owns(function.getClass())) {
+      takeReplies();
+    }
+    return frame;
   }
 
   /** Leaves the run that {@code frame} stands for. */
@@ -259,7 +264,8 @@ public final class Continuation {
         && !isApplications();
   }
 
-  private boolean isApplications() {
+  /** True also for a task, and where no continuation is running. */
+  boolean isApplications() {
     return function == null || Authors.isApplication(function);
   }
 

@@ -20,7 +20,8 @@ public final class DeadLetters {
     }
     Frame frame = notice ? noticed(lost) : Frame.sendAndRelay(lost);
     Object payload = frame.payload;
-    if (payload != null && Messages.kindOf(payload) == Kind.APPLICATION) {
+    LateWrites.arrive(lost);
+    if (payload != null && isApplications(payload, frame)) {
       if (Stamps.hasNoPast(frame.record, frame.tick)) {
         Node.recorder().root(frame.context, Thread.currentThread().getName(), payload);
         frame.causelineCarry(frame.context.stampId(), frame.context.stampBits(), payload);
@@ -29,6 +30,23 @@ public final class DeadLetters {
       Node.recorder().deadLetter(frame.context, payload, frame.record, frame.tick);
     }
     return frame;
+  }
+
+  /** A typed group router says only on the event stream that it has dropped a message. */
+  public static void dropped(Object notice) {
+    Frame frame = Frames.current().top();
+    if (frame.isFrameworks()
+        && frame.cell != null
+        && Framework.nameOf(frame.cell.frameworkClass)
+            .startsWith("actor.typed.internal.routing.")) {
+      Frame.leave(arrive(notice));
+    }
+  }
+
+  /** A {@code Done} with no past is the framework's own. */
+  private static boolean isApplications(Object payload, Frame letter) {
+    return Messages.kindOf(payload) == Kind.APPLICATION
+        || (Messages.isCommon(payload) && !Stamps.hasNoPast(letter.record, letter.tick));
   }
 
   /**

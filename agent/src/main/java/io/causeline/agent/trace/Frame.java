@@ -393,7 +393,10 @@ public final class Frame extends Slot {
       }
       out.causelineCarry(Stamp.NONE, 0, content);
       return;
-    } else if (!(applications || hasPast() || Messages.isRequest(content))) {
+    } else if (!(applications
+        || hasPast()
+        || Messages.isRequest(content)
+        || sendsCommon(content))) {
       out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, content);
       return;
     }
@@ -401,6 +404,11 @@ public final class Frame extends Slot {
     open();
     Node.recorder().send(context, applications ? content : Messages.asRecorded(content));
     out.causelineCarry(context.stampId(), context.stampBits(), content);
+  }
+
+  /** Whether the application sends one of the framework's own classes, such as {@code Done}. */
+  private boolean sendsCommon(Object content) {
+    return Messages.isCommon(content) && continuation.isApplications();
   }
 
   /** Records whatever must come before the frame's next send or wait. */
@@ -435,6 +443,11 @@ public final class Frame extends Slot {
 
   void clear() {
     startAfresh();
+    if (cell != null) {
+      activation.clear();
+      cell = null;
+      stashReads = null;
+    }
     rootName = null;
     standIn = null;
     if (saved) {
@@ -450,10 +463,5 @@ public final class Frame extends Slot {
     replying = false;
     untouchedRequest = false;
     answering = false;
-    if (cell != null) {
-      cell = null;
-      stashReads = null;
-      activation.clear();
-    }
   }
 }

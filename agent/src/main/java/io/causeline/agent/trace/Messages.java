@@ -101,6 +101,10 @@ public final class Messages {
       List.of(
           "persistence.query.", "persistence.fsm.", "persistence.AtLeastOnceDelivery$Unconfirmed");
 
+  /** The framework's classes that applications send as their own messages. */
+  private static final List<String> COMMON =
+      List.of("Done$", "NotUsed$", "pattern.StatusReply", "actor.Status$");
+
   private static final Set<String> SUPERVISION =
       Set.of("dispatch.sysmsg.Failed", "dispatch.sysmsg.Recreate", "dispatch.sysmsg.Resume");
 
@@ -122,6 +126,7 @@ public final class Messages {
       boolean holdsTry,
       boolean request,
       boolean socketTraffic,
+      boolean common,
       boolean plumbing) {}
 
   private static final ClassFacts<Type> TYPES = ClassFacts.from(Messages::typeOf);
@@ -168,6 +173,11 @@ public final class Messages {
   /** What to record as sent. No pattern matches the framework's own traffic, not even Object. */
   static Object asRecorded(Object message) {
     return TYPES.get(message.getClass()).plumbing() ? BuiltIn.REQUEST : message;
+  }
+
+  /** Whether this is one of the framework's classes that applications send as their own. */
+  static boolean isCommon(Object message) {
+    return TYPES.get(message.getClass()).common();
   }
 
   /** Whether one of the framework's services answers this at once. */
@@ -271,6 +281,7 @@ public final class Messages {
         kind == Kind.ADAPTER || (content != null && content.getName().equals("status")),
         Conduct.isRequest(type),
         Framework.startsWithAny(Framework.nameOf(type), SOCKET) && !Conduct.isRequest(type),
+        Framework.startsWithAny(Framework.nameOf(type), COMMON),
         Framework.startsWithAny(Framework.nameOf(type), PLUMBING)
             && !Framework.startsWithAny(Framework.nameOf(type), SENT_BY_APPLICATIONS));
   }

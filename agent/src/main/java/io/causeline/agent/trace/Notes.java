@@ -67,17 +67,21 @@ public final class Notes {
     }
   }
 
-  private static boolean isConfirmation(Object reply) {
+  static boolean isConfirmation(Object reply) {
     return Framework.nameOf(reply.getClass())
         .equals("persistence.JournalProtocol$WriteMessageSuccess");
   }
 
   private static void note(Frame frame, EventKind event, Object message) {
-    boolean tagged = Framework.nameOf(message.getClass()).equals("persistence.journal.Tagged");
     if (event == EventKind.PERSIST && frame.cell != null && frame.cell.journal != null) {
       frame.cell.journal.confirm();
     }
     frame.open();
-    Node.recorder().note(frame.context, event, tagged ? Reflect.call(message, "payload") : message);
+    Node.recorder().note(frame.context, event, untagged(message));
+  }
+
+  static Object untagged(Object event) {
+    boolean tagged = Framework.nameOf(event.getClass()).equals("persistence.journal.Tagged");
+    return tagged ? Reflect.call(event, "payload") : event;
   }
 }

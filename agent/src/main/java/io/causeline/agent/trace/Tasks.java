@@ -187,6 +187,15 @@ public final class Tasks {
     }
   }
 
+  /** Notes that the running code offers a result, of which only the first counts. */
+  public static void completeFirst(Object holder) {
+    Completion own = Completion.send(Frames.current().top(), null);
+    Noted noted = Outcomes.noted(holder);
+    if (!noted.causelineSwap(null, own)) {
+      noted.causelineNote(Outcomes.against(noted.causelineOutcome(), own));
+    }
+  }
+
   /** Notes one more send that a task's result comes after. */
   @DontInline
   private static void add(Noted task, Completion completion) {

@@ -1,0 +1,103 @@
+package io.causeline.agent.trace;
+
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
+import io.causeline.wire.EventKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Writes that are still under way when their actor stops or restarts. No callback will run, so a
+ * continuation of the step that asked for each one records it when the journal has confirmed it.
+ */
+public final class LateWrites {
+  /** The journal is never even given some of them. Its own time-out is 10 s by default. */
+  private static final Duration KEPT = Duration.ofMinutes(5);
+
+  private record Write(Object event, Slot asked) {}
+
+  private record Left(Cell cell, List<Write> writes, long atNanos) {}
+
+  /** By the id that each instance of an actor gives to its writes. */
+  private static final Map<Object, Left> LEFT = new ConcurrentHashMap<>();
+
+  private LateWrites() {}
+
+  /** Notes the writes that a rule names and that this classic actor, which is ending, waits for. */
+  public static void leave(Object actor) {
+    Frame frame = Frames.current().top();
+    Cell cell = frame.cell;
+    if (frame.activation() == null || cell == null) {
+      return;
+    }
+    List<Write> writes = new ArrayList<>();
+    for (Object callback : (Collection<?>) Reflect.call(actor, "pendingInvocations")) {
+      Object event = Reflect.call(callback, "evt");
+      if (Node.recorder().watchesWrite(cell, Notes.untagged(event))) {
+        writes.add(new Write(event, setUp(frame, cell, (Carrier) callback)));
+      }
+    }
+    if (!writes.isEmpty()) {
+      long now = System.nanoTime();
+      LEFT.values().removeIf(old -> now - old.atNanos > KEPT.toNanos());
+      LEFT.put(Reflect.call(actor, "writerUuid"), new Left(cell, writes, now));
+    }
+  }
+
+  /** A typed actor waits for its write before it stops itself, but its parent need not. */
+  static void leaveTyped(Cell cell) {
+    Object written = cell.writing;
+    if (written != null
+        && (cell.writingSeveral ? Reflect.elements(written) : List.of(written))
+            .stream().anyMatch(event -> Node.recorder().watchesWrite(cell, event))) {
+      Node.recorder().loss("an actor was stopped while it waited for its journal");
+    }
+  }
+
+  /** Records the write if this message, which nobody waits for, confirms one that was left. */
+  static void arrive(Object message) {
+    if (LEFT.isEmpty() || !Notes.isConfirmation(message)) {
+      return;
+    }
+    Object event = Reflect.call(message, "persistent", "payload");
+    LEFT.computeIfPresent(
+        Reflect.call(message, "persistent", "writerUuid"),
+        (writer, left) -> {
+          for (int at = 0; at < left.writes.size(); at++) {
+            if (left.writes.get(at).event == event) {
+              record(left.cell, left.writes.remove(at));
+              break;
+            }
+          }
+          return left.writes.isEmpty() ? null : left;
+        });
+  }
+
+  private static Slot setUp(Frame frame, Cell cell, Carrier step) {
+    frame.open();
+    Context context = frame.context;
+    Recorder recorder = Node.recorder();
+    context.push();
+    try {
+      recorder.enter(
+          context, cell, BuiltIn.PERSISTED, step.causelineRecord(), step.causelineTick());
+      recorder.send(context, BuiltIn.CALLBACK);
+      Slot sent = new Slot();
+      sent.causelineCarry(context.stampId(), context.stampBits(), null);
+      return sent;
+    } finally {
+      context.pop();
+    }
+  }
+
+  private static void record(Cell cell, Write write) {
+    Context context = new Context();
+    Node.recorder().strand(context, cell, BuiltIn.CALLBACK, write.asked.record, write.asked.tick);
+    Node.recorder().note(context, EventKind.PERSIST, Notes.untagged(write.event));
+  }
+}
