@@ -16,15 +16,23 @@ TOUCHED_BY_ANY_LOSS = {"one-yard-per-bay", "picked-up", "billed-as-debited"}
 
 
 def node_killed(trial: Trial) -> None:
-    """One application node in 40 dies for good, halfway through a minute."""
+    """One application node in 40 dies for good, halfway through a minute. An operator says so."""
     trial.load(60, "--kill", "7=30")
-    trial.fault(30, 30)
+    trial.at(30)
+    wait_until(lambda: is_silent(trial, "sim-7"), "the dead node is silent")
+    trial.cluster.run("nodes", "gone", "sim-7")
+    trial.fault(30, trial.recorder.now() - trial.began)
     trial.judge("--killed", "sim-7")
     lines = (trial.cluster.folder / "verify.log").read_text().splitlines()
     limits = [line for line in lines if line.startswith(("Kept: ", "BROKEN: "))]
     kept = [line.startswith("Kept: ") for line in limits] == [True] * DEAD_NODE_LIMITS
     trial.expect("loss-is-confined", kept, "; ".join(limits))
     trial.expect_one_incident()
+
+
+def is_silent(trial: Trial, name: str) -> bool:
+    nodes = trial.cluster.status().get("nodes", [])
+    return any(node["name"] == name and node["state"] == "silent" for node in nodes)
 
 
 def node_paused(trial: Trial) -> None:

@@ -43,3 +43,9 @@ object Cart {
 object Daemons {
   def start(system: ActorSystem[_]): Unit = ShardedDaemonProcess(system).init("sweepers", 2, _ => Yard())
 }
+object Trial {
+  def message(): Any = {
+    final case class Overload(id: String)
+    Overload("o")
+  }
+}

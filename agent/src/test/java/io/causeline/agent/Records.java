@@ -29,7 +29,11 @@ final class Records {
     for (Transcript node : nodes) {
       node.entries().forEach(entry -> byId.put(entry.id(), entry));
       node.notices().stream()
-          .filter(it -> !(it instanceof Notice.Ties || it instanceof Notice.Cluster))
+          .filter(
+              it ->
+                  !(it instanceof Notice.Ties
+                      || it instanceof Notice.Parted
+                      || it instanceof Notice.Cluster))
           .forEach(notices::add);
     }
   }

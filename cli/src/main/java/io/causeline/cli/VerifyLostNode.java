@@ -22,6 +22,7 @@ import java.util.function.DoublePredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -30,10 +31,11 @@ import picocli.CommandLine.Option;
  */
 final class VerifyLostNode {
   /**
-   * No monitor can decide their open matches, since any node may have sent the event that closes
-   * them.
+   * Their concurrency clause, or the event that closes their window, needs no order. So no monitor
+   * can decide them until the node is known to have stopped.
    */
-  private static final Set<String> CLOSED_BY_UNTIL = Set.of("picked-up", "billed-as-debited");
+  private static final Set<String> TOUCHED_BY_ANY_LOSS =
+      Set.of("one-yard-per-bay", "picked-up", "billed-as-debited");
 
   private static final long BATCH_MICROS = 100_000;
   private static final double UNCHECKED_SHARE_MAX = 0.001;
@@ -73,12 +75,17 @@ final class VerifyLostNode {
       throw Refusal.badInput("the log or the cluster has no node " + name);
     }
     // The monitors soon forget a dead node's watermark. It is at most one batch before its death.
-    long heardAt = Times.micros(lastHeard) - Sighting.medianClusterAhead(claims.sightings());
+    long clusterAhead = Sighting.medianClusterAhead(claims.sightings());
+    long heardAt = Times.micros(lastHeard) - clusterAhead;
+    long goneAt = Times.micros(endOfSilence(claims)) - clusterAhead;
     long watermark = heardAt <= killedAt ? heardAt : killedAt - BATCH_MICROS;
     long removedAt = killedAt + Math.round(removalSeconds * 1e6);
-    long exempt =
-        verdicts.stream().filter(verdict -> isExempt(verdict, watermark, removedAt)).count();
+    long exempt = verdicts.stream().filter(verdict -> isExempt(verdict, watermark, goneAt)).count();
     List<Verdict.Violated> planted = planted(verdicts);
+    List<Verdict.Violated> decidable =
+        planted.stream()
+            .filter(it -> !TOUCHED_BY_ANY_LOSS.contains(it.rule()) || it.micros() > goneAt)
+            .toList();
     List<Boolean> kept =
         List.of(
             limit(
@@ -97,7 +104,7 @@ final class VerifyLostNode {
                 IN_FLIGHT_SHARE_MIN),
             reported(
                 "planted violations in flows begun after the removal are reports",
-                planted,
+                decidable,
                 flow -> flow.first > removedAt,
                 1),
             limit(
@@ -107,6 +114,17 @@ final class VerifyLostNode {
                 "more than 268 of 422",
                 share -> share > REPORTED_SHARE_TO_BEAT));
     return !kept.contains(false);
+  }
+
+  private Instant endOfSilence(Claims claims) {
+    return claims.gaps().stream()
+        .filter(gap -> gap.isOfDeclaredLoss() && List.of(name).equals(gap.nodes()))
+        .flatMap(gap -> Stream.ofNullable(gap.to()))
+        .max(Instant::compareTo)
+        .orElseThrow(
+            () ->
+                Refusal.badInput(
+                    "the gap of " + name + " is open; run: causeline nodes gone " + name));
   }
 
   private void note(TruthEvent event) {
@@ -127,11 +145,11 @@ final class VerifyLostNode {
     }
   }
 
-  private static boolean isExempt(Verdict verdict, long watermark, long removedAt) {
+  private static boolean isExempt(Verdict verdict, long watermark, long goneAt) {
     return verdict instanceof Verdict.Unchecked match
-        && CLOSED_BY_UNTIL.contains(match.rule())
+        && TOUCHED_BY_ANY_LOSS.contains(match.rule())
         && match.listedByKey()
-        && match.micros() <= removedAt
+        && match.micros() <= goneAt
         && match.openUntil() >= watermark;
   }
 

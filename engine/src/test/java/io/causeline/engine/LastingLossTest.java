@@ -35,6 +35,37 @@ class LastingLossTest {
   }
 
   @Test
+  void aPeerWithNoAgentStaysAGapWhileTheNodeThatKnowsItIsSilent() {
+    scene.west.hasPeerWithNoAgent(true);
+    scene.pass(ofSeconds(3));
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(20));
+    assertThat(scene.isUnderGap("paid", 7, scene.now())).isTrue();
+
+    scene.east.hasPeerWithNoAgent(true);
+    scene.pass(ofSeconds(5));
+    scene.east.hasPeerWithNoAgent(false);
+    scene.pass(ofSeconds(5));
+    assertThat(scene.isUnderGap("paid", 7, scene.now())).as("once another saw it go").isFalse();
+  }
+
+  @Test
+  void aPeerThatOutlastsARestartOfTheNodeThatKnowsItIsAGapInBetween() {
+    scene.west.hasPeerWithNoAgent(true);
+    scene.pass(ofSeconds(3));
+    scene.west.exits();
+    scene.pass(ofSeconds(1));
+    scene.west.hasExited();
+    scene.pass(ofSeconds(8));
+    Instant between = scene.now();
+    scene.pass(ofSeconds(8));
+    scene.join("west").hasPeerWithNoAgent(true);
+    scene.pass(ofSeconds(3));
+
+    assertThat(scene.isUnderGap("paid", 7, between)).isTrue();
+  }
+
+  @Test
   void aSecondOneOpensAnotherGap() {
     itsGapClosesWhereItEnded();
     scene.west.isSwitched(true);

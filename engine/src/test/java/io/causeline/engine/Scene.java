@@ -325,6 +325,21 @@ final class Scene {
       other.agent.recorder().associated(state.id());
     }
 
+    /** Says that it takes no more messages from a peer, which their cluster may have removed. */
+    void partsFrom(Node other, boolean removed) {
+      agent.recorder().parted(other.state.id(), removed);
+    }
+
+    /** Another agent sends what this one had kept. */
+    void sendsItsSpool() {
+      engine.ingest(List.copyOf(unsent));
+      unsent.clear();
+    }
+
+    void hasPeerWithNoAgent(boolean present) {
+      agent.recorder().unmonitoredPeer("old:2552#1", present);
+    }
+
     void declaresLoss(String reason) {
       agent.recorder().loss(reason);
     }

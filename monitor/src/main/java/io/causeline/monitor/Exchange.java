@@ -3,6 +3,7 @@ package io.causeline.monitor;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
+import io.causeline.monitor.leader.OldGaps;
 import io.causeline.monitor.leader.Outages;
 import io.causeline.monitor.leader.Silence;
 import io.causeline.monitor.leader.Staffing;
@@ -42,6 +43,7 @@ public final class Exchange {
   private final ClusterClock clock;
   private final Staffing staffing = new Staffing();
   private final Silence silence;
+  private final OldGaps oldGaps;
   private final Watchdog watchdog;
   private final Outages outages;
   private long ticks;
@@ -58,6 +60,7 @@ public final class Exchange {
     peers = around.peers();
     clock = around.clock();
     silence = new Silence(around.ledger(), stages.marks, peers);
+    oldGaps = new OldGaps(around.ledger());
     watchdog = new Watchdog(around.ledger());
     outages = new Outages(around.ledger(), clock);
   }
@@ -184,6 +187,7 @@ public final class Exchange {
     long sinceOutage = outages.microsSinceLast();
     if (leads) {
       silence.judge(view, clock.now(), monotonic);
+      oldGaps.close(view, clock.now());
     }
     if (peers.self().equals(view.health().leader()) && clock.known()) {
       watchdog.watch(

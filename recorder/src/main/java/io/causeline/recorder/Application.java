@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The application's end of a segment. It makes a scribe record as the sender says. */
 final class Application implements Assignment.Follower {
@@ -12,6 +13,7 @@ final class Application implements Assignment.Follower {
   private final Segment segment;
   private final SharedClock clock;
   private final CountDownLatch firstOutcome = new CountDownLatch(1);
+  private Assignment.@Nullable Node latest;
   private boolean exited;
   private boolean recordsNothing;
 
@@ -37,6 +39,12 @@ final class Application implements Assignment.Follower {
             node.trustedFrom(),
             clock,
             new Ring(segment, node.generation(), node.firstSlot()));
+    if (latest != null && latest.cluster() == node.cluster() && latest.id() != node.id()) {
+      // The same actors go on under the new node, so what the old one lost touches them.
+      scribe.ties.associate(latest.id());
+      scribe.ties.part(latest.id(), 0, false);
+    }
+    latest = node;
     scribe.register(registration);
     boolean off = assignment.off() || recordsNothing;
     scribe.use(off ? null : new Recording(registration, new Catalog(assignment, scribe.sightings)));

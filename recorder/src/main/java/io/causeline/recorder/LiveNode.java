@@ -53,7 +53,14 @@ final class LiveNode implements Uplink.Source {
 
   private KeyedHash hash = KeyedHash.NONE;
   private Identity identity;
-  private final long wantedSince;
+
+  /** The local time since which events may not have reached a monitor. */
+  private long wantedSince;
+
+  /** A batch that is on its way, or -1, and what {@link #wantedSince} is once it has arrived. */
+  private long awaitedBatch = -1;
+
+  private long wantedAfterIt;
   private long earlierClusterUntil;
 
   /** The node of an earlier sender of this segment, until this one can say that it has ended. */
@@ -169,6 +176,7 @@ final class LiveNode implements Uplink.Source {
   private void store(byte[] batch) {
     courtesy.giveWay();
     spool.add(batch);
+    followConfirmations();
     // A hole in the batches tells the monitors what this node lost, but nothing about its peers.
     if (isAboutPeer(batch)) {
       lastBatchAboutPeer = spool.next() - 1;
@@ -177,6 +185,15 @@ final class LiveNode implements Uplink.Source {
     }
     if (folder != null) {
       folder.keep(spool, uplink.acked(), uplink.isConnected());
+    }
+  }
+
+  /** A node that must join anew has lost only what was not confirmed. */
+  private void followConfirmations() {
+    if (encoder != null && clock != null && uplink.acked() >= awaitedBatch) {
+      wantedSince = awaitedBatch < 0 ? wantedSince : wantedAfterIt;
+      awaitedBatch = spool.next() - 1;
+      wantedAfterIt = clock.localNanos() - (clock.now() - encoder.watermark()) * 1000;
     }
   }
 
@@ -197,6 +214,10 @@ final class LiveNode implements Uplink.Source {
       } else if (predecessor != null && folder == null) {
         endingPredecessor =
             DeadNode.of(predecessor, dialer, config.monitors(), clock.latestPossible());
+      }
+      if (predecessor != null && predecessor.cluster() == identity.cluster()) {
+        // The time until now is that node's loss.
+        wantedSince = clock.localNanos();
       }
       if (trustedFrom != 0) {
         // Node ids mean nothing to another cluster of monitors.
@@ -337,6 +358,7 @@ final class LiveNode implements Uplink.Source {
     }
     spool.clear();
     lastBatchAboutPeer = -1;
+    awaitedBatch = -1;
     identity = unregistered(identity.name());
     encoder = null;
     clock = null;

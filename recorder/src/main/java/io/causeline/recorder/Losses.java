@@ -119,13 +119,18 @@ final class Losses {
 
   void unmonitoredPeer(String address, boolean present) {
     if (present && unmonitored.add(address)) {
-      write(PEER_TEXT, address);
+      nameOnePeer(address);
       countPeer(1);
     } else if (!present && unmonitored.remove(address)) {
-      write(PEER_TEXT, unmonitored.stream().findAny().orElse(address));
+      nameOnePeer(address);
       raise(PEER_DEPARTED);
       countPeer(-1);
     }
+  }
+
+  /** The same peers give the same name, so the monitors can tell that one outlasted a restart. */
+  private void nameOnePeer(String otherwise) {
+    write(PEER_TEXT, unmonitored.stream().min(String::compareTo).orElse(otherwise));
   }
 
   private void countPeer(int change) {

@@ -272,6 +272,15 @@ public final class Recorder implements AutoCloseable {
     scribe.ties.associate(nodeId);
   }
 
+  /**
+   * Says that no message can pass to or from a peer until it is {@link #associated} again.
+   *
+   * @param removed whether its cluster has removed it
+   */
+  public void parted(int nodeId, boolean removed) {
+    scribe.ties.part(nodeId, now(), removed);
+  }
+
   /** Says that the actor system with this home has seen a member of its cluster come up. */
   public void memberUp(int home, long uid) {
     scribe.ties.members().add(home, uid);

@@ -16,14 +16,25 @@ final class Ties {
   private static final int WATCHED = Segment.TIES;
   private static final int HOSTS_ENTITIES = Segment.TIES + 1;
   private static final int PEERS_EVER = Segment.TIES + 2;
+  private static final int PARTINGS_EVER = Segment.TIES + 3;
   private static final int PEERS = Segment.TIES + 8;
-  static final int WORDS = PEERS + PEERS_MAX - Segment.TIES;
+
+  /** For each peer 0 while it is in touch, or else a time and these flags. */
+  private static final int PARTINGS = PEERS + PEERS_MAX;
+
+  private static final int PARTED = 1;
+  private static final int REMOVED = 2;
+  private static final int FLAG_BITS = 2;
+  static final int WORDS = PARTINGS + PEERS_MAX - Segment.TIES;
 
   private volatile Memory memory;
   private volatile ClusterMembers members;
 
   private long changesSaid = -1;
   private long periodSaid;
+
+  /** Stands for the time of a parting that came before the node had a clock. */
+  private long registeredBy;
 
   Ties(Memory memory) {
     this.memory = memory;
@@ -55,11 +66,36 @@ final class Ties {
   }
 
   synchronized void associate(int node) {
-    long count = memory.getVolatile(PEERS_EVER);
-    if (peers(count).noneMatch(peer -> peer == node)) {
-      memory.setVolatile(PEERS + (int) (count % PEERS_MAX), node);
-      memory.setVolatile(PEERS_EVER, count + 1);
+    setParting(placeOf(node), 0);
+  }
+
+  /** The time is 0 if the node has no clock. */
+  synchronized void part(int node, long time, boolean removed) {
+    int at = placeOf(node);
+    long known = memory.getVolatile(PARTINGS + at);
+    setParting(at, (known != 0 ? known : time << FLAG_BITS | PARTED) | (removed ? REMOVED : 0));
+  }
+
+  private void setParting(int at, long word) {
+    if (memory.getVolatile(PARTINGS + at) != word) {
+      memory.setVolatile(PARTINGS + at, word);
+      memory.setVolatile(PARTINGS_EVER, memory.getVolatile(PARTINGS_EVER) + 1);
     }
+  }
+
+  /** Adds the peer if it is new. */
+  private int placeOf(int node) {
+    long count = memory.getVolatile(PEERS_EVER);
+    for (int at = 0; at < Math.min(count, PEERS_MAX); at++) {
+      if (memory.getVolatile(PEERS + at) == node) {
+        return at;
+      }
+    }
+    int at = (int) (count % PEERS_MAX);
+    memory.setVolatile(PARTINGS + at, 0);
+    memory.setVolatile(PEERS + at, node);
+    memory.setVolatile(PEERS_EVER, count + 1);
+    return at;
   }
 
   private IntStream peers(long count) {
@@ -71,7 +107,7 @@ final class Ties {
   List<Notice> take(long watermark, boolean last) {
     long count = memory.getVolatile(PEERS_EVER);
     long hosts = memory.getVolatile(HOSTS_ENTITIES);
-    long changes = count + hosts + members.changes();
+    long changes = count + hosts + memory.getVolatile(PARTINGS_EVER) + members.changes();
     long period = watermark / Notice.Ties.REPEAT_MICROS;
     if (memory.getVolatile(WATCHED) == 0
         || (changes == changesSaid && period == periodSaid && !last)) {
@@ -82,6 +118,16 @@ final class Ties {
     List<Notice> notices = new ArrayList<>();
     notices.add(new Notice.Ties(peers(count).sorted().toArray(), hosts != 0));
     notices.addAll(members.notices());
+    registeredBy = registeredBy != 0 ? registeredBy : watermark + Notice.Ties.REPEAT_MICROS;
+    for (int at = 0; at < Math.min(count, PEERS_MAX); at++) {
+      int peer = (int) memory.getVolatile(PEERS + at);
+      long word = memory.getVolatile(PARTINGS + at);
+      if (word != 0) {
+        long time = word >>> FLAG_BITS;
+        notices.add(
+            new Notice.Parted(peer, time != 0 ? time : registeredBy, (word & REMOVED) != 0));
+      }
+    }
     return notices;
   }
 }

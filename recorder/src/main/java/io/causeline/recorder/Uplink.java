@@ -57,6 +57,10 @@ final class Uplink {
   private boolean welcomed;
   private boolean saidGoodbye;
   private boolean finished;
+
+  /** Whether a goodbye may have been stored. A monitor then no longer knows the node. */
+  private boolean mayHaveEnded;
+
   private long cursor;
   private int sightingsSent;
   private long acked = -1;
@@ -121,8 +125,15 @@ final class Uplink {
         considerHome(now);
       }
     } catch (IOException | IllegalArgumentException | WireException e) {
-      finished = saidGoodbye && e instanceof EOFException;
-      failOver(now, e);
+      Frame.Goodbye goodbye = source.goodbye();
+      if (saidGoodbye && goodbye != null && e instanceof EOFException) {
+        // A monitor that dies hangs up too. Only a clean exit is also told by the last batch.
+        finished = goodbye.clean();
+        disconnect();
+        dialer.selector().wakeup();
+      } else {
+        failOver(now, e);
+      }
     }
   }
 
@@ -169,7 +180,9 @@ final class Uplink {
   }
 
   private void refused(Frame.Refused refused) throws IOException {
-    if (refused.reason() == Frame.Reason.UNKNOWN_NODE) {
+    if (refused.reason() == Frame.Reason.UNKNOWN_NODE && mayHaveEnded) {
+      finished = true;
+    } else if (refused.reason() == Frame.Reason.UNKNOWN_NODE) {
       acked = -1;
       pings.reset();
       source.disowned();
@@ -236,6 +249,7 @@ final class Uplink {
       to.send(goodbye);
       to.flush();
       saidGoodbye = true;
+      mayHaveEnded = true;
     }
   }
 

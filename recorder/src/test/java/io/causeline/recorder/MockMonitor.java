@@ -62,6 +62,10 @@ final class MockMonitor implements AutoCloseable {
   }
 
   volatile Fault fault = Fault.NONE;
+
+  /** So many times it hangs up on a goodbye, as if it had died before storing it. */
+  final AtomicInteger goodbyesToDrop = new AtomicInteger();
+
   final AtomicInteger hellos = new AtomicInteger();
   final Map<Socket, Integer> connectedNodes = new ConcurrentHashMap<>();
 
@@ -135,6 +139,11 @@ final class MockMonitor implements AutoCloseable {
       send(socket, new Frame.Refused(Frame.Reason.UNKNOWN_NODE, "another cluster's"));
       return;
     }
+    Frame.Goodbye last = cluster.goodbyes.get(hello.node());
+    if (last != null && !last.clean()) {
+      send(socket, new Frame.Refused(Frame.Reason.UNKNOWN_NODE, "this node has ended"));
+      return;
+    }
     int node =
         cluster.nodesByToken.computeIfAbsent(
             hello.token(), unused -> cluster.lastNode.incrementAndGet());
@@ -157,7 +166,9 @@ final class MockMonitor implements AutoCloseable {
         held.put(number, batch.bytes());
         send(socket, new Frame.Ack(number));
       } else if (frame instanceof Frame.Goodbye goodbye) {
-        cluster.goodbyes.put(node, goodbye);
+        if (goodbyesToDrop.getAndDecrement() <= 0) {
+          cluster.goodbyes.put(node, goodbye);
+        }
         return;
       }
     }

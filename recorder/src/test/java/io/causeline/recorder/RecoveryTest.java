@@ -68,6 +68,7 @@ class RecoveryTest {
     }
     // As if it had been killed in the middle of a write.
     Files.write(first(), new byte[] {0, 0, 1, 0, 5}, StandardOpenOption.APPEND);
+    monitor.goodbyesToDrop.set(2);
     heal();
 
     Frame.Goodbye goodbye = awaitGoodbye();

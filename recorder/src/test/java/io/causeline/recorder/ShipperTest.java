@@ -84,6 +84,7 @@ class ShipperTest {
   @Test
   void aKilledProcessIsReplacedByOneThatEndsItsNode() {
     Recorder recorder = connected(options, CLASSES);
+    recorder.watchesPeers();
     recorder.unmonitoredPeer("old:2552", true);
     steps(recorder, actor);
     Await.until("the steps", () -> cluster.transcriptOf(1).entries().size() == STEPS);
@@ -105,6 +106,11 @@ class ShipperTest {
     assertThat(later.get(0).previous()).isEqualTo(Stamp.UNKNOWN);
     assertThat(later.get(later.size() - 1).step()).isEqualTo(3 * STEPS);
     assertThat(losses(2)).anyMatch(reason -> reason.contains("old:2552"));
+    assertThat(cluster.transcriptOf(2).notices())
+        .filteredOn(Notice.Ties.class::isInstance)
+        .as("the old node's loss touches the new one")
+        .isNotEmpty()
+        .allSatisfy(ties -> assertThat(((Notice.Ties) ties).peers()).containsExactly(1));
     assertThat(file).doesNotExist();
   }
 
@@ -180,6 +186,7 @@ class ShipperTest {
 
   private List<String> losses(int node) {
     return cluster.transcriptOf(node).notices().stream()
+        .filter(Notice.Loss.class::isInstance)
         .map(notice -> ((Notice.Loss) notice).reason())
         .toList();
   }

@@ -16,7 +16,7 @@ public record NodeState(int id, String name, long joinedAt, Status status, long 
     SILENT,
     /** It said goodbye, and nothing of it is missing. */
     EXITED,
-    /** Removed from its cluster, or declared dead by the operator. */
+    /** Its agent or an operator has said that it stopped, with no clean exit. */
     GONE
   }
 }

@@ -83,6 +83,12 @@ class ClasspathCheckTest {
   }
 
   @Test
+  void knowsAClassThatIsDeclaredInAMethod() throws RuleException {
+    record Overload(long shipment) {}
+    assertThat(check("any sends " + Overload.class.getSimpleName() + "(shipment: s)")).isEmpty();
+  }
+
+  @Test
   void refusesAClasspathWithNoClasses() {
     assertThatThrownBy(() -> ClasspathCheck.check("test.rules", "", "no/such.jar"))
         .hasMessageContaining("no classes in no/such.jar");

@@ -189,6 +189,7 @@ class ScalaApplicationTest {
         "Clerk sends Terminated",
         "Cart sends Record(truck.plate: p)",
         "Basket starts",
+        "any sends Overload(id: i)",
         "\"sharded-daemon-process-sweepers\" starts"
       })
   void acceptsEachWayToNameAnActorOrAMessage(String pattern) throws RuleException {

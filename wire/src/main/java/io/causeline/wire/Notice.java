@@ -12,7 +12,7 @@ public sealed interface Notice {
    */
   record Loss(long from, long to, Scope scope, String reason) implements Notice {}
 
-  /** Another node had left its cluster for good by this time. */
+  /** Another node's cluster had removed it by this time. It may run on, and join again. */
   record Gone(int node, long clock) implements Notice {}
 
   /**
@@ -71,6 +71,14 @@ public sealed interface Notice {
    */
   record Cluster(int home, List<Long> members) implements Notice {}
 
+  /**
+   * No message passes between this node and one of its peers since the time {@code by}. A batch
+   * that says its {@link Ties} says all of these, so any other peer may still be in touch.
+   *
+   * @param removed the peer's cluster has removed it
+   */
+  record Parted(int peer, long by, boolean removed) implements Notice {}
+
   /** What a loss may have hidden. The order is part of the wire format. */
   enum Scope {
     /** Only records that no rule names, on this node. */
@@ -89,6 +97,8 @@ public sealed interface Notice {
       out.int8(1).varint(gone.node()).varint(gone.clock());
     } else if (notice instanceof Ties ties) {
       ties.write(out.int8(2));
+    } else if (notice instanceof Parted parted) {
+      out.int8(5).varint(parted.peer()).varint(parted.by()).int8(parted.removed() ? 1 : 0);
     } else if (notice instanceof Cluster cluster) {
       out.int8(4).varint(cluster.home()).varint(cluster.members().size());
       cluster.members().forEach(out::varint);
@@ -102,6 +112,7 @@ public sealed interface Notice {
       case 2 -> Ties.read(in);
       case 3 -> Unused.skip(in);
       case 4 -> new Cluster(in.count(), in.list(ByteReader::varint));
+      case 5 -> new Parted(in.count(), in.varint(), in.int8() != 0);
       default -> throw new WireException("unknown notice");
     };
   }

@@ -5,6 +5,7 @@ import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.FrameBuffer;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Links;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Peer;
@@ -125,6 +126,15 @@ public final class ArteryHooks {
           && (Boolean) Reflect.call(association, "associationState", "isQuarantined")) {
         Peer.quarantined(systemOf(association), known);
       }
+    }
+  }
+
+  /** It comes after the system's guardians have stopped, and so after its remoting has. */
+  @Hook(in = "actor.ActorSystemImpl", method = "stopScheduler")
+  public static final class SystemEnded {
+    @OnMethodEnter
+    public static void enter(@This Object system) {
+      Links.ended(system);
     }
   }
 

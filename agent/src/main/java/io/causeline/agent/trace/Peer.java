@@ -48,7 +48,7 @@ public final class Peer {
             : BY_UID.computeIfAbsent(uid, Peer::new);
     if (peer.node != node) {
       if (node != StampEntry.NO_NODE) {
-        Node.recorder().associated(node);
+        Links.named(uid, node);
       }
       peer.node = node;
       peer.report();
@@ -61,7 +61,9 @@ public final class Peer {
     Peer earlier = (Peer) association.causelineHeld();
     if (earlier != null && earlier.uid == uid) {
       return;
-    } else if (earlier != null) {
+    }
+    Links.opened(system, uid);
+    if (earlier != null) {
       quarantined(system, earlier.uid);
     }
     Peer peer = BY_UID.computeIfAbsent(uid, Peer::new);
@@ -71,6 +73,7 @@ public final class Peer {
 
   /** Notes that a local system will take nothing more from this run of the peer. */
   public static synchronized void quarantined(Object system, long uid) {
+    Links.closed(system, uid);
     Peer peer = BY_UID.get(uid);
     if (peer != null && peer.end(system)) {
       peer.reportGone();
@@ -83,6 +86,9 @@ public final class Peer {
    * @param forGood whether the cluster has removed it, as against this node losing sight of it
    */
   public static synchronized void removed(Object system, long uid, boolean forGood) {
+    if (forGood) {
+      Links.removed(uid);
+    }
     Peer peer = BY_UID.get(uid);
     if (peer != null) {
       peer.removedForGood |= forGood;

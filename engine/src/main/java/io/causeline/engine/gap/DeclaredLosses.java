@@ -91,6 +91,12 @@ final class DeclaredLosses {
     incident.changed = true;
   }
 
+  /** When the loss with this reason was last declared, or null if that is not remembered. */
+  @Nullable Long lastDeclared(String reason) {
+    Incident incident = byReason.get(reason);
+    return incident == null ? null : incident.to;
+  }
+
   /** With no rule there is no gap, and so none for the ledger to have. */
   void state(Statement gap, boolean anyRule) {
     replaced.stream()

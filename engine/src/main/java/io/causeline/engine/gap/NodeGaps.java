@@ -1,13 +1,14 @@
 package io.causeline.engine.gap;
 
 import io.causeline.engine.host.InstalledRule;
-import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.Gap;
 import io.causeline.report.InstalledClause;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
+import io.causeline.rules.Clause;
+import io.causeline.rules.Relation;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,6 +30,7 @@ final class NodeGaps {
   private final Progress progress;
   private final Roster roster;
   private final DeclaredLosses declared;
+  private final UnmonitoredPeers peers;
   private final Map<String, Gap> latest = new LinkedHashMap<>();
   private final Incidents incidents;
   private final Map<Integer, Silence> silences = new HashMap<>();
@@ -50,6 +52,7 @@ final class NodeGaps {
     this.progress = progress;
     this.roster = roster;
     declared = new DeclaredLosses(progress::reached);
+    peers = new UnmonitoredPeers(declared);
   }
 
   /** A gap that keeps growing is stated a little ahead, so that it changes once a second. */
@@ -130,9 +133,16 @@ final class NodeGaps {
   void add(Remark remark) {
     String node = roster.nameOf(remark.node());
     switch (remark.kind()) {
-      case MISSING_PIECES -> addHole(remark, node);
-      case LOST_EVENTS -> addDeclared(node + ": " + remark.reason(), List.of(node), remark);
-      case UNMONITORED_PEER -> addDeclared(remark.reason(), null, remark);
+      case MISSING_PIECES -> {
+        addHole(remark, node);
+        peers.addHole(remark);
+      }
+      case LOST_EVENTS -> {
+        String reason = node + ": " + remark.reason();
+        declared.add(remark.node(), reason, List.of(node), remark.from(), remark.to());
+        addTimeBeforeJoining(remark, reason);
+      }
+      case UNMONITORED_PEER -> peers.add(remark);
       case PLAN_USED -> {
         for (InstalledRule rule : remark.node() == 0 ? List.<InstalledRule>of() : installed) {
           rule.clauses().stream()
@@ -145,9 +155,40 @@ final class NodeGaps {
     }
   }
 
-  private void addDeclared(String reason, @Nullable List<String> nodes, Remark remark) {
-    declared.add(
-        nodes == null ? Loss.PEER : remark.node(), reason, nodes, remark.from(), remark.to());
+  /**
+   * Nobody waited for a node before it joined. The others' triggers of that time have been judged,
+   * and its events may have changed those verdicts that need no order.
+   */
+  private void addTimeBeforeJoining(Remark loss, String reason) {
+    NodeState node = roster.get(loss.node());
+    if (node == null || loss.from() >= node.joinedAt()) {
+      return;
+    }
+    for (InstalledRule rule : installed) {
+      long reach =
+          rule.rule().clauses().stream()
+              .filter(NodeGaps::needsNoOrder)
+              .mapToLong(Clause::reachMicros)
+              .max()
+              .orElse(-1);
+      long from = Math.max(rule.installedAt(), loss.from() - reach);
+      if (reach >= 0 && from <= loss.to()) {
+        String name = rule.rule().name();
+        state(
+            Ids.of("joined", loss.node(), name),
+            null,
+            List.of(name),
+            from,
+            loss.to(),
+            reason,
+            null);
+      }
+    }
+  }
+
+  private static boolean needsNoOrder(Clause clause) {
+    return clause.relation() == Relation.CONCURRENT_WITH
+        || (clause.reachMicros() == Clause.FOREVER && clause.withinSteps() == Clause.NONE);
   }
 
   private void addHole(Remark hole, String node) {
@@ -241,10 +282,13 @@ final class NodeGaps {
             && (nodes == null || (known.nodes() != null && known.nodes().containsAll(nodes)))
             && (to == Long.MAX_VALUE
                 || (known.to() != null && !known.to().isBefore(Times.instant(to))));
-    if (!covered && !names.isEmpty()) {
+    // While no rule is on no gap opens, but one that is open must still close.
+    List<String> stated =
+        names.isEmpty() && known != null && known.to() == null ? known.rules() : names;
+    if (!covered && !stated.isEmpty()) {
       latest.merge(
           id,
-          gaps.state(id, incident, names, from, to, reason, Gaps.Extent.ofNodes(nodes), List.of()),
+          gaps.state(id, incident, stated, from, to, reason, Gaps.Extent.ofNodes(nodes), List.of()),
           Gap::mergedWith);
       if (latest.size() > REMEMBERED_MAX) {
         latest.remove(latest.keySet().iterator().next());

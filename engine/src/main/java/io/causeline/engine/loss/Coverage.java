@@ -20,14 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The losses that one partition has met. Each is widened by the clocks' error. A view of them
- * {@link #seenFrom} one node leaves out those of nodes that no order can have joined to it.
+ * {@link #seenFrom} one node leaves out those of nodes that no order can have joined to it, and
+ * those that a removed node has had since it was cut off.
  */
 public final class Coverage {
   /** In place of a node: every loss counts. */
   public static final int EVERYWHERE = -1;
 
   /** So long after a loss, what it hid of a node's ties has been said again. */
-  private static final long TIES_HEAL = Notice.Ties.REPEAT_MICROS + Slices.MICROS;
+  static final long TIES_HEAL = Notice.Ties.REPEAT_MICROS + Slices.MICROS;
 
   public final ClockErrors clocks;
 
@@ -79,8 +80,30 @@ public final class Coverage {
             .add(remark.key(), Math.max(0, from - skew), to + skew);
         noteNewLoss(from);
       }
-      case UNREADABLE_VALUE, MATCHED -> {}
+      case UNREADABLE_VALUE, MATCHED, PARTED -> {}
     }
+  }
+
+  /** Takes all the remarks of the slice that begins at {@code start}, after {@link #add} has. */
+  public void followRemovals(
+      long start, List<Remark> remarks, IntPredicate isLive, IntPredicate hasEnded) {
+    long withdrawn = known.removals.take(start, remarks, isLive, hasEnded);
+    if (withdrawn != Removals.NEVER) {
+      noteNewLoss(withdrawn);
+    }
+  }
+
+  /**
+   * The time since which no message has passed between a removed, silent node and any that is
+   * heard, or {@code Long.MAX_VALUE}. No record of it that has been seen is later.
+   */
+  public long cutOffAt(int node) {
+    return known.removals.cutOffAt(node);
+  }
+
+  private boolean wasCutOffBefore(int node, long time) {
+    long cutOff = cutOffAt(node);
+    return cutOff < time && cutOff + clocks.skewSince(cutOff) < time;
   }
 
   /** A loss that open matches have ignored may touch them from now on. */
@@ -92,7 +115,9 @@ public final class Coverage {
 
   /** Forgets the ties of nodes that have long been gone, unless a loss of theirs is kept. */
   public void dropTies(IntPredicate gone) {
-    known.ties.drop(node -> gone.test(node) && !hasLost(node, 0, Long.MAX_VALUE));
+    IntPredicate forgotten = node -> gone.test(node) && !hasLost(node, 0, Long.MAX_VALUE);
+    known.ties.drop(forgotten);
+    known.removals.drop(forgotten);
     known.clusters.drop(gone);
     known.withUnseenStarts.removeIf(gone);
   }
@@ -144,13 +169,20 @@ public final class Coverage {
 
   /** The lost node's own word may be out of date, so that of the viewer's group must not be. */
   private boolean counts(int seer, int node, long from) {
+    if (seer != node && known.ties.hasSpoken(seer) && wasCutOffBefore(node, from)) {
+      return false;
+    }
     long since = from - TIES_HEAL;
     return !known.ties.areApart(seer, node)
         || lacksState(since, Long.MAX_VALUE)
         || known.lostEvents.overlaps(
             since,
             Long.MAX_VALUE,
-            other -> other == NodeLosses.ANY || (other != Loss.PEER && areTied(seer, other)));
+            other ->
+                other == NodeLosses.ANY
+                    || (other != Loss.PEER
+                        && areTied(seer, other)
+                        && !wasCutOffBefore(other, from)));
   }
 
   private boolean touches(NodeLosses losses, int seer, long from, long to) {
@@ -166,12 +198,14 @@ public final class Coverage {
 
   /** The last loss of events that reaches into a time and counts for a node, or null. */
   public @Nullable Loss latestLoss(int seer, long from, long to) {
-    return known.lostEvents.latest(from, to, (node, start) -> counts(seer, node, start));
+    return known.lostEvents.latest(
+        from, to, (node, start) -> counts(seer, node, cutOffAt(node) < from ? from : start));
   }
 
   public void skip(long from, long to) {
     // A node may have begun to host entities meanwhile. One that was silent could not have said so.
     known.ties.doubt(node -> !known.lacking.contains(node));
+    known.removals.skip();
     addLoss(known.skipped, from, to);
   }
 
@@ -191,12 +225,13 @@ public final class Coverage {
       long from,
       long to,
       Supplier<@Nullable List<@Nullable Object>> key) {
-    if (wasBlind(check, from)) {
-      return Doubt.BEFORE_RULE;
-    } else if (touches(known.lostEvents, viewerFor(check, node), from, to)) {
-      return Doubt.LOSS;
-    }
-    return unreadOrDropped(slot, from, to, key);
+    // A key whose history began unseen looks back to before its rule, but the loss is to blame.
+    long since = Math.max(from, blindThrough(check.installed.since()) + 1);
+    Doubt doubt =
+        touches(known.lostEvents, viewerFor(check, node), since, to)
+            ? Doubt.LOSS
+            : unreadOrDropped(slot, since, to, key);
+    return doubt == null && since > from ? Doubt.BEFORE_RULE : doubt;
   }
 
   /** Concurrency and the end of a history need no order, so any node's event could settle them. */
@@ -248,6 +283,12 @@ public final class Coverage {
     return touches(known.lostEvents, viewer, from, to)
         || touches(known.lostSteps, viewer, from, to)
         || known.skipped.overlaps(from, to);
+  }
+
+  /** Whether a record may be missing of any node but these. */
+  public boolean lacksRecordsOfOthers(IntPredicate nodes, long from, long to) {
+    return known.lostEvents.overlaps(from, to, nodes.negate())
+        || known.lostSteps.overlaps(from, to, nodes.negate());
   }
 
   /** As {@link ClockErrors#fallSince}, but a loss can be declared after the slices it lies in. */

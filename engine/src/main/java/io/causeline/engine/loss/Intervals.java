@@ -15,6 +15,12 @@ public final class Intervals {
 
   /** Returns false if the span only continues one that was already here. */
   public boolean add(long from, long to) {
+    if (!endByStart.isEmpty() && endByStart.lastKey() <= from && latest >= from - 1) {
+      // The usual case, since a loss that lasts is added to with every slice.
+      latest = Math.max(latest, to);
+      endByStart.put(endByStart.lastKey(), latest);
+      return false;
+    }
     Map.Entry<Long, Long> before = endByStart.floorEntry(from);
     boolean continues = before != null && before.getValue() >= from - 1;
     long start = before != null && continues ? before.getKey() : from;

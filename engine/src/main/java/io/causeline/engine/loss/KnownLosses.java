@@ -13,6 +13,7 @@ import java.util.TreeMap;
 final class KnownLosses {
   final ClockErrors clocks = new ClockErrors();
   final Ties ties = new Ties();
+  final Removals removals = new Removals(ties);
   final Clusters clusters = new Clusters();
 
   /** The nodes that may run an incarnation whose start was not recorded under its identity. */
@@ -62,6 +63,7 @@ final class KnownLosses {
     lostEvents.write(out);
     lostSteps.write(out);
     ties.write(out);
+    removals.write(out);
     clusters.write(out);
     for (IntSet nodes : List.of(lacking, withUnseenStarts)) {
       out.varint(nodes.size());
@@ -86,6 +88,7 @@ final class KnownLosses {
     lostEvents.read(in);
     lostSteps.read(in);
     ties.read(in);
+    removals.read(in);
     clusters.read(in);
     for (IntSet nodes : List.of(lacking, withUnseenStarts)) {
       for (int left = in.count(); left > 0; left--) {

@@ -1,7 +1,10 @@
 package io.causeline.engine.loss;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,36 +21,56 @@ final class NodeLosses {
   /** Past so many, the nodes whose losses are oldest become {@link #ANY}. */
   private static final int NODES_MAX = 1024;
 
+  /** A loss that is no older than this may be lasting, and would only be added again. */
+  private static final long LASTING_MICROS = Timing.PROMISE;
+
   private record OfNode(int node, Intervals times) {}
 
   private final Intervals ofAll = new Intervals();
-
-  /** The latest loss comes first, so that a question about recent times reads few. */
-  private final List<OfNode> byNode = new ArrayList<>();
+  private final Int2ObjectMap<OfNode> byNode = new Int2ObjectOpenHashMap<>(0);
+  private final List<OfNode> all = new ArrayList<>();
+  private boolean sorted = true;
 
   /** Returns false if the span only continues a loss of the same node. */
   boolean add(int node, long from, long to) {
-    ofAll.add(from, to);
-    boolean isNew = of(node).add(from, to);
-    byNode.sort(Comparator.comparingLong(own -> -own.times.latest()));
-    if (byNode.size() > NODES_MAX) {
-      Intervals any = of(ANY);
-      int last = byNode.size() - (byNode.get(byNode.size() - 1).node == ANY ? 2 : 1);
-      any.addAll(byNode.remove(last).times);
-      byNode.sort(Comparator.comparingLong(own -> -own.times.latest()));
+    if (!byNode.containsKey(node)) {
+      makeRoom(from);
     }
-    return isNew;
+    ofAll.add(from, to);
+    sorted = false;
+    return of(node).add(from, to);
+  }
+
+  private void makeRoom(long now) {
+    for (int at = all.size() - 1; at >= 0 && all.size() >= NODES_MAX; at--) {
+      OfNode oldest = latestFirst().get(at);
+      if (oldest.times.latest() > now - LASTING_MICROS) {
+        break;
+      } else if (oldest.node != ANY) {
+        all.remove(at);
+        byNode.remove(oldest.node);
+        of(ANY).addAll(oldest.times);
+      }
+    }
   }
 
   private Intervals of(int node) {
-    for (OfNode own : byNode) {
-      if (own.node == node) {
-        return own.times;
-      }
+    OfNode own = byNode.get(node);
+    if (own == null) {
+      own = new OfNode(node, new Intervals());
+      byNode.put(node, own);
+      all.add(own);
     }
-    OfNode own = new OfNode(node, new Intervals());
-    byNode.add(own);
     return own.times;
+  }
+
+  /** So that a question about recent times reads few. Each silent node adds to every slice. */
+  private List<OfNode> latestFirst() {
+    if (!sorted) {
+      all.sort(Comparator.comparingLong(own -> -own.times.latest()));
+      sorted = true;
+    }
+    return all;
   }
 
   boolean isEmpty() {
@@ -59,20 +82,23 @@ final class NodeLosses {
   }
 
   boolean overlaps(long from, long to, IntPredicate nodes) {
-    for (int at = 0; at < byNode.size() && byNode.get(at).times.latest() >= from; at++) {
-      if (byNode.get(at).times.overlaps(from, to) && nodes.test(byNode.get(at).node)) {
+    for (OfNode own : latestFirst()) {
+      if (own.times.latest() < from) {
+        break;
+      } else if (own.times.overlaps(from, to) && nodes.test(own.node)) {
         return true;
       }
     }
     return false;
   }
 
-  /** For each of these nodes, its losses that reach into a time, whole. */
   @Nullable Loss latest(long from, long to, BiPredicate<Integer, Long> nodeAndStart) {
     Loss latest = null;
     long after = from;
-    for (int at = 0; at < byNode.size() && byNode.get(at).times.latest() >= after; at++) {
-      OfNode own = byNode.get(at);
+    for (OfNode own : latestFirst()) {
+      if (own.times.latest() < after) {
+        break;
+      }
       Map.Entry<Long, Long> span = own.times.lastBy(to);
       if (span != null && span.getValue() >= after && nodeAndStart.test(own.node, span.getKey())) {
         latest = new Loss(own.node, span.getKey(), span.getValue());
@@ -84,7 +110,7 @@ final class NodeLosses {
 
   void write(ByteWriter out) {
     out.varint(byNode.size());
-    byNode.forEach(own -> own.times.write(out.signed(own.node)));
+    latestFirst().forEach(own -> own.times.write(out.signed(own.node)));
   }
 
   void read(ByteReader in) {

@@ -306,7 +306,7 @@ public final class HandOffs {
 
   /** A time by which the record's incarnation had ended, even if it has no stop. */
   private long endedAt(Vertex record) {
-    return graph.roster.endedAt(record.node());
+    return Math.min(graph.roster.endedAt(record.node()), graph.coverage.cutOffAt(record.node()));
   }
 
   /**

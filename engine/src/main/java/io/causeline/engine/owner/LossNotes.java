@@ -89,12 +89,23 @@ final class LossNotes {
         coverage.lacking().add(remark.node());
       }
     }
+    coverage.followRemovals(start, outline.remarks(), this::isLive, node -> hasEnded(node, start));
     if (start - tiesTidiedAt > TIDY_TIES_EVERY) {
       tiesTidiedAt = start;
-      // A node with a higher id than the roster knows has only just joined.
-      int newest = roster.all().stream().mapToInt(NodeState::id).max().orElse(0);
-      coverage.dropTies(node -> node < newest && roster.get(node) == null);
+      coverage.dropTies(node -> roster.get(node) == null && hasEnded(node, start));
     }
+  }
+
+  private boolean isLive(int id) {
+    NodeState node = roster.get(id);
+    return node != null && node.status() == NodeState.Status.LIVE;
+  }
+
+  /** A node with a higher id than the roster knows has only just joined. */
+  private boolean hasEnded(int node, long by) {
+    return roster.get(node) != null
+        ? roster.endedAt(node) < by
+        : roster.all().stream().anyMatch(other -> other.id() > node);
   }
 
   private void noteOverhang(Outline outline, long start, long end) {

@@ -261,7 +261,12 @@ final class Pass {
     addNews(worker, woken);
     int edgeWords = worker.read(in);
     long skew = scope.coverage.clocks.skewSince(moment.previousFrontier());
-    residences.add(worker.words, edgeWords, end, skew, roster::endedAt);
+    residences.add(
+        worker.words,
+        edgeWords,
+        end,
+        skew,
+        node -> Math.min(roster.endedAt(node), scope.coverage.cutOffAt(node)));
     sweep(worker, woken);
     visitAll(worker, woken.toLongArray(), Visit.STEPS, false);
     for (LongArrayList due = rows.pollDue(); due != null; due = rows.pollDue()) {

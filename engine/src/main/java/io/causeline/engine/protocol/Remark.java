@@ -52,8 +52,16 @@ public record Remark(
     MATCHED,
     /** An order could pass between the node and the numbered one. */
     TIED,
-    /** The node has said what all its ties are, and this slice's remarks hold them. */
+    /**
+     * The node has said what all its ties are, and this slice's remarks hold them. The number is 1
+     * if it may be in touch with a node whose pieces are missing.
+     */
     TIES_SAID,
+    /**
+     * Some node had parted by this time from this one, whose pieces are missing. The number is 1 if
+     * this one's cluster has removed it.
+     */
+    PARTED,
     /** The node's system with the numbered home is in one cluster with the members in the key. */
     CLUSTER,
     /** The node may run an incarnation whose start was not recorded under its identity. */

@@ -5,6 +5,8 @@ import io.causeline.engine.protocol.Groups;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Notice;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -38,6 +40,7 @@ final class Remarks {
   private final List<Remark> single = new ArrayList<>();
   private final Map<Subject, Span> spans = new LinkedHashMap<>();
   private final LongArrayList unknownCauses = new LongArrayList();
+  private final IntSet missing = new IntOpenHashSet();
   private final Groups groups = new Groups();
   private long tiedAt = Long.MAX_VALUE;
   private int clockError;
@@ -46,8 +49,12 @@ final class Remarks {
     return clockError;
   }
 
+  /** A slice's holes are added before its headers. */
   void add(Remark remark) {
     single.add(remark);
+    if (remark.kind() == Remark.Kind.MISSING_PIECES) {
+      missing.add(remark.node());
+    }
   }
 
   /** Widens the one remark that has this kind, subject, reason and number. */
@@ -106,7 +113,8 @@ final class Remarks {
         add(Remark.of(kind, node, from, Math.max(from, loss.to()), loss.reason()));
       } else if (notice instanceof Notice.Ties ties) {
         tiedAt = Math.min(tiedAt, header.since());
-        add(Remark.of(Remark.Kind.TIES_SAID, node, 0, 0, ""));
+        long inTouch = addPartings(header, ties) ? 1 : 0;
+        add(new Remark(Remark.Kind.TIES_SAID, node, 0, 0, "", "", inTouch, List.of()));
         IntStream.of(ties.peers()).forEach(peer -> groups.tie(node, peer));
         if (ties.hostsEntities()) {
           groups.tie(node, Groups.HOSTS);
@@ -125,6 +133,20 @@ final class Remarks {
       widen(
           new Subject(Remark.Kind.PLAN_USED, behind, "", "", header.planVersion(), List.of()), end);
     }
+  }
+
+  /** Returns whether some missing peer is left from which the node has not parted. */
+  private boolean addPartings(BatchHeader header, Notice.Ties ties) {
+    IntSet peers = IntOpenHashSet.toSet(IntStream.of(ties.peers()).filter(missing::contains));
+    for (Notice notice : header.notices()) {
+      if (notice instanceof Notice.Parted parted && peers.remove(parted.peer())) {
+        long removed = parted.removed() ? 1 : 0;
+        widen(
+            new Subject(Remark.Kind.PARTED, parted.peer(), "", "", removed, List.of()),
+            parted.by());
+      }
+    }
+    return !peers.isEmpty();
   }
 
   List<Remark> all() {

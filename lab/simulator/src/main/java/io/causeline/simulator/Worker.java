@@ -243,8 +243,14 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
         () -> {
           nodes.stream()
               .filter(node -> !node.isDead())
-              .limit(2)
-              .forEach(witness -> IntStream.of(monitorIds).forEach(witness.recorder()::peerGone));
+              .map(Node::recorder)
+              .forEach(
+                  member -> {
+                    for (int dead : monitorIds) {
+                      member.peerGone(dead);
+                      member.parted(dead, true);
+                    }
+                  });
           IntStream.of(deadNodes).forEach(placement::remove);
         });
   }

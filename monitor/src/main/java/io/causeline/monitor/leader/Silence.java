@@ -12,17 +12,15 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Says which nodes are silent, back, exited or gone. A wrong "silent" costs a gap, so a node is
- * blamed only if this monitor could have heard of it.
+ * Says which nodes are silent, back or exited. A wrong "silent" costs a gap, so a node is blamed
+ * only if this monitor could have heard of it. Only its agent or an operator says that one is gone:
+ * a node that its cluster has removed may run on.
  */
 public final class Silence {
   private static final long BACK_MICROS = 2 * Timing.RETRY;
 
   /** The time that agents get to find a monitor, after this one was down, paused or cut off. */
   private static final long GRACE_MICROS = Timing.AGENT_RESENDS + Timing.RETRY;
-
-  /** A node that runs on for longer than this after leaving its cluster has a life of its own. */
-  private static final long LEAVING_MICROS = 30_000_000;
 
   private final Ledger ledger;
   private final NodeMarks marks;
@@ -77,13 +75,10 @@ public final class Silence {
     } else if (node.status() == NodeState.Status.SILENT && now - heard < BACK_MICROS) {
       declare(node, NodeState.Status.LIVE, heard);
     } else if (now - heard > Timing.AGENT_RESENDS && mayBlame) {
-      boolean silent = now - heard > Timing.NODE_SILENT;
       boolean arriving = now - advance.at() < BACK_MICROS;
-      long removed = mark.removedAt();
       // A node that its cluster has removed, unheard since, gets only the time to change monitors.
-      if (!arriving && (removed > heard || (silent && heard < removed + LEAVING_MICROS))) {
-        declare(node, NodeState.Status.GONE, removed > heard ? removed : now);
-      } else if (silent
+      boolean silent = now - heard > Timing.NODE_SILENT || (!arriving && mark.removedAt() > heard);
+      if (silent
           && node.status() == NodeState.Status.LIVE
           // After an outage, which no silence can undo, a node gets the time to send its backlog.
           && !(arriving && afterOutage)) {

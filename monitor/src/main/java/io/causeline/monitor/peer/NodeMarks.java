@@ -22,7 +22,7 @@ public final class NodeMarks {
    *
    * @param nextBatch the first batch that is not confirmed
    * @param exited its last batch is confirmed
-   * @param removedAt when its own cluster removed it
+   * @param removedAt when a cluster last removed it
    */
   public record Mark(int node, long nextBatch, long watermark, boolean exited, long removedAt) {
     void write(ByteWriter out) {
@@ -34,13 +34,12 @@ public final class NodeMarks {
     }
 
     private Mark mergedWith(Mark other) {
-      boolean bothRemoved = removedAt != 0 && other.removedAt != 0;
       return new Mark(
           node,
           Math.max(nextBatch, other.nextBatch),
           Math.max(watermark, other.watermark),
           exited || other.exited,
-          bothRemoved ? Math.min(removedAt, other.removedAt) : removedAt + other.removedAt);
+          Math.max(removedAt, other.removedAt));
     }
   }
 

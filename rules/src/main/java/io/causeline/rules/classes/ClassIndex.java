@@ -136,9 +136,9 @@ public final class ClassIndex implements AutoCloseable {
 
   /** A Scala class's companion shares its name, and is not the message. */
   private boolean isCompanion(ClassInfo type) {
-    String name = type.getName();
-    ClassInfo twin = name.endsWith("$") ? find(name.substring(0, name.length() - 1)) : null;
-    return twin != null && (twin.isInterface() || !twin.getDeclaredConstructorInfo().isEmpty());
+    return bySimpleName.getOrDefault(simpleName(type), List.of()).stream()
+        .filter(twin -> nameOf(type).equals(nameOf(twin) + "$"))
+        .anyMatch(twin -> twin.isInterface() || !twin.getDeclaredConstructorInfo().isEmpty());
   }
 
   private static Code read(ClassInfo type) {

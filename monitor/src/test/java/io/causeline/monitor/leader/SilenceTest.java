@@ -1,0 +1,105 @@
+package io.causeline.monitor.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.ledger.Archive;
+import io.causeline.ledger.Ledger;
+import io.causeline.ledger.Member;
+import io.causeline.ledger.SimStore;
+import io.causeline.monitor.peer.FiveMonitors;
+import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.report.Findings;
+import io.causeline.report.Gap;
+import io.causeline.report.NodeState.Status;
+import io.causeline.report.Times;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the leader makes of a silent node, over a real store. */
+class SilenceTest {
+  private static final long SECOND = 1_000_000;
+
+  private final SimStore store = new SimStore(List.of(new Member("a", "", "a", "", "")));
+  private long now = 1_000 * SECOND;
+
+  private final Ledger ledger =
+      proxy(
+          Ledger.class,
+          (self, method, given) -> {
+            switch (method.getName()) {
+              case "setNodeStatus" ->
+                  store.setNodeStatus((int) given[0], (Status) given[1], (long) given[2], now);
+              case "submit" -> store.submit((Findings) given[0], now);
+              default -> {
+                return proxy(Archive.class, (it, any, page) -> store.changesAfter((long) page[0]));
+              }
+            }
+            return CompletableFuture.completedFuture(null);
+          });
+
+  @BeforeEach
+  void join() {
+    store.found(false, now);
+    store.registerNode("run", "shop", 0, now);
+  }
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-10, 2})
+  void aRemovedNodeIsSilentAndNotGone(int removedAfterSeconds) {
+    FiveMonitors monitors = new FiveMonitors();
+    NodeMarks marks = new NodeMarks();
+    Silence silence = new Silence(ledger, marks, monitors.surroundings().peers());
+    int node = store.view().roster().get(0).id();
+    now += 20 * SECOND;
+    long heard = now;
+    marks.merge(new NodeMarks.Mark(node, 1, heard, false, heard + removedAfterSeconds * SECOND));
+    for (; now < heard + 60 * SECOND; now += SECOND / 10) {
+      monitors.pass(SECOND / 10);
+      silence.judge(store.view(), now, now);
+    }
+    assertThat(store.view().roster())
+        .singleElement()
+        .matches(it -> it.status() == Status.SILENT && it.since() == heard);
+  }
+
+  @Test
+  void aGapThatTheFirstReleaseLeftOpenIsClosed() {
+    String own = Gap.DECLARED_LOSS + "silence-1-5";
+    store.submit(
+        new Findings(List.of(), List.of(open("old"), open(own)), List.of(), Map.of(), Map.of()),
+        now);
+    new OldGaps(ledger).close(store.view(), now + SECOND);
+    assertThat(store.view().openGaps()).isEqualTo(1);
+    assertThat(store.view().openLosses()).containsExactly(own);
+  }
+
+  private Gap open(String id) {
+    return new Gap(
+        id,
+        List.of("r"),
+        Times.instant(now),
+        null,
+        "shop fell silent",
+        List.of("shop"),
+        null,
+        null,
+        List.of());
+  }
+
+  private static <T> T proxy(Class<T> type, InvocationHandler answers) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, answers));
+  }
+}
