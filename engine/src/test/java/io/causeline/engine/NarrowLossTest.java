@@ -77,6 +77,27 @@ class NarrowLossTest {
   }
 
   @Test
+  void aWindowThatHoldsALossIsNotBlamedOnItsRule() throws RuleException {
+    Scene scene = new Scene("");
+    Entity dock = scene.east.start("Dock", 1);
+    scene.pass(ofSeconds(1));
+    scene.apply(PAID);
+    scene.east.takePlan();
+    scene.west.takePlan();
+    scene.pass(ofSeconds(5));
+    scene.east.declaresLoss("its ring was full");
+    scene.pass(ofSeconds(5));
+    dock.wakes().sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.gaps())
+        .filteredOn(gap -> gap.keys() != null)
+        .extracting(Gap::reason)
+        .singleElement()
+        .matches(reason -> !reason.contains("before the rule"));
+  }
+
+  @Test
   void aWindowFromBeforeItsRuleIsNotBlamedOnAnUnrelatedLoss() throws RuleException {
     Scene scene = new Scene("");
     Entity dock = scene.east.start("Dock", 1);

@@ -162,6 +162,8 @@ class SenderTest {
     long oldId = context.stampId();
     long oldBits = context.stampBits();
     awaitSteps(1, 3);
+    long confirmed = cluster.now();
+    Await.until("later batches", () -> cluster.batchesOf(1).size() > 30);
     cluster.id = 78;
     intake().close();
     // Its first acknowledgement may just have sent the node home, with a welcome from before.
@@ -176,7 +178,10 @@ class SenderTest {
     assertThat(step.step()).isEqualTo(4);
     assertThat(step.previous()).isEqualTo(Stamp.UNKNOWN);
     assertThat(step.cause()).isEqualTo(Stamp.UNKNOWN);
-    assertThat(cluster.transcriptOf(2).notices()).hasAtLeastOneElementOfType(Notice.Loss.class);
+    assertThat(cluster.transcriptOf(2).notices())
+        .as("a loss, but not of what was confirmed")
+        .isNotEmpty()
+        .allMatch(notice -> notice instanceof Notice.Loss loss && loss.from() > confirmed);
   }
 
   @Test

@@ -84,8 +84,7 @@ final class Collector {
   private List<Gap> takeGaps(List<Partition> all, Situation situation, List<Gap> checkedLate) {
     List<Gap> stated = gaps.take(situation.openLosses());
     for (Partition partition : stated.isEmpty() ? List.<Partition>of() : all) {
-      Copy copy = partition.copy;
-      if (copy != null) {
+      for (Copy copy : partition.copies()) {
         stated.forEach(gap -> copy.gaps.note(gap, partition.number));
       }
     }

@@ -28,6 +28,9 @@ final class Copy {
 
   boolean skipped;
 
+  /** Those of the nodes that have been silent for so long that late passes go without them. */
+  final IntSet awaited = new IntOpenHashSet();
+
   /** Those of the nodes that were declared silent. Checkpoints leave it out. */
   final IntSet silent = new IntOpenHashSet();
 
@@ -46,6 +49,30 @@ final class Copy {
     this.slice = slice;
   }
 
+  /** Whether a late pass could read anything that the present pass has not. */
+  boolean isDue() {
+    return skipped || nodes.size() > awaited.size();
+  }
+
+  /** Takes over the work of a later copy. */
+  Copy absorb(@Nullable Copy later) {
+    if (later != null) {
+      nodes.addAll(later.nodes);
+      awaited.addAll(later.awaited);
+      silent.addAll(later.silent);
+      skipped |= later.skipped;
+      lastLackAt = Math.max(lastLackAt, later.lastLackAt);
+      gaps.addAll(later.gaps);
+    }
+    return this;
+  }
+
+  /** The next checkpoint holds it in another place, and so must hold it whole. */
+  Copy moved() {
+    saved = false;
+    return this;
+  }
+
   static void write(@Nullable Copy copy, boolean whole, ByteWriter out) {
     if (copy == null) {
       out.int8(Stored.NONE.ordinal());
@@ -60,6 +87,8 @@ final class Copy {
     out.varint(copy.slice).varint(copy.lastLackAt).int8(copy.skipped ? 1 : 0);
     out.varint(copy.nodes.size());
     copy.nodes.forEach(out::varint);
+    out.varint(copy.awaited.size());
+    copy.awaited.forEach(out::varint);
     copy.gaps.write(out);
   }
 
@@ -78,6 +107,7 @@ final class Copy {
     copy.lastLackAt = in.varint();
     copy.skipped = in.int8() != 0;
     copy.nodes.addAll(in.list(ByteReader::count));
+    copy.awaited.addAll(in.list(ByteReader::count));
     copy.gaps.read(in);
     return copy;
   }

@@ -338,7 +338,10 @@ public final class KeyOwner {
         .mapToLong(
             partition ->
                 Slices.firstMicro(
-                    partition.copy == null ? partition.pass.nextSlice : partition.copy.slice))
+                    partition.copies().stream()
+                        .mapToLong(copy -> copy.slice)
+                        .min()
+                        .orElse(partition.pass.nextSlice)))
         .min()
         .orElse(0);
   }

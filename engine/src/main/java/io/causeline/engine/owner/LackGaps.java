@@ -8,6 +8,7 @@ import io.causeline.report.Times;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.WireException;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -34,24 +35,34 @@ final class LackGaps {
         ranges == null
             ? gap.keys() == null && (gap.isOfDeclaredLoss() || gap.incident() != null)
             : gap.reason().equals(SKIPPED) && ranges.contains(partition);
-    if (lacks && (byId.size() < KEPT_MAX || byId.containsKey(gap.id()))) {
+    if (lacks) {
+      keep(gap);
+    }
+  }
+
+  void addAll(LackGaps later) {
+    later.byId.values().forEach(this::keep);
+  }
+
+  private void keep(Gap gap) {
+    if (byId.size() < KEPT_MAX || byId.containsKey(gap.id())) {
       byId.merge(gap.id(), gap.withSuspects(List.of()), Gap::mergedWith);
     }
   }
 
-  /** Those in whose time the late pass has lacked nothing. */
-  List<Gap> checked(int partition, Coverage late, long stillUnchecked) {
+  /** Those in whose time the late pass has lacked nothing but the nodes that are still awaited. */
+  List<Gap> checked(int partition, Coverage late, IntSet awaited, long stillUnchecked) {
     return byId.values().stream()
-        .filter(gap -> isWhole(gap, late))
+        .filter(gap -> isWhole(gap, late, awaited))
         .map(gap -> gap.checkedLateIn(partition, stillUnchecked))
         .toList();
   }
 
-  private static boolean isWhole(Gap gap, Coverage late) {
+  private static boolean isWhole(Gap gap, Coverage late, IntSet awaited) {
     Instant end = gap.to();
     long from = Times.micros(gap.from());
     return end != null
-        && !late.lacksRecords(from, Times.micros(end))
+        && !late.lacksRecordsOfOthers(awaited::contains, from, Times.micros(end))
         && !late.lacksState(from, Times.micros(end));
   }
 

@@ -10,6 +10,9 @@ import io.causeline.engine.protocol.Remark;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntPredicate;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class LateChecking {
   /** The first pass must have had all its records, and have kept up, for this long. */
   private static final long CALM_MICROS = Timing.RETRY;
+
+  /** The others' records are checked late without a node that has been silent for this long. */
+  private static final long LONG_SILENCE_MICROS = Timing.NODE_SILENT + Timing.PROMISE;
 
   private static final int WAITING_MAX = 50;
 
@@ -33,28 +39,59 @@ final class LateChecking {
 
   /** Call it before a partition's pass takes a slice. */
   void beforeTaking(Partition partition, Outline outline, List<Partition> all) {
+    long until = Slices.lastMicro(outline.extent().lastSlice());
     for (Remark remark : outline.remarks()) {
-      // A node may have sent its backlog and exited since the slice was sealed.
-      if (remark.kind() == Remark.Kind.MISSING_PIECES && !isGone(remark.node())) {
-        // A late pass would go without these pieces too, so it starts again once they have come.
-        stop(partition);
-        Copy copy = lack(partition, Slices.lastMicro(outline.extent().lastSlice()), all);
-        if (copy != null) {
-          copy.nodes.add(remark.node());
-          if (hasStatus(remark.node(), NodeState.Status.SILENT)) {
-            copy.silent.add(remark.node());
-          }
-        }
+      if (remark.kind() == Remark.Kind.MISSING_PIECES && mayStillCome(remark)) {
+        noteHole(partition, remark.node(), until, all);
       }
     }
+    long keptFrom = partition.pass.moment.frontier() - outline.retentionMicros();
     Copy copy = partition.copy;
     Pass late = partition.latePass;
-    if (copy != null
-        && Slices.firstMicro(late == null ? copy.slice : late.nextSlice)
-            < partition.pass.moment.frontier() - outline.retentionMicros()) {
+    if (copy != null && Slices.firstMicro(late == null ? copy.slice : late.nextSlice) < keptFrom) {
       stop(partition);
       partition.copy = null;
     }
+    if (partition.parked != null && Slices.firstMicro(partition.parked.slice) < keptFrom) {
+      partition.parked = null;
+    }
+  }
+
+  /**
+   * Since the slice was sealed, a node may have sent its backlog and exited, or another agent may
+   * have sent its spool. Only a killed node's last moment is sure not to come.
+   */
+  private boolean mayStillCome(Remark hole) {
+    NodeState node = roster.get(hole.node());
+    return node != null
+        && (node.status() != NodeState.Status.GONE || hole.to() < node.since() - CALM_MICROS);
+  }
+
+  private void noteHole(Partition partition, int node, long until, List<Partition> all) {
+    if (awaits(partition.copy, node) || awaits(partition.parked, node)) {
+      return;
+    }
+    // A late pass would go without these pieces too, so it starts again once they have come.
+    stop(partition);
+    Copy copy = partition.copy;
+    if (copy == null || !copy.nodes.contains(node)) {
+      copy = lack(partition, until, all);
+    }
+    NodeState state = roster.get(node);
+    if (copy != null && state != null) {
+      copy.lastLackAt = until;
+      copy.nodes.add(node);
+      if (state.status() == NodeState.Status.SILENT) {
+        copy.silent.add(node);
+        if (until - state.since() > LONG_SILENCE_MICROS) {
+          copy.awaited.add(node);
+        }
+      }
+    }
+  }
+
+  private static boolean awaits(@Nullable Copy copy, int node) {
+    return copy != null && copy.awaited.contains(node);
   }
 
   void beforeSkipping(Partition partition, long toSlice, List<Partition> all) {
@@ -64,20 +101,51 @@ final class LateChecking {
     }
   }
 
-  /** Returns null if there is no room for a copy. */
+  /** Returns null if there is no copy, and no room for one. */
   private @Nullable Copy lack(Partition partition, long until, List<Partition> all) {
-    if (partition.copy == null) {
-      long taken =
-          all.stream()
-              .mapToLong(other -> other.copy == null ? 0 : other.copy.snapshot.length)
-              .sum();
-      if (taken + partition.pass.rows.arena().bytesHeld() > config.sliceBytes / 2) {
-        return null;
+    Copy copy = partition.copy;
+    // From a copy that only waits, a late pass would have to go through all of that silence again.
+    boolean wanted = copy == null || (!copy.isDue() && copy.slice < partition.pass.nextSlice);
+    if (wanted && hasRoom(partition, all)) {
+      if (copy != null) {
+        partition.parked = partition.parked == null ? copy.moved() : partition.parked.absorb(copy);
       }
-      partition.copy = new Copy(passes.copyOf(partition.pass), partition.pass.nextSlice);
+      copy = new Copy(passes.copyOf(partition.pass), partition.pass.nextSlice);
+      partition.copy = copy;
     }
-    partition.copy.lastLackAt = until;
-    return partition.copy;
+    if (copy != null) {
+      copy.lastLackAt = until;
+    }
+    return copy;
+  }
+
+  private boolean hasRoom(Partition partition, List<Partition> all) {
+    long taken =
+        all.stream()
+            .flatMap(other -> other.copies().stream())
+            .mapToLong(copy -> copy.snapshot.length)
+            .sum();
+    return taken + partition.pass.rows.arena().bytesHeld() <= config.sliceBytes / 2;
+  }
+
+  /** Makes a late pass due for each awaited node that has returned or ended. */
+  @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
+  private void followAwaited(Partition partition) {
+    if (partition.rosterFollowed == roster.all()) {
+      return;
+    }
+    partition.rosterFollowed = roster.all();
+    IntPredicate isOver = node -> !hasStatus(node, NodeState.Status.SILENT);
+    Copy parked = partition.parked;
+    if (parked != null && parked.awaited.intStream().anyMatch(isOver)) {
+      partition.copy = parked.absorb(partition.copy).moved();
+      partition.parked = null;
+    }
+    Copy copy = partition.copy;
+    if (copy != null && copy.awaited.removeIf(isOver)) {
+      stop(partition);
+      copy.lastLackAt = Math.max(copy.lastLackAt, partition.pass.moment.frontier());
+    }
   }
 
   /** Late passes ask the same monitors as the present does, so they pause while any is behind. */
@@ -104,6 +172,7 @@ final class LateChecking {
 
   /** Starts or ends the partition's late pass, if either is due. Its end adds to the gaps. */
   void review(Partition partition, long present, List<Gap> checked) {
+    followAwaited(partition);
     Copy copy = partition.copy;
     Pass late = partition.latePass;
     long frontier = partition.pass.moment.frontier();
@@ -121,14 +190,14 @@ final class LateChecking {
       if (late.nextSlice >= partition.pass.nextSlice
           && late.judgedThrough() >= partition.pass.judgedThrough() - CALM_MICROS) {
         long unchecked = unchecked(late) - copy.uncheckedBefore;
-        checked.addAll(copy.gaps.checked(partition.number, late.scope.coverage, unchecked));
-        replace(partition, late);
+        IntSet awaited = new IntOpenHashSet();
+        partition.copies().forEach(each -> awaited.addAll(each.awaited));
+        checked.addAll(
+            copy.gaps.checked(partition.number, late.scope.coverage, awaited, unchecked));
+        replace(partition, copy, late);
       }
       return;
-    } else if (!isCalm(frontier - copy.lastLackAt, present - frontier)) {
-      return;
-    } else if (!copy.skipped && copy.nodes.intStream().allMatch(this::isGone)) {
-      partition.copy = null;
+    } else if (!copy.isDue() || !isCalm(frontier - copy.lastLackAt, present - frontier)) {
       return;
     }
     partition.latePass = passes.restoreLate(partition, copy);
@@ -150,7 +219,10 @@ final class LateChecking {
     return config.skipsWhenLate
         && frontier < copy.lastLackAt + Timing.NODE_SILENT
         && copy.silent.intStream().anyMatch(node -> hasStatus(node, NodeState.Status.LIVE))
-        && copy.silent.intStream().noneMatch(node -> hasStatus(node, NodeState.Status.SILENT));
+        && copy.silent
+            .intStream()
+            .noneMatch(
+                node -> hasStatus(node, NodeState.Status.SILENT) && !copy.awaited.contains(node));
   }
 
   private boolean hasStatus(int node, NodeState.Status status) {
@@ -158,18 +230,16 @@ final class LateChecking {
     return state != null && state.status() == status;
   }
 
-  private boolean isGone(int node) {
-    NodeState state = roster.get(node);
-    return state == null || state.status() == NodeState.Status.GONE;
-  }
-
   /** The late pass's counts take the place of the first one's. */
-  private void replace(Partition partition, Pass late) {
+  private void replace(Partition partition, Copy copy, Pass late) {
     partition.statements.oweAll();
     passes.close(partition.pass);
     late.scope.isLate = false;
     partition.pass = late;
     partition.latePass = null;
-    partition.copy = null;
+    copy.skipped = false;
+    copy.nodes.retainAll(copy.awaited);
+    copy.silent.retainAll(copy.awaited);
+    partition.copy = copy.awaited.isEmpty() ? null : copy;
   }
 }

@@ -7,6 +7,7 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Visit;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
+import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.rules.Clause;
 import io.causeline.wire.Keys;
@@ -15,6 +16,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,12 @@ final class Partition {
   @Nullable Pass latePass;
   @Nullable Copy copy;
 
+  /** An older copy, which only waits for nodes that have long been silent. */
+  @Nullable Copy parked;
+
+  /** The roster against which the copies' awaited nodes were last held. */
+  List<NodeState> rosterFollowed = List.of();
+
   /** Violations that were settled by this time have a report or a gap. */
   long covered;
 
@@ -54,6 +63,11 @@ final class Partition {
     suspects = pass.scope.suspects;
     covered = checkedThrough;
     adoptedThrough = checkedThrough;
+  }
+
+  /** The oldest first. */
+  List<Copy> copies() {
+    return Stream.of(parked, copy).filter(Objects::nonNull).toList();
   }
 
   /** How far its first pass has come, with what that has just put aside. */

@@ -62,7 +62,10 @@ final class Passes {
     Pass pass = read(readers, number, new Long2ObjectLinkedOpenHashMap<>(), removed);
     Partition partition = new Partition(pass, checkedThrough);
     try {
-      readers.forEach(in -> partition.copy = Copy.read(partition.copy, in));
+      for (ByteReader in : readers) {
+        partition.copy = Copy.read(partition.copy, in);
+        partition.parked = Copy.read(partition.parked, in);
+      }
     } catch (WireException unreadable) {
       close(pass);
       throw unreadable;
@@ -105,6 +108,7 @@ final class Passes {
     boolean all = whole || !pass.rows.tracksChanges() || !pass.residences.tracksChanges();
     ByteWriter out = snapshots.write(pass, all, true);
     Copy.write(partition.copy, all, out);
+    Copy.write(partition.parked, all, out);
     return new Checkpoint(
         partition.number,
         all,
