@@ -24,6 +24,9 @@ record MemoryPlan(long heapBytes, long machineBytes) {
   /** What a stored piece takes on the heap: its header, and its entries in two indexes. */
   private static final int PIECE_BYTES = 200;
 
+  /** What a key takes on the heap: its entry in the index, its timer, and its mark as changed. */
+  private static final int KEY_BYTES = 48;
+
   /** Classes, compiled code, threads, sockets and the ledger's database. */
   private static final long OTHER_NATIVE_BYTES = 400 << 20;
 
@@ -52,6 +55,19 @@ record MemoryPlan(long heapBytes, long machineBytes) {
   /** How many pieces the heap has room to index. */
   long pieces() {
     return ofFreeHeap(0.1) / PIECE_BYTES;
+  }
+
+  /** How many keys the heap has room to index. */
+  long keys() {
+    return ofFreeHeap(0.3) / KEY_BYTES;
+  }
+
+  /**
+   * The most state in one partition. Restoring it takes about six times as much heap, and the
+   * length of its chain of checkpoints must fit an int.
+   */
+  long partitionBytes() {
+    return Math.min(400 << 20, ofFreeHeap(0.05));
   }
 
   /** Off the heap. */

@@ -128,6 +128,8 @@ final class RealMachine implements Machine, AutoCloseable {
     settings.executor = forKeys ? judges : this::link;
     if (forKeys) {
       settings.stateMemory = state.emptied();
+      settings.keysMax = memory.keys();
+      settings.partitionBytesMax = memory.partitionBytes();
     }
     return settings;
   }

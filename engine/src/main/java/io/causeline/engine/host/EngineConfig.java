@@ -52,6 +52,12 @@ public final class EngineConfig {
 
   public StateMemory stateMemory = LongBuffer::allocate;
 
+  /** The most keys that one monitor holds. Each takes heap, wherever its row is kept. */
+  public long keysMax = Long.MAX_VALUE;
+
+  /** The most state that one partition holds. Its checkpoints pass through the heap. */
+  public long partitionBytesMax = Long.MAX_VALUE;
+
   /** How many tasks each half of the engine may give {@link #executor} at once. */
   public int threads = 1;
 

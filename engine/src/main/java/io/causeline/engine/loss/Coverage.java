@@ -214,7 +214,7 @@ public final class Coverage {
   }
 
   public void forget(String slot, long from, long to) {
-    addLoss(KnownLosses.of(known.forgottenBySlot, slot), from, to);
+    addLoss(known.forgottenOf(slot), from, to);
   }
 
   /** Why an event of a slot could lie in this time unseen, for a trigger on a node, or null. */

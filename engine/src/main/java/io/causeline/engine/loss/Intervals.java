@@ -8,10 +8,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A bounded set of inclusive spans of time. When it is full, the oldest spans run together. */
 public final class Intervals {
-  private static final int SPANS_MAX = 4096;
-
+  private final int spansMax;
   private final TreeMap<Long, Long> endByStart = new TreeMap<>();
   private long latest = Long.MIN_VALUE;
+
+  public Intervals() {
+    this(4096);
+  }
+
+  Intervals(int spansMax) {
+    this.spansMax = spansMax;
+  }
 
   /** Returns false if the span only continues one that was already here. */
   public boolean add(long from, long to) {
@@ -32,7 +39,7 @@ public final class Intervals {
     swallowed.clear();
     endByStart.put(start, end);
     latest = Math.max(latest, end);
-    if (endByStart.size() > SPANS_MAX) {
+    if (endByStart.size() > spansMax) {
       long first = endByStart.pollFirstEntry().getKey();
       endByStart.put(first, endByStart.pollFirstEntry().getValue());
     }

@@ -50,6 +50,11 @@ final class KnownLosses {
   long earliestNewLoss = Long.MAX_VALUE;
   long latestLossStart;
 
+  /** Each event that finds no room adds a span to its slot, just when memory is short. */
+  Intervals forgottenOf(String slot) {
+    return forgottenBySlot.computeIfAbsent(slot, unused -> new Intervals(8));
+  }
+
   static Intervals of(Map<String, Intervals> losses, String name) {
     return losses.computeIfAbsent(name, unused -> new Intervals());
   }
@@ -96,10 +101,11 @@ final class KnownLosses {
       }
     }
     fleetWide().forEach(losses -> losses.read(in));
-    for (var named : List.of(forgottenBySlot, stepsWithoutIdByKind)) {
-      for (int left = in.count(); left > 0; left--) {
-        of(named, in.text()).read(in);
-      }
+    for (int left = in.count(); left > 0; left--) {
+      forgottenOf(in.text()).read(in);
+    }
+    for (int left = in.count(); left > 0; left--) {
+      of(stepsWithoutIdByKind, in.text()).read(in);
     }
     for (int left = in.count(); left > 0; left--) {
       unreadableBySlot.computeIfAbsent(in.text(), unused -> new UnreadableKeys()).read(in);

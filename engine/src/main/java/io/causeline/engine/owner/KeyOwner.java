@@ -176,6 +176,7 @@ public final class KeyOwner {
       skipWhereLate(all, situation.rosterTime());
       flood.review(all, situation.now());
     }
+    passes.boundKeys(allPasses().toList());
     jobs.run(dueJobs(all, situation));
     Findings findings = collector.collect(all, situation);
     overlaps.answerAll(situation.now());

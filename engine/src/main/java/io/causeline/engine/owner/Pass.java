@@ -166,11 +166,15 @@ final class Pass {
     return closed;
   }
 
-  /** Returns its memory, emptied. */
-  Arena close() {
+  void close() {
     closed = true;
     rows.arena().clear();
-    return rows.arena();
+    rows.arena().trim();
+  }
+
+  /** Has it forget its older half after the next slice. */
+  void makeRoom() {
+    outOfRoom = true;
   }
 
   /** Has every open match looked at in the next turn that takes a slice. */
@@ -272,8 +276,10 @@ final class Pass {
     for (LongArrayList due = rows.pollDue(); due != null; due = rows.pollDue()) {
       visitAll(worker, due.toLongArray(), 0, true);
     }
-    if (outOfRoom) {
+    if (outOfRoom || rows.arena().bytesHeld() > config.partitionBytesMax) {
       forgetOlderHalf(worker);
+    } else if (rows.arena().isMostlyFree()) {
+      rows.compact(worker.visit.row);
     }
   }
 

@@ -6,27 +6,29 @@ import io.causeline.engine.judge.Scope;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.state.Arena;
+import io.causeline.engine.state.Chunks;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** Makes passes, and gives the memory of one that has ended to the next. */
+/** Makes passes, and shares the memory among them. */
 final class Passes {
   private final EngineConfig config;
   private final Roster roster;
   private final Snapshots snapshots;
-  private final ArrayDeque<Arena> spare = new ArrayDeque<>();
+  private final Chunks chunks;
 
   Passes(EngineConfig config, Roster roster, Snapshots snapshots) {
     this.config = config;
     this.roster = roster;
     this.snapshots = snapshots;
+    chunks = new Chunks(config.stateMemory);
   }
 
   /**
@@ -118,7 +120,20 @@ final class Passes {
   }
 
   void close(Pass pass) {
-    spare.push(pass.close());
+    pass.close();
+  }
+
+  /** Once the heap can index no more keys, the passes that have the most give some up. */
+  void boundKeys(List<Pass> all) {
+    long keys = all.stream().mapToLong(pass -> pass.rows.size()).sum();
+    if (keys > config.keysMax) {
+      List<Pass> largestFirst = new ArrayList<>(all);
+      largestFirst.sort(Comparator.comparingInt(pass -> -pass.rows.size()));
+      for (int at = 0; at < all.size() && keys > config.keysMax; at++) {
+        largestFirst.get(at).makeRoom();
+        keys -= largestFirst.get(at).rows.size() / 2;
+      }
+    }
   }
 
   private Pass make(
@@ -127,7 +142,7 @@ final class Passes {
       Coverage coverage,
       long nextSlice,
       long judgedThrough) {
-    Arena arena = spare.isEmpty() ? new Arena(config.stateMemory) : spare.pop();
+    Arena arena = new Arena(chunks);
     return new Pass(
         new Scope(partition, coverage, suspects), arena, config, roster, nextSlice, judgedThrough);
   }

@@ -1,6 +1,5 @@
 package io.causeline.engine.state;
 
-import io.causeline.engine.host.StateMemory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.LongBuffer;
 import java.util.Arrays;
@@ -25,14 +24,15 @@ public final class Arena {
 
   static final int WORDS_MAX = words(SIZES - 1);
 
-  private final StateMemory memory;
+  private final Chunks memory;
   private final IntArrayList[] free = new IntArrayList[SIZES];
   private LongBuffer[] chunks = new LongBuffer[0];
   private int chunk = -1;
   private int used;
   private long wordsHeld;
+  private long wordsHeldMost;
 
-  public Arena(StateMemory memory) {
+  public Arena(Chunks memory) {
     this.memory = memory;
     Arrays.setAll(free, unused -> new IntArrayList());
   }
@@ -57,12 +57,26 @@ public final class Arena {
     Arrays.stream(free).forEach(IntArrayList::clear);
     chunk = -1;
     wordsHeld = 0;
+    wordsHeldMost = 0;
+  }
+
+  /** Gives back the chunks that have had no block since it was last cleared. */
+  public void trim() {
+    Arrays.stream(chunks, chunk + 1, chunks.length).forEach(memory::giveBack);
+    chunks = Arrays.copyOf(chunks, chunk + 1);
+    Arrays.stream(free).forEach(IntArrayList::trim);
+  }
+
+  /** Whether so much has been freed that moving the rest together pays. */
+  public boolean isMostlyFree() {
+    return wordsHeldMost > SMALL_CHUNK + 3 * wordsHeld;
   }
 
   /** Returns {@link #NONE} if memory has run out. */
   int allocate(int size) {
     int address = free[size].isEmpty() ? cut(size) : free[size].popInt();
     wordsHeld += address == NONE ? 0 : words(size);
+    wordsHeldMost = Math.max(wordsHeldMost, wordsHeld);
     return address;
   }
 
@@ -92,7 +106,7 @@ public final class Arena {
     LongBuffer more =
         chunks.length == CHUNKS_MAX
             ? null
-            : memory.allocate((int) Math.min(1 << OFFSET_BITS, Math.max(step, 2L * words)));
+            : memory.take((int) Math.min(1 << OFFSET_BITS, Math.max(step, 2L * words)), words + 1);
     if (more != null) {
       chunks = Arrays.copyOf(chunks, chunks.length + 1);
       chunks[chunks.length - 1] = more;

@@ -204,7 +204,7 @@ public final class Rows {
     return at & 0xFFFF_FFFFL;
   }
 
-  /** Moves all rows to the start of the arena, so that small free blocks can hold large rows. */
+  /** Moves all rows to the start of the arena, so that large rows and other arenas get the rest. */
   public void compact(Row scratch) {
     long[] keys = keys();
     LongArrays.unstableSort(
@@ -219,6 +219,8 @@ public final class Rows {
       arena.write(block + 1, scratch.words, scratch.length);
       blocks.put(key, block);
     }
+    arena.trim();
+    blocks.trim();
   }
 
   /** Moves on to a slice. Timers that are set from now on go off after it. */

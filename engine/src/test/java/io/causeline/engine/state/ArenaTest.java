@@ -21,7 +21,8 @@ class ArenaTest {
   void aFullArenaSplitsAFreeBlockAndThenRefuses() {
     AtomicLong chunks = new AtomicLong();
     Arena arena =
-        new Arena(longs -> chunks.getAndIncrement() == 0 ? LongBuffer.allocate(longs) : null);
+        new Arena(
+            new Chunks(longs -> chunks.getAndIncrement() == 0 ? LongBuffer.allocate(longs) : null));
     int large = arena.allocate(Arena.sizeFor(64));
     while (arena.allocate(0) != Arena.NONE) {
       assertThat(arena.bytesHeld()).isLessThan(1 << 20);

@@ -58,8 +58,8 @@ class RowsTest {
 
   @Test
   void aWholeCheckpointAndItsChangesRestoreEveryRow() {
-    Rows rows = new Rows(new Arena(LongBuffer::allocate));
-    Rows restored = new Rows(new Arena(LongBuffer::allocate));
+    Rows rows = new Rows(new Arena(new Chunks(LongBuffer::allocate)));
+    Rows restored = new Rows(new Arena(new Chunks(LongBuffer::allocate)));
     for (int checkpoint = 0; checkpoint < 20; checkpoint++) {
       changeAtRandom(rows);
       // A copy for late checking must take no change away from the next checkpoint.
@@ -77,7 +77,9 @@ class RowsTest {
     AtomicLong used = new AtomicLong();
     Rows rows =
         new Rows(
-            new Arena(longs -> used.addAndGet(longs) > 5_000 ? null : LongBuffer.allocate(longs)));
+            new Arena(
+                new Chunks(
+                    longs -> used.addAndGet(longs) > 5_000 ? null : LongBuffer.allocate(longs))));
     for (int round = 0; round < 20; round++) {
       changeAtRandom(rows);
       rows.compact(row);
@@ -95,7 +97,7 @@ class RowsTest {
   @ParameterizedTest(name = "from slice {0}")
   @ValueSource(longs = {1, (1L << 31) - 100, (1L << 34) - 100})
   void noTimerGoesOffLate(long first) {
-    Rows rows = new Rows(new Arena(LongBuffer::allocate));
+    Rows rows = new Rows(new Arena(new Chunks(LongBuffer::allocate)));
     rows.moveTo(first);
     Set<Long> woken = new HashSet<>();
     for (long key = 1; key <= 300; key++) {

@@ -93,6 +93,7 @@ final class Partitions {
         engine.release(partition.number);
       } else if (!owned && partition.restored != null) {
         partition.restored.cancel(false);
+        keeper.adopted(partition.number);
         partition.restored = null;
       }
     }
@@ -160,6 +161,7 @@ final class Partitions {
             Counters.Count.DISK_ERRORS,
             "cannot read the checkpoint of partition " + partition.number);
       }
+      keeper.adopted(partition.number);
       partition.needsWhole = true;
       partition.wholeBytes = checkpoints.isEmpty() ? 0 : checkpoints.get(0).length;
       // While the restored chain still serves, catching up comes before a new one.

@@ -59,6 +59,7 @@ public final class Keeper {
   private final Queue<Consumer<Chains>> tasks = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Pull> pulls = new TreeMap<>();
   private final Map<Integer, Restore> restores = new TreeMap<>();
+  private final Map<Integer, Handed> handed = new HashMap<>();
 
   /** By partition, the chain that the engine's next changes continue; 0 if it is broken. */
   private final long[] ownChains = new long[Keys.PARTITIONS];
@@ -74,6 +75,9 @@ public final class Keeper {
   private long nextCopyAt;
 
   private record Restore(CompletableFuture<List<byte[]>> result, long begunAt) {}
+
+  /** A restored chain that is on the heap until the engine has adopted it. */
+  private record Handed(long bytes, long at) {}
 
   private record Source(String peer, ChainTip tip) {}
 
@@ -122,6 +126,11 @@ public final class Keeper {
     return restore.result;
   }
 
+  /** The restored chain has left the heap, so that there is room for the next. */
+  public void adopted(int partition) {
+    tasks.add(chains -> handed.remove(partition));
+  }
+
   public void partWanted(String peer, byte[] request) {
     if (tasks.size() < MESSAGES_WAITING_MAX
         && (Pull.isUrgent(request) || !around.links().isBackedUp(peer))) {
@@ -159,6 +168,8 @@ public final class Keeper {
     long now = around.monotonic().getAsLong();
     failed.values().removeIf(until -> now > until);
     restores.values().removeIf(restore -> restore.result.isDone());
+    // An engine that has failed meanwhile never says that it has adopted one.
+    handed.values().removeIf(chain -> now - chain.at > Timing.PROMISE);
     List<Peers.Peer> live = around.peers().live();
     for (var restore : restores.entrySet()) {
       restore(chains, restore.getKey(), restore.getValue(), live, view);
@@ -257,6 +268,9 @@ public final class Keeper {
         && waited < MEMBERS_AWAITED_MICROS) {
       return;
     }
+    if (handed.values().stream().mapToLong(Handed::bytes).sum() >= pullBytesMax) {
+      return;
+    }
     List<Link> links = gather(chains, partition, pull);
     // A chain that stays ahead of the ledger vouches for findings that a recovery has lost.
     if (links == null
@@ -265,6 +279,7 @@ public final class Keeper {
       return;
     }
     pulls.remove(partition);
+    handed.put(partition, new Handed(tip.length(), around.monotonic().getAsLong()));
     restore.result.complete(
         links.stream()
             .takeWhile(link -> link.checkedThrough() <= checkedThrough)

@@ -1,0 +1,49 @@
+package io.causeline.engine.state;
+
+import io.causeline.engine.host.StateMemory;
+import java.nio.LongBuffer;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory that one monitor's arenas share. The host never takes any back, so what one arena no
+ * longer needs waits here for the others. Any thread may call it.
+ */
+public final class Chunks {
+  private final StateMemory memory;
+  private final NavigableMap<Integer, ArrayDeque<LongBuffer>> spareBySize = new TreeMap<>();
+
+  public Chunks(StateMemory memory) {
+    this.memory = memory;
+  }
+
+  /**
+   * A chunk of about the wanted size if there is one, and else of the least; null if of neither.
+   */
+  synchronized @Nullable LongBuffer take(int wanted, int least) {
+    LongBuffer chunk =
+        spare(spareBySize.subMap(Math.max(least, wanted / 4), true, wanted, true).lastEntry());
+    chunk = chunk != null ? chunk : memory.allocate(wanted);
+    // Pieces are never joined again, so a large chunk is cut only when nothing else is left.
+    chunk = chunk != null ? chunk : spare(spareBySize.ceilingEntry(least));
+    if (chunk == null || chunk.capacity() < 2 * wanted) {
+      return chunk;
+    }
+    giveBack(chunk.slice(wanted, chunk.capacity() - wanted));
+    return chunk.slice(0, wanted);
+  }
+
+  synchronized void giveBack(LongBuffer chunk) {
+    spareBySize.computeIfAbsent(chunk.capacity(), size -> new ArrayDeque<>()).push(chunk);
+  }
+
+  private @Nullable LongBuffer spare(Map.@Nullable Entry<Integer, ArrayDeque<LongBuffer>> alike) {
+    if (alike != null && alike.getValue().size() == 1) {
+      spareBySize.remove(alike.getKey());
+    }
+    return alike == null ? null : alike.getValue().pop();
+  }
+}
