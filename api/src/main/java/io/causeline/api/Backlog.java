@@ -71,13 +71,20 @@ final class Backlog {
   }
 
   void remove(int count) {
+    dropEarlierVersions(waiting.subList(0, count));
     waiting.subList(0, count).clear();
+  }
+
+  /** A gap's open version must not reach the receiver after its closed one. */
+  private void dropEarlierVersions(List<News> later) {
+    aside.removeIf(old -> later.stream().anyMatch(news -> news.id().equals(old.id())));
   }
 
   /**
    * Lets the others pass the first thing, which the cursors stay behind. False if there is no room.
    */
   boolean setAside() {
+    dropEarlierVersions(waiting.subList(0, 1));
     return aside.size() < ASIDE_MOST && aside.add(waiting.remove(0));
   }
 

@@ -156,6 +156,22 @@ class WebhookTest {
   }
 
   @Test
+  void aGapThatWasSetAsideIsNotPostedAfterItsLaterVersion() {
+    status = body -> body.contains("overtaken") ? 500 : 204;
+    monitor.store(List.of(), Samples.gap("overtaken", true, List.of("r")));
+    run(20);
+    status = body -> 204;
+    monitor.store(List.of(), Samples.gap("overtaken", false, List.of("r")));
+    run(120);
+
+    assertThat(taken.stream().flatMap(it -> it.gaps().stream()))
+        .last()
+        .extracting(Gap::to)
+        .isNotNull();
+    assertThat(webhook.isFailing()).isFalse();
+  }
+
+  @Test
   void aReceiverThatFailsWheneverItHasSomethingToStoreLosesNothing() {
     status = body -> body.contains("\"ids\"") ? 500 : 204;
     monitor.store(Samples.reports(52_000, 300, "stored"));
