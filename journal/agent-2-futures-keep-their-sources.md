@@ -29,6 +29,10 @@ unknown only if that is not enough.
 `HeapIT` runs 14 programs with and without the agent, and compares the heap that each leaves. Eight failed before, by 10 to 33 MB. In `OrderIT`, `anyOf`,
 `anyOfInAllOf`, `eitherOnExecutor` and `gate` failed before. `gate` counts records and not time: 504 before, and at most 10 now.
 
+A stress test that is not in the build raced two completions against the set-up of ten compositions, 8,000 times on crowded cores. The first fix left 55 `anyOf`s unknown, whose sources
+both completed during the call. It also put 40 `applyToEither`s after both sources, where one had fired the callback and the JDK then gave it the other's value. Now a source with another value is ruled out, and the source whose
+value is given wins (`eitherOvertaken`). The next run had no wrong or unknown order.
+
 ## Cost
 
 A callback that waits allocates one more small object and takes up to three more compare-and-sets. This was not timed. The agent opens `java.util.concurrent`

@@ -21,6 +21,7 @@ final class CompositionScenes(shared: Shared) {
     play("anyOf")(first((a, b) => CompletableFuture.anyOf(a, b)))
     play("anyOfInAllOf")(first((a, b) => CompletableFuture.allOf(CompletableFuture.anyOf(a, b))))
     play("eitherOnExecutor")(eitherOnExecutor())
+    play("eitherOvertaken")(eitherOvertaken())
     play("gate")(gate())
     play("priorityPool")(priorityPool())
     piped("recover")(_().recover { case _: AskTimeoutException => "late" })
@@ -119,6 +120,17 @@ final class CompositionScenes(shared: Shared) {
     val after = take(marks)
     Claims.before(won, after)
     Claims.notBefore(lost, after)
+  }
+
+  /** By the time that the executor runs the callback, the JDK gives it the other future's value. */
+  private def eitherOvertaken(): Unit = {
+    val (late, early) = (new CompletableFuture[Object], new CompletableFuture[Object])
+    val (tasks, marks) = (new LinkedBlockingQueue[Runnable], new LinkedBlockingQueue[(Object, Note)])
+    step(late.acceptEitherAsync(early, (value: Object) => marks.add(value -> mark()), (task: Runnable) => tasks.add(task)))
+    val sent = Map[Object, Note]("early" -> finish(early, "early"), "late" -> finish(late, "late"))
+    take(tasks).run()
+    val (taken, after) = take(marks)
+    for ((value, note) <- sent) if (value == taken) Claims.before(note, after) else Claims.notBefore(note, after)
   }
 
   private def finish(future: CompletableFuture[Object], value: Object): Note =

@@ -93,13 +93,14 @@ public abstract class StageCallback {
       return null;
     }
     Object source = source();
-    // On an executor the JDK looks again, and prefers the first's value if that has come since.
+    // The JDK looks again as it runs the callback, and prefers the first's value if that has come
+    // since.
     boolean overtaken =
         source != first
             && value != null
             && value != Stages.resultOf(source)
             && value == Stages.resultOf(first);
-    return Stages.received(source, overtaken ? first : otherSource());
+    return Stages.received(overtaken ? first : source, otherSource());
   }
 
   final @Nullable Frame begin(@Nullable Object input) {

@@ -3,7 +3,9 @@ package io.causeline.agent.trace;
 import io.causeline.recorder.ActorState;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,9 +102,8 @@ public final class Stages {
   public static void deriveFromAny(Object dependent, Object[] sources, @Nullable Object earlier) {
     if (isUnexplained(dependent)) {
       Object first = firstDone(sources);
-      boolean certain = first == (earlier == null ? lastDone(sources) : earlier);
-      Outcomes.noted(dependent)
-          .causelineSwap(null, certain ? completionOfSource(first) : Completion.UNKNOWN);
+      Object taken = first == earlier ? first : onlyPossible(dependent, sources);
+      Outcomes.noted(dependent).causelineSwap(null, completionOfSource(taken));
     }
   }
 
@@ -202,13 +203,14 @@ public final class Stages {
     return source != null && isDone(source) ? completionOf(source) : Completion.UNKNOWN;
   }
 
-  private static @Nullable Object lastDone(Object[] futures) {
-    for (int at = futures.length - 1; at >= 0; at--) {
-      if (isDone(futures[at])) {
-        return futures[at];
-      }
+  /** Null unless all sources but one are incomplete, or have another value than the dependent. */
+  private static @Nullable Object onlyPossible(Object dependent, Object[] sources) {
+    Object value = resultOf(dependent);
+    List<Object> done = Stream.of(sources).filter(Stages::isDone).toList();
+    if (done.size() > 1 && !((CompletableFuture<?>) dependent).isCompletedExceptionally()) {
+      done = done.stream().filter(source -> resultOf(source) == value).toList();
     }
-    return null;
+    return done.size() == 1 ? done.get(0) : null;
   }
 
   private static VarHandle resultHandle() {
