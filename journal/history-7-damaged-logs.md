@@ -14,12 +14,9 @@ it, on all five disks at once, with nothing lost. Looking for good records behin
 (`AppliedMark`). The entry was synced to the Raft log before, so the store and the logs must reach that position at the next start, whatever the power did. A disk that
 does not is damaged, and stays so until it has caught up. A recovery also waits if any voter's mark is beyond the best copy.
 
-A hole in the applied indexes is now an error as well, and a copied store is compared with the present one under the lock that exchanges them (lead 4 of the review): before,
-a leader's entries could take the store past the copy in between.
-
 **What remains.** The mark is synced with the store, every 128 entries. A power loss together with damage to three disks can hide the loss of fewer than that. A folder from an earlier
 release has no mark until its first start.
 
-**Tests.** `LogDamageTest` overwrites, zeroes and cuts both logs, and also does what a power loss does, which must stop nothing. `ReplicaTest` has the hole.
+**Tests.** `LogDamageTest` overwrites, zeroes and cuts both logs, and also does what a power loss does, which must stop nothing.
 
 **Cost.** One unsynced write of 32 bytes for each entry, and one more sync for every 128.

@@ -37,5 +37,4 @@ off the monitor's network thread.
 ## What remains
 
 Ratis and the JDK's HTTP client hide their sockets, so there the listener is checked before a request, and not on the connection.
-The ledger checks only a peer that has been silent for half a second, since every forwarded write would otherwise pay. A program that
-takes a port within that time of its monitor's death, and answers as a monitor does, would receive entries. `--tls` has no such window.
+The ledger at first checked only a peer that had been silent for half a second, and now [checks each connection](K21-port-taken-at-once.md). 

@@ -15,6 +15,10 @@ number first and sends it along, so a request that was delayed into another outa
 The reports were lost for good only because the returning monitors deleted their copies. The ledger now notes the position that each forced recovery
 went on from, and a copy that reaches past it is kept as `replaced-N/`, in the form of a backup. No message advises emptying a folder any more.
 
+The second tester of the operator's tools read one more way round the operator. An empty disk that had accepted a proposal no longer counted as bad, so a forced recovery that
+was interrupted went on later as an ordinary one, with no gap. Such a disk is now excused only if nothing has been added to the starting state that it accepted
+(`aRecoveryThatACrashInterruptsMustBeForcedAgain`).
+
 **Not chosen.** The review proposed to put the generation in the word. That is too weak: an outage can end by an ordinary election, in the same
 generation, while the monitor that holds the word is paused.
 

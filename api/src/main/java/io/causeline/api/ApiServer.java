@@ -5,7 +5,6 @@ import io.javalin.Javalin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one monitor's HTTP API, web page and metrics, and calls its webhooks. */
@@ -19,7 +18,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   public static ApiServer start(ApiConfig config, Backend backend) {
-    SSLContext credentials = load(config.credentials());
+    RenewedCredentials credentials = load(config.credentials());
     if (credentials == null && !config.listen().getAddress().isLoopbackAddress()) {
       throw Refusal.badInput("listening on " + config.listen() + " needs credentials");
     }
@@ -39,9 +38,9 @@ public final class ApiServer implements AutoCloseable {
     return new ApiServer(server, webhooks);
   }
 
-  private static @Nullable SSLContext load(@Nullable Path folder) {
+  private static @Nullable RenewedCredentials load(@Nullable Path folder) {
     try {
-      return folder == null ? null : new RenewedCredentials(folder).context();
+      return folder == null ? null : new RenewedCredentials(folder);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

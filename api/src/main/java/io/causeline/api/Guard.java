@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.RenewedCredentials;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import io.causeline.wire.protocol.LocalUser;
@@ -16,6 +17,7 @@ import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.server.ConnectionMetaData;
+import org.jspecify.annotations.Nullable;
 
 /** Decides who may ask what. It runs before every request. */
 final class Guard implements Handler {
@@ -26,10 +28,10 @@ final class Guard implements Handler {
   private static final String TRUSTED = "causeline.trusted";
 
   private final String ownHost;
-  private final boolean tls;
+  private final @Nullable RenewedCredentials tls;
   private final Supplier<List<String>> otherPages;
 
-  Guard(String ownHost, boolean tls, Supplier<List<String>> otherPages) {
+  Guard(String ownHost, @Nullable RenewedCredentials tls, Supplier<List<String>> otherPages) {
     this.otherPages = otherPages;
     this.ownHost = ownHost;
     this.tls = tls;
@@ -46,8 +48,8 @@ final class Guard implements Handler {
     http.header("Cross-Origin-Resource-Policy", "same-origin");
     http.header("Referrer-Policy", "no-referrer");
     boolean changes = !Set.of(HandlerType.GET, HandlerType.HEAD).contains(http.method());
-    if (tls) {
-      checkRole(http, changes);
+    if (tls != null) {
+      checkRole(roleOf(http, tls), changes);
     } else {
       checkUser(http);
       checkHost(http);
@@ -55,8 +57,7 @@ final class Guard implements Handler {
     checkSite(http, changes);
   }
 
-  private static void checkRole(Context http, boolean changes) {
-    Access role = roleOf(http);
+  private static void checkRole(Access role, boolean changes) {
     if (role == Access.AGENT) {
       throw Refusal.forbidden("an agent's credential cannot use the API; use a reader's");
     }
@@ -66,12 +67,13 @@ final class Guard implements Handler {
     }
   }
 
-  private static Access roleOf(Context http) {
+  private static Access roleOf(Context http, RenewedCredentials own) {
     X509Certificate[] chain = http.attribute("jakarta.servlet.request.X509Certificate");
     if (chain == null) {
       throw Refusal.forbidden("a credential is needed");
     }
     try {
+      own.requireTrusted(chain);
       return Credentials.accessOf(chain[0]);
     } catch (SSLPeerUnverifiedException e) {
       throw Refusal.forbidden(String.valueOf(e.getMessage()));

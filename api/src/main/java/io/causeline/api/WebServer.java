@@ -1,6 +1,7 @@
 package io.causeline.api;
 
 import io.causeline.ledger.RefusedException;
+import io.causeline.ledger.RenewedCredentials;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.report.Json;
 import io.javalin.Javalin;
@@ -14,7 +15,6 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -38,7 +38,7 @@ final class WebServer {
 
   static Javalin start(
       InetSocketAddress listen,
-      @Nullable SSLContext credentials,
+      @Nullable RenewedCredentials credentials,
       Supplier<List<String>> otherPages,
       Consumer<RoutesConfig> paths) {
     try {
@@ -52,8 +52,7 @@ final class WebServer {
                 setup.staticFiles.add("/web");
                 setup.jetty.addConnector(
                     (jetty, http) -> connector(jetty, http, listen, credentials));
-                setup.routes.before(
-                    new Guard(listen.getHostString(), credentials != null, otherPages));
+                setup.routes.before(new Guard(listen.getHostString(), credentials, otherPages));
                 answerFailures(setup.routes);
                 paths.accept(setup.routes);
               })
@@ -86,11 +85,11 @@ final class WebServer {
       Server jetty,
       HttpConfiguration http,
       InetSocketAddress listen,
-      @Nullable SSLContext credentials) {
+      @Nullable RenewedCredentials credentials) {
     SslContextFactory.Server tls = null;
     if (credentials != null) {
       tls = new SslContextFactory.Server();
-      tls.setSslContext(credentials);
+      tls.setSslContext(credentials.context());
       tls.setNeedClientAuth(true);
       tls.setIncludeProtocols("TLSv1.3");
       // Monitors are known by their role, so the certificate need not name this host.

@@ -1,6 +1,5 @@
 package io.causeline.ledger;
 
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -21,14 +20,12 @@ final class CommitTeller extends GrpcLogAppender {
 
   private static final long UNANSWERED_PAUSE_NANOS = 50_000_000;
 
-  private final boolean tls;
   private volatile long told = -1;
   private @Nullable Timestamp answeredAt;
   private long unanswered;
 
-  CommitTeller(RaftServer.Division server, LeaderState leader, FollowerInfo follower, boolean tls) {
+  CommitTeller(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
     super(server, leader, follower);
-    this.tls = tls;
   }
 
   @Override
@@ -47,13 +44,6 @@ final class CommitTeller extends GrpcLogAppender {
     answeredAt = answered;
     if (unanswered > UNANSWERED_MAX) {
       LockSupport.parkNanos(UNANSWERED_PAUSE_NANOS);
-    }
-    if (!tls
-        && answered.elapsedTime().toLong(TimeUnit.NANOSECONDS) > OwnerFilter.SILENCE_NANOS
-        && OwnerFilter.isAnotherUsers(getFollower().getPeer().getAddress())) {
-      // Ratis asks again at once.
-      LockSupport.parkNanos(OwnerFilter.SILENCE_NANOS);
-      return null;
     }
     // A follower commits only what it has synced, so it learns nothing while it owes an answer.
     boolean heeded = !hasPendingDataRequests();

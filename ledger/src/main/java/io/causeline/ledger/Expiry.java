@@ -64,10 +64,13 @@ final class Expiry {
           "",
           (sequence, json) -> {
             String id = Codec.read(json, String.class);
-            Instant end =
-                Objects.requireNonNull(stored.get(Layout.gap(id), StoredGap.class)).gap().to();
+            StoredGap gap = Objects.requireNonNull(stored.get(Layout.gap(id), StoredGap.class));
+            Instant end = gap.gap().to();
+            // A gap for old triggers, as of a long window, can be new.
             return end == null
-                || (Times.micros(end) < cutOff && ids.add(id) && ids.size() < IDS_MAX);
+                || (Math.max(Times.micros(end), gap.changedAt()) < cutOff
+                    && ids.add(id)
+                    && ids.size() < IDS_MAX);
           });
     }
     return ids;

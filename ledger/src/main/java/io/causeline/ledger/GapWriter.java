@@ -99,7 +99,7 @@ final class GapWriter {
       }
       head.openLosses = Collections.unmodifiableSet(open);
     }
-    writing.put(Layout.gap(gap.id()), new StoredGap(++head.sequence, gap, keyLists));
+    writing.put(Layout.gap(gap.id()), new StoredGap(++head.sequence, gap, keyLists, head.time));
     writing.put(Layout.GAP_CHANGES + Layout.sortable(head.sequence), gap.id());
   }
 

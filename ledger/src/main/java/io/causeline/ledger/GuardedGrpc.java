@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -48,8 +47,7 @@ public final class GuardedGrpc implements RpcType {
       @Override
       public LogAppender newLogAppender(
           RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-        LogAppender sender =
-            new CommitTeller(server, leader, follower, GrpcConfigKeys.TLS.conf(parameters) != null);
+        LogAppender sender = new CommitTeller(server, leader, follower);
         parameters.getNonNull(SENDERS, Senders.class).add(sender);
         return sender;
       }

@@ -90,8 +90,9 @@ final class Layout {
    * Suspects and keys are stored apart, so that adding some does not rewrite the others.
    *
    * @param keyLists the digests of the lists of keys that were stated, in order; they may overlap
+   * @param changedAt the ledger's time at its latest change; 0 before format 3
    */
-  record StoredGap(long sequence, Gap gap, List<String> keyLists) {}
+  record StoredGap(long sequence, Gap gap, List<String> keyLists, long changedAt) {}
 
   /** {@code reason} is the digest under which it may be the {@link LatestIncident}. */
   record StoredIncident(long parts, String reason) {}

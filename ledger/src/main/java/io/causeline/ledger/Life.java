@@ -86,7 +86,8 @@ final class Life implements AutoCloseable {
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, types) ->
-            (tls == null ? builder.addTransportFilter(new OwnerFilter()) : builder)
+            builder
+                .addTransportFilter(tls == null ? new OwnerFilter() : new ResumptionFilter(tls))
                 .channelType(NettyUtils.getServerChannelClass(network))
                 .bossEventLoopGroup(network)
                 .workerEventLoopGroup(network)

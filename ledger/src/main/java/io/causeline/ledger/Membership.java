@@ -35,7 +35,12 @@ record Membership(List<Member> members, Map<String, String> replacing, List<Vote
 
   Membership admit(Member monitor, @Nullable String replaces) {
     String name = monitor.name();
-    boolean takesAVote = replaces != null && names(voters).contains(replaces);
+    // A successor that is itself replaced hands on the vote that it was waiting for.
+    String seat =
+        replaces == null || names(voters).contains(replaces)
+            ? replaces
+            : replacing.getOrDefault(replaces, replaces);
+    boolean takesAVote = seat != null && names(voters).contains(seat);
     // A member without a vote may be chosen to take one.
     if (admits(name)
         && (!takesAVote || names(voters).contains(name) || replacing.containsKey(name))) {
@@ -51,12 +56,14 @@ record Membership(List<Member> members, Map<String, String> replacing, List<Vote
         throw new RefusedException(
             replaces + " is already being replaced; remove its replacement first");
       }
-      next.put(name, replaces);
+      next.put(name, seat);
     }
     List<Member> more = new ArrayList<>(without(Set.of(name)).members);
     more.add(monitor);
     Membership admitted = new Membership(more, next, voters);
-    return replaces == null || takesAVote ? admitted : admitted.without(Set.of(replaces));
+    return replaces == null || names(voters).contains(replaces)
+        ? admitted
+        : admitted.without(Set.of(replaces));
   }
 
   /** The names of those among these voters that are still members. */

@@ -88,6 +88,7 @@ final class Peers implements AutoCloseable {
   Peers(@Nullable GrpcTlsConfig tls, int format) {
     this.tls = tls;
     this.format = format;
+    ServerOwnerCheck.install();
   }
 
   static ServerServiceDefinition service(Map<Call, Handler> handlers) {
@@ -111,12 +112,6 @@ final class Peers implements AutoCloseable {
   CompletableFuture<byte[]> call(String address, Call call, byte[] request) {
     if (closed) {
       return CompletableFuture.failedFuture(new IOException("this monitor is stopping"));
-    }
-    Line known = lines.get(address);
-    boolean inTouch =
-        known != null && System.nanoTime() - known.heardAtNanos().get() < OwnerFilter.SILENCE_NANOS;
-    if (tls == null && !inTouch && OwnerFilter.isAnotherUsers(address)) {
-      return CompletableFuture.failedFuture(new IOException(address + " is another user's port"));
     }
     Line line;
     try {

@@ -184,7 +184,10 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
       return null;
     }
     Standing source = best(present);
-    Predicate<Standing> bad = one -> one.lostData() || source.clusterId() != best.clusterId();
+    Predicate<Standing> bad =
+        one ->
+            source.clusterId() != best.clusterId()
+                || (one.lostData() && !one.awaits(source.position()));
     if (present.stream().filter(bad).count() > present.size() / 2
         || present.stream().anyMatch(one -> one.held().compareTo(source.position()) > 0)) {
       return "nothing is acknowledged, because reports may have been lost with the empty or damaged"

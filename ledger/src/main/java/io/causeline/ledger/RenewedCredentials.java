@@ -7,14 +7,17 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.Principal;
 import java.security.PrivateKey;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509TrustManager;
@@ -58,6 +61,18 @@ public final class RenewedCredentials {
   /** Trusts every role. */
   public X509TrustManager trust() {
     return new Trust();
+  }
+
+  /** Checks the other end again. A session that is resumed never reaches a trust manager. */
+  public void requireTrusted(Certificate[] chain) throws SSLPeerUnverifiedException {
+    try {
+      trust()
+          .checkClientTrusted(
+              Arrays.copyOf(chain, chain.length, X509Certificate[].class), "UNKNOWN");
+    } catch (CertificateException e) {
+      throw new SSLPeerUnverifiedException(
+          "this credential has expired, or its authority was replaced");
+    }
   }
 
   /** When the first certificate of the monitor's own chain expires. */

@@ -152,8 +152,11 @@ final class Replica implements AutoCloseable {
     }
   }
 
-  /** Takes a store from the scratch folder in place of the present one, if it reaches further. */
-  void adopt(Path copy) throws IOException {
+  /**
+   * Takes a store from the scratch folder in place of the present one, if it reaches further and
+   * the check, made at the last moment, does not throw.
+   */
+  void adopt(Path copy, Runnable check) throws IOException {
     try {
       Position offeredAt;
       try (Store checked = Store.verified(copy)) {
@@ -171,6 +174,7 @@ final class Replica implements AutoCloseable {
       Lock lock = exchange.writeLock();
       lock.lock();
       try {
+        check.run();
         if (offeredAt.compareTo(applied()) > 0) {
           promote(copy);
         }

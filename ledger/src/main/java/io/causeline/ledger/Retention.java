@@ -5,7 +5,7 @@ package io.causeline.ledger;
  *
  * @param reportSeconds a report goes this long after it was settled
  * @param reportBytes the oldest reports go while all together take more disk than about this
- * @param gapSeconds a closed gap goes this long after its end
+ * @param gapSeconds a closed gap goes this long after its end and its latest change
  * @param nodeSeconds a node that has ended leaves the roster this long after. One that did not exit
  *     cleanly also stays until every rule is newer than its end, since its loss bears on verdicts
  */

@@ -50,7 +50,15 @@ record Standing(
 
   /** Whether its disk may lack entries that it has acknowledged. */
   boolean lostData() {
-    return position.compareTo(held) < 0 || (clusterId == 0 && (promised == 0 || damaged));
+    return position.compareTo(held) < 0 || clusterId == 0;
+  }
+
+  /** Whether it has only yet to take a starting state, to which nothing has been added. */
+  boolean awaits(Position start) {
+    return held.equals(Position.NONE)
+        && !damaged
+        && start.index() < 0
+        && promised >= start.generation();
   }
 
   /** A leader of an earlier generation than this copy's has yet to notice that it is alone. */

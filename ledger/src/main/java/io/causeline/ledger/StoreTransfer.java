@@ -40,7 +40,9 @@ final class StoreTransfer {
     copyFrom(address, () -> {});
   }
 
-  /** The same, with a task to run after each part of a file. */
+  /**
+   * The same, with a task to run after each part of a file and before the exchange. It may throw.
+   */
   synchronized void copyFrom(String address, Runnable meanwhile) throws IOException {
     Path copy = Files.createDirectories(folder.scratch());
     try {
@@ -59,7 +61,7 @@ final class StoreTransfer {
         }
       }
       call(address, Call.RELEASE, Codec.write(offer.id()));
-      replica.adopt(copy);
+      replica.adopt(copy, meanwhile);
     } finally {
       FileUtils.deleteFully(copy);
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -282,7 +283,8 @@ final class Supervisor implements AutoCloseable {
   }
 
   private void enter(Life current, List<Voter> voters) throws IOException {
-    current.enter(replica.group(), voters, new RaftMachine(replica, this::copyInBackground));
+    current.enter(
+        replica.group(), voters, new RaftMachine(replica, from -> copyInBackground(from, current)));
     folder.syncLogOf(current.self(), replica.group());
     promised = folder.promised();
     endOutage();
@@ -394,11 +396,18 @@ final class Supervisor implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<?> copyInBackground(String address) {
+  /** The next life tells the others where its store stands, so a copy must end with its life. */
+  private CompletableFuture<?> copyInBackground(String address, Life owner) {
     return CompletableFuture.runAsync(
         () -> {
           try {
-            transfer.copyFrom(address);
+            transfer.copyFrom(
+                address,
+                () -> {
+                  if (!owner.equals(life)) {
+                    throw new CancellationException("its life has ended");
+                  }
+                });
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

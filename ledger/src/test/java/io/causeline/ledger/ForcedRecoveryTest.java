@@ -39,6 +39,25 @@ class ForcedRecoveryTest {
     }
   }
 
+  @Test
+  void aRecoveryThatACrashInterruptsMustBeForcedAgain() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 3).startAll()) {
+      moveOnlyCopy(cluster, 3, 0);
+      // All that an empty monitor has stored when it has accepted the proposal.
+      for (int i = 1; i < 3; i++) {
+        try (DataFolder folder = new DataFolder(cluster.dir(i))) {
+          folder.promise(System.currentTimeMillis());
+        }
+      }
+
+      cluster.start(0, 1, 2);
+
+      cluster.recover(0, "may have been lost with the empty or damaged disks of m1, m2");
+      cluster.awaitReady();
+      cluster.assertAllServe(5);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void aBackupRestoresOntoNewAddresses(int moved) throws Exception {

@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,25 @@ class ReplicaTest {
 
       assertThatThrownBy(() -> replica.apply(entry(2))).hasMessageContaining("does not follow");
       assertThat(replica.applied().index()).isZero();
+    }
+  }
+
+  @Test
+  void aCopyDoesNotPutTheStoreBackIfEntriesPassItAtTheLastMoment() throws Exception {
+    try (DataFolder leaders = new DataFolder(dir.resolve("leader"));
+        Replica leader = opened(leaders);
+        DataFolder folder = new DataFolder(dir.resolve("follower"));
+        Replica replica = opened(folder)) {
+      leader.apply(entry(0));
+
+      replica.adopt(
+          Files.move(leader.copy(), folder.scratch()),
+          () -> {
+            replica.apply(entry(0));
+            replica.apply(entry(1));
+          });
+
+      assertThat(replica.applied().index()).isEqualTo(1);
     }
   }
 

@@ -52,6 +52,21 @@ class RetentionTest {
   }
 
   @Test
+  void aNewGapForOldTriggersStaysForTheWholeAge() throws Exception {
+    try (TestCluster cluster = start()) {
+      Ledger ledger = cluster.get(0);
+      ledger.submit(Samples.findings(List.of(), List.of(Samples.gap("old", Samples.START)))).get();
+      passTo(ledger, START + 2 * HOUR_SECONDS * 1_000_000);
+      ledger.submit(Samples.findings(List.of(), List.of(Samples.gap("new", Samples.START)))).get();
+
+      ledger.retain(new Retention(0, 0, HOUR_SECONDS, 0)).get();
+
+      cluster.await("a gap goes", () -> ledger.archive().gap("old").isEmpty());
+      assertThat(ledger.archive().gap("new")).isPresent();
+    }
+  }
+
+  @Test
   void onlyGapsAndNodesThatHaveEndedGo() throws Exception {
     try (TestCluster cluster = start()) {
       Ledger ledger = cluster.get(0);

@@ -116,7 +116,7 @@ class StoreTest {
       writing.commit();
     }
     try (Replica replica = new Replica(folder, summary -> {})) {
-      assertThatThrownBy(() -> replica.adopt(copy))
+      assertThatThrownBy(() -> replica.adopt(copy, () -> {}))
           .hasMessageContaining("has stored format 4, from release 9.9");
     }
   }

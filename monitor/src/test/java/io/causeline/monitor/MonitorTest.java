@@ -2,8 +2,10 @@ package io.causeline.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.api.ApiClient;
+import io.causeline.api.Refusal;
 import io.causeline.api.Status;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Context;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.Test;
 
 class MonitorTest extends WithMonitors {
@@ -105,6 +108,26 @@ class MonitorTest extends WithMonitors {
     Context context = new Context();
     recorder.step(context, dock(recorder), "go", cause.stampId(), cause.stampBits());
     recorder.send(context, new Release(id));
+  }
+
+  @Test
+  void aSessionFromBeforeTheAuthorityWasReplacedAdmitsNoOne() throws Exception {
+    ApiClient oldAdmin = start(1);
+    oldAdmin.applyRules("test.rules", RULES);
+    MonitorAddress address = addresses.get(0);
+    SSLSocketFactory oldAgent =
+        Credentials.load(credentials(Access.AGENT)).context().getSocketFactory();
+    byte[] ack = Frames.encode(new Frame.Ack(1));
+    try (Socket first = oldAgent.createSocket(address.host(), address.agentPort())) {
+      assertThat(ask(first, ack)).isInstanceOf(Frame.Refused.class);
+    }
+
+    TestCredentials.issue(folder);
+
+    assertThatThrownBy(oldAdmin::clearRules).isInstanceOf(Refusal.class);
+    try (Socket resumed = oldAgent.createSocket(address.host(), address.agentPort())) {
+      assertThatIOException().isThrownBy(() -> ask(resumed, ack));
+    }
   }
 
   @Test

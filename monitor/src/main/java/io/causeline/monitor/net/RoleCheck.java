@@ -1,5 +1,6 @@
 package io.causeline.monitor.net;
 
+import io.causeline.ledger.RenewedCredentials;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,9 +15,11 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 final class RoleCheck extends ChannelInboundHandlerAdapter {
   private final SSLEngine engine;
   private final Access role;
+  private final RenewedCredentials own;
   private boolean passed;
 
-  RoleCheck(SSLEngine engine, Access role) {
+  RoleCheck(SSLEngine engine, Access role, RenewedCredentials own) {
+    this.own = own;
     this.engine = engine;
     this.role = role;
   }
@@ -34,6 +37,7 @@ final class RoleCheck extends ChannelInboundHandlerAdapter {
     if (!handshake.isSuccess()) {
       throw new SSLException("no TLS: " + handshake.cause(), handshake.cause());
     }
+    own.requireTrusted(engine.getSession().getPeerCertificates());
     Access shown = Credentials.accessOf(engine.getSession());
     if (shown != role) {
       throw new SSLPeerUnverifiedException(

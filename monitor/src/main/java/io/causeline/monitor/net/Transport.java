@@ -269,7 +269,7 @@ public final class Transport implements Executor, AutoCloseable {
       return;
     }
     SslHandler tls = credentials.handler(asClient, channel.alloc(), handshakes);
-    channel.pipeline().addLast(tls, new RoleCheck(tls.engine(), role));
+    channel.pipeline().addLast(tls, credentials.check(tls, role));
     if (!asClient) {
       strangers.admit(channel, tls);
     }
