@@ -1,6 +1,6 @@
 # What was made under a lost history outlived it
 
-Covers operator-1, operator-2, operator-13 and review-5. The tester of the operator's tools found the first three, and the review of the
+Covers operator-1, operator-2, operator-13 and review-5, and the further cases upkeep-9 and upkeep-13. The tester of the operator's tools found the first three, and the review of the
 ledger and the recorder found the last, with its lead about a spool file that blocks its folder.
 
 ## How it showed
@@ -25,7 +25,7 @@ a monitor deletes batches, checkpoints and archives with another mark. Three thi
 - A monitor that sees the lineage change closes its stages and starts new ones (`RunningStages`). Its ledger stays open, since a group that was just founded may need its vote.
 - Progress that a survivor's outbox sends again from the lost history is not stored. It would have narrowed the gaps of the matches that were open at the backup.
 
-For an unknown id, `Intake` now makes one write, and looks again. If the node is still unknown, the agent is told to join anew. A dead node's spool file is then deleted, which answers the lead; that was read, and not run.
+For an unknown id, `Intake` now makes one write, and looks again. If the node is still unknown, the agent is told to join anew. A dead node's spool file is then deleted, which answers the lead, since found on real processes as upkeep-9.
 
 ## Options that lost
 

@@ -10,7 +10,7 @@ import tempfile
 import threading
 from pathlib import Path
 
-from . import abuse, application, capacity, loads, scenarios, schedule, timeline, upkeep
+from . import abuse, application, capacity, loads, restore, scenarios, schedule, timeline, upkeep
 from .checker import check
 from .cluster import Cluster
 from .history import History
@@ -49,6 +49,7 @@ SCENARIOS = {
         upkeep.rolling_restart,
         upkeep.recovered,
         upkeep.joins_after_recovery,
+        restore.restored,
         upkeep.subscribers,
         upkeep.bad_requests,
     )

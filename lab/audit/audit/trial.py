@@ -38,12 +38,12 @@ class Trial:
         self.watcher_counts = False
         """The recorder reads every report five times, so in a flood it is itself far behind."""
 
-    def load(self, seconds: int, *options: str) -> None:
+    def load(self, seconds: int, *options: str, recorded: bool = True) -> None:
         """Starts what is not running, and returns when the simulator's nodes are live."""
         cluster = self.cluster
         cluster.start(*(i for i in cluster.members if i not in cluster.monitors))
         cluster.await_members()
-        if not self.recorder.threads:
+        if recorded and not self.recorder.threads:
             self.recorder.start()
         command = ["sim", "--truth", self.truth, "--seconds", str(seconds), "--json", *options]
         self.simulator = cluster.spawn(

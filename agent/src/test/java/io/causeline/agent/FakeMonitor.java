@@ -133,7 +133,12 @@ final class FakeMonitor implements AutoCloseable {
       out.write(
           Frames.encode(
               new Frame.Welcome(
-                  CLUSTER, node.node(), node.joinedAt(), node.next().get(), List.of(address()))));
+                  CLUSTER,
+                  node.node(),
+                  node.joinedAt(),
+                  0,
+                  node.next().get(),
+                  List.of(address()))));
       out.write(Frames.encode(new Frame.Plan(plan.encode(), false, 0)));
       while (true) {
         Frame frame = Frames.read(in);

@@ -18,6 +18,7 @@ import io.causeline.engine.pieces.PieceSource;
 import io.causeline.engine.slice.OldSlices;
 import io.causeline.engine.slice.SliceOwner;
 import io.causeline.report.Findings;
+import io.causeline.report.ForgottenNodes;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
@@ -333,7 +334,17 @@ public final class Engine {
 
   private Situation situation() {
     return new Situation(
-        time, time, roster, rules, checkedThrough, 0, openSince, counts, openLosses, owners);
+        time,
+        time,
+        roster,
+        ForgottenNodes.NONE,
+        rules,
+        checkedThrough,
+        0,
+        openSince,
+        counts,
+        openLosses,
+        owners);
   }
 
   /** The findings of several turns. */

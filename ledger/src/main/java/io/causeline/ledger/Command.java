@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.causeline.report.Findings;
+import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Sighting;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Retain.class),
   @JsonSubTypes.Type(Command.Expire.class),
   @JsonSubTypes.Type(Command.Assign.class),
+  @JsonSubTypes.Type(Command.Flag.class),
   @JsonSubTypes.Type(Command.SetRoom.class),
   @JsonSubTypes.Type(Command.AddToCatalog.class),
   @JsonSubTypes.Type(Command.Change.class),
@@ -50,7 +52,7 @@ sealed interface Command {
   /** It follows its gap, which a {@link Submit} states. */
   record Suspect(String gap, PackedReport report) implements Command {}
 
-  record RegisterNode(String run, String name, long keyPrint) implements Command {
+  record RegisterNode(String run, String name, long keyPrint, long begunAt) implements Command {
     public RegisterNode {
       requireNonNull(run);
       requireNonNull(name);
@@ -97,6 +99,8 @@ sealed interface Command {
   }
 
   record AddToCatalog(List<Sighting> sightings) implements Command {}
+
+  record Flag(List<Gap> gaps, long through) implements Command {}
 
   record Assign(List<String> workers) implements Command {}
 

@@ -1,6 +1,7 @@
 package io.causeline.ledger;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import io.causeline.report.ForgottenNodes;
 import io.causeline.report.OpenSince;
 import io.causeline.report.RuleCounts;
 import java.util.HashMap;
@@ -36,6 +37,7 @@ final class Head implements Cloneable {
   long openGaps;
   Set<String> openLosses = Set.of();
   int lastNode;
+  ForgottenNodes forgottenNodes = ForgottenNodes.NONE;
   long rosterChangedAt;
 
   /** The number of the latest of the {@link RecentChanges}. */
@@ -104,6 +106,6 @@ final class Head implements Cloneable {
             .findFirst()
             .orElse(0L);
     return new View.Storage(
-        low, fullSince, reportBytes, retention, deletedThrough, missed, lineage);
+        low, fullSince, reportBytes, retention, deletedThrough, missed, lineage, forgottenNodes);
   }
 }

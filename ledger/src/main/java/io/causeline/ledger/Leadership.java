@@ -69,7 +69,7 @@ final class Leadership {
 
   /** Takes a batch. Its sender learns of success by applying it, and otherwise sends it again. */
   synchronized byte[] write(byte[] batch, Urgency urgency) throws IOException {
-    boolean urgent = urgency == Urgency.NOW;
+    boolean urgent = urgency.compareTo(Urgency.NOW) >= 0;
     Life current = life.get();
     if (current == null || !current.leading() || waiting.size() >= WAITING_MAX) {
       throw new IOException("not the leader, or too busy");

@@ -1,6 +1,7 @@
 package io.causeline.ledger;
 
 import io.causeline.report.Findings;
+import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Sighting;
 import java.util.List;
@@ -52,8 +53,9 @@ public interface Ledger extends Changes, AutoCloseable {
    * Adds a node to the roster. The same {@code run} token always gives the same node.
    *
    * @param keyPrint the fingerprint of the node's hash key; 0 if it has none
+   * @param begunAt see {@link NodeState}
    */
-  CompletableFuture<NodeState> registerNode(String run, String name, long keyPrint);
+  CompletableFuture<NodeState> registerNode(String run, String name, long keyPrint, long begunAt);
 
   /**
    * Changes a node's status. A node that has exited or is gone stays so. One that is live again is
@@ -78,6 +80,12 @@ public interface Ledger extends Changes, AutoCloseable {
 
   /** Stores how far a consumer, such as a webhook, has read. A cursor only moves forward. */
   CompletableFuture<Void> advanceCursor(String consumer, long sequence);
+
+  /**
+   * Stores gaps for all that is unchecked up to a time, and that time with them. It goes ahead of
+   * this monitor's writes that wait, so that no flood of reports delays it, and is never given up.
+   */
+  CompletableFuture<Void> flag(List<Gap> gaps, long through);
 
   /** Stores which monitors share the checking. The ledger does not look at the names. */
   CompletableFuture<Void> assign(List<String> workers);

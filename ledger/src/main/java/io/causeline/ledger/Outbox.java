@@ -5,9 +5,9 @@ import io.causeline.ledger.Head.Receipt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +42,7 @@ final class Outbox {
   private final Courier courier;
   private final Timers timers;
   private final LongSupplier nanos;
-  private final Queue<Write> queued = new ArrayDeque<>();
+  private final Deque<Write> queued = new ArrayDeque<>();
   private final List<Write> out = new ArrayList<>();
   private long number;
   private @Nullable Voter sentTo;
@@ -64,7 +64,12 @@ final class Outbox {
 
   /** A write whose result is completed by someone else before it is sent is dropped. */
   void add(byte[] command, Urgency urgency, CompletableFuture<Long> result) {
-    queued.add(new Write(command, urgency, result));
+    Write write = new Write(command, urgency, result);
+    if (urgency == Urgency.FIRST) {
+      queued.addFirst(write);
+    } else {
+      queued.addLast(write);
+    }
     if (out.isEmpty() || urgency.compareTo(sentWith) > 0) {
       pump();
     }
@@ -108,7 +113,7 @@ final class Outbox {
       return;
     }
     if (out.isEmpty() && !queued.isEmpty()) {
-      if (holdLeftNanos() <= 0 || full || urgencyOf(queued) == Urgency.NOW) {
+      if (holdLeftNanos() <= 0 || full || urgencyOf(queued).compareTo(Urgency.NOW) >= 0) {
         fill();
       } else if (!waitingForHold) {
         waitingForHold = true;

@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import io.causeline.ledger.Peers.Call;
 import io.causeline.report.Findings;
+import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Sighting;
 import java.io.IOException;
@@ -159,8 +160,9 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
-  public CompletableFuture<NodeState> registerNode(String run, String name, long keyPrint) {
-    return write(new Command.RegisterNode(run, name, keyPrint), WRITE_MILLIS)
+  public CompletableFuture<NodeState> registerNode(
+      String run, String name, long keyPrint, long begunAt) {
+    return write(new Command.RegisterNode(run, name, keyPrint, begunAt), WRITE_MILLIS)
         .thenApply(
             id ->
                 unconfirmed().roster().stream().filter(n -> n.id() == id).findAny().orElseThrow());
@@ -209,6 +211,12 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   @Override
   public CompletableFuture<Void> advanceCursor(String consumer, long sequence) {
     return write(new Command.AdvanceCursor(consumer, sequence));
+  }
+
+  @Override
+  public CompletableFuture<Void> flag(List<Gap> gaps, long through) {
+    return enqueue(Codec.write(new Command.Flag(gaps, through)), Urgency.FIRST)
+        .thenApply(done -> null);
   }
 
   @Override
@@ -459,7 +467,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
         return peers.call(
             leader.address(),
             switch (urgency) {
-              case NOW -> Call.WRITE;
+              case NOW, FIRST -> Call.WRITE;
               case SOON -> Call.GATHER;
               case ROUTINE -> Call.PROGRESS;
             },

@@ -27,13 +27,14 @@ final class Roster {
         });
   }
 
-  int register(String run, String name, long keyPrint, Head head, Database.Writing writing) {
+  int register(
+      String run, String name, long keyPrint, long begunAt, Head head, Database.Writing writing) {
     Integer known = idByRun.get(run);
     if (known != null) {
       return known;
     }
     int id = ++head.lastNode;
-    NodeState state = new NodeState(id, name, head.time, Status.LIVE, head.time);
+    NodeState state = new NodeState(id, name, head.time, Status.LIVE, head.time, begunAt);
     store(new StoredNode(run, state, keyPrint), head, writing);
     return id;
   }
@@ -45,7 +46,7 @@ final class Roster {
     }
     NodeState old = node.state();
     if (old.status() != Status.EXITED && old.status() != Status.GONE) {
-      NodeState next = new NodeState(id, old.name(), old.joinedAt(), status, since);
+      NodeState next = new NodeState(id, old.name(), old.joinedAt(), status, since, old.begunAt());
       store(new StoredNode(node.run(), next, node.keyPrint()), head, writing);
     }
   }
@@ -65,6 +66,7 @@ final class Roster {
     StoredNode node = byId.remove(id);
     if (node != null) {
       idByRun.remove(node.run());
+      head.forgottenNodes = head.forgottenNodes.with(node.state());
       listed = null;
       sharedIds = null;
       head.rosterChangedAt = head.time;

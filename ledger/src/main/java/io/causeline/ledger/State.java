@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.ledger.Head.Outcome;
 import io.causeline.ledger.RuleSet.Installed;
 import io.causeline.report.Findings;
+import io.causeline.report.ForgottenNodes;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Report;
@@ -65,6 +66,10 @@ final class State {
     Head head = Objects.requireNonNull(stored.get(Layout.HEAD, Head.class));
     if (!json.has("reportBytes")) {
       head.reportBytes = head.reports * Layout.UNPACKED_REPORT_BYTES;
+    }
+    if (!json.has("forgottenNodes") && head.retention.nodeSeconds() != 0) {
+      // Format 2 kept no trace of the nodes that it deleted.
+      head.forgottenNodes = new ForgottenNodes(0, head.time);
     }
     if (!json.has("meters")) {
       CountWriter.migrate(head);
@@ -162,7 +167,8 @@ final class State {
         rules = rules.hashingWith(node.keyPrint());
         writing.put(Layout.RULES, rules);
       }
-      return roster.register(node.run(), node.name(), node.keyPrint(), head, writing);
+      return roster.register(
+          node.run(), node.name(), node.keyPrint(), node.begunAt(), head, writing);
     } else if (command instanceof Command.SetNodeStatus change) {
       // A silence ends with this entry: until a monitor has seen it, it counts on the open gap.
       long since = change.status() == NodeState.Status.LIVE ? head.time : change.since();
@@ -188,15 +194,24 @@ final class State {
       deletions += Store.DELETIONS_WORTH_A_FLUSH;
       return new ReportWriter(head, writing, gaps).delete(doomed.ids(), false);
     } else if (command instanceof Command.AdvanceCursor cursor) {
-      Map<String, Long> cursors = new HashMap<>(head.cursors);
-      cursors.merge(cursor.consumer(), cursor.sequence(), Math::max);
-      head.cursors = Map.copyOf(cursors);
+      advance(cursor.consumer(), cursor.sequence());
+    } else if (command instanceof Command.Flag flag) {
+      flag.gaps().forEach(gaps::add);
+      if (!UnheardTime.isLost(flag.through(), head)) {
+        advance(View.FLAGGED, flag.through());
+      }
     } else if (command instanceof Command.Admit admit) {
       head.membership = head.membership.admit(admit.monitor(), admit.replaces());
     } else if (command instanceof Command.Dismiss dismiss) {
       head.membership = head.membership.dismiss(dismiss.name());
     }
     return 0;
+  }
+
+  private void advance(String cursor, long to) {
+    Map<String, Long> cursors = new HashMap<>(head.cursors);
+    cursors.merge(cursor, to, Math::max);
+    head.cursors = Map.copyOf(cursors);
   }
 
   private void install(RuleBook next, GapWriter gaps, Database.Writing writing) {

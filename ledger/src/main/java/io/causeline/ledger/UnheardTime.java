@@ -68,13 +68,14 @@ final class UnheardTime {
    * for reports that are lost, and would narrow the gaps of the matches that were open.
    */
   static Findings withoutLostProgress(Findings findings, Head head) {
-    long lostThrough = head.losingTime ? Long.MAX_VALUE : head.lineage.lostThrough();
-    boolean lost =
-        head.lineage.generation() != 0
-            && findings.checkedThrough().values().stream().anyMatch(time -> time <= lostThrough);
-    return lost
+    return findings.checkedThrough().values().stream().anyMatch(time -> isLost(time, head))
         ? new Findings(
             findings.reports(), findings.gaps(), findings.cleared(), Map.of(), findings.counts())
         : findings;
+  }
+
+  static boolean isLost(long time, Head head) {
+    return head.losingTime
+        || (head.lineage.generation() != 0 && time <= head.lineage.lostThrough());
   }
 }

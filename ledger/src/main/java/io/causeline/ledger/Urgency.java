@@ -9,7 +9,9 @@ enum Urgency {
   /** Reports and gaps, and the empty findings that move the ledger's time on: the next round. */
   SOON,
   /** Someone waits for it: a command or a read. */
-  NOW;
+  NOW,
+  /** The same, and it overtakes the writes that wait. */
+  FIRST;
 
   static Urgency of(Findings findings) {
     boolean found = !findings.reports().isEmpty() || !findings.gaps().isEmpty();

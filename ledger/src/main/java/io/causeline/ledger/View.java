@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.report.RuleCounts;
@@ -54,6 +55,14 @@ public record View(
     Storage storage,
     Health health) {
 
+  /** The cursor that holds {@link #flaggedThrough}. */
+  static final String FLAGGED = "watchdog";
+
+  /** The leader has put whatever was unchecked by this time under a gap; 0 if it never had to. */
+  public long flaggedThrough() {
+    return cursors.getOrDefault(FLAGGED, 0L);
+  }
+
   /** Which of the cluster's histories this is. */
   public Lineage lineage() {
     return storage.lineage();
@@ -101,9 +110,11 @@ public record View(
       Retention retention,
       long deletedThrough,
       Map<String, Missed> missed,
-      Lineage lineage) {
+      Lineage lineage,
+      ForgottenNodes forgottenNodes) {
     public static final Storage ROOMY =
-        new Storage(List.of(), 0, 0, Retention.EVERYTHING, 0, Map.of(), Lineage.FIRST);
+        new Storage(
+            List.of(), 0, 0, Retention.EVERYTHING, 0, Map.of(), Lineage.FIRST, ForgottenNodes.NONE);
 
     public Missed missedBy(String consumer) {
       return missed.getOrDefault(consumer, new Missed(0, 0));

@@ -72,7 +72,7 @@ class LateChangeTest {
   void aNodeThatHasReturnedIsNotDeclaredGone() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1).startAll()) {
       Ledger ledger = cluster.get(0);
-      int node = ledger.registerNode("run", "a", 0).get().id();
+      int node = ledger.registerNode("run", "a", 0, 0).get().id();
       ledger.setNodeStatus(node, NodeState.Status.SILENT, 1).get();
       List<NodeState> silent = ledger.view().roster();
       ledger.setNodeStatus(node, NodeState.Status.LIVE, 2).get();

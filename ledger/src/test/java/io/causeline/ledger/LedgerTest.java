@@ -225,9 +225,9 @@ class LedgerTest {
   @Test
   void aNodeJoinsOnceAndLaterThanEveryEarlierEntry() throws Exception {
     long before = ledger.view().rosterTime();
-    NodeState node = ledger.registerNode("run", "n", 0).get();
+    NodeState node = ledger.registerNode("run", "n", 0, 0).get();
     assertThat(node.joinedAt()).isGreaterThan(before);
-    assertThat(ledger.registerNode("run", "n", 0).get()).isEqualTo(node);
+    assertThat(ledger.registerNode("run", "n", 0, 0).get()).isEqualTo(node);
     assertThat(ledger.view().nodeByRun()).containsEntry("run", node.id());
 
     ledger.setNodeStatus(node.id(), Status.GONE, 7).get();
@@ -243,15 +243,15 @@ class LedgerTest {
   void theHashKeyChangesOnlyWhenNoRuleCouldMeetBoth() throws Exception {
     var a = new RuleSet.Definition("a", "1");
     ledger.applyRules("ab", List.of(a, new RuleSet.Definition("b", "1"))).get();
-    ledger.registerNode("keyless", "n", 0).get();
-    ledger.registerNode("old", "n", 7).get();
-    ledger.registerNode("new-1", "n", 9).get();
+    ledger.registerNode("keyless", "n", 0, 0).get();
+    ledger.registerNode("old", "n", 7, 0).get();
+    ledger.registerNode("new-1", "n", 9, 0).get();
     assertThat(ledger.view().rules().keyPrint()).isEqualTo(7);
     ledger.switchRule("a", false).get();
     assertThat(ledger.switchRule("b", false).get().keyPrint()).as("in a tie").isEqualTo(7);
     ledger.switchRule("a", true).get();
 
-    ledger.registerNode("new-2", "n", 9).get();
+    ledger.registerNode("new-2", "n", 9, 0).get();
     assertThat(ledger.switchRule("a", true).get().keyPrint()).as("a was on").isEqualTo(7);
     assertThat(ledger.switchRule("b", true).get().keyPrint()).isEqualTo(7);
     assertThat(ledger.applyRules("a", List.of(a)).get().keyPrint()).isEqualTo(7);

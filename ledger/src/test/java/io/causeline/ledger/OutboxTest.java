@@ -39,6 +39,20 @@ class OutboxTest implements Outbox.Courier {
   }
 
   @Test
+  void theLeadersGapOvertakesAFloodOfReports() {
+    outbox.onApplied(Map.of());
+    byte[] large = Codec.write(new Command.Assign(List.of("x".repeat(Outbox.BATCH_BYTES))));
+    for (int write = 0; write < 3; write++) {
+      outbox.add(large, Urgency.SOON, new CompletableFuture<>());
+    }
+    var flagged = new CompletableFuture<Long>();
+    outbox.add(Codec.write(new Command.Flag(List.of(), 1)), Urgency.FIRST, flagged);
+    outbox.onApplied(Map.of(outbox.session, new Head.Receipt(1, Map.of())));
+
+    assertThat(flagged).isCompleted();
+  }
+
+  @Test
   void aSlowLeaderGetsCopiesEverLessOften() {
     long start = now;
     add(true);

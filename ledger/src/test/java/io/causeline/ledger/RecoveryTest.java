@@ -97,7 +97,7 @@ class RecoveryTest {
     Ledger ledger = cluster.get(monitor);
     var rules = List.of(new RuleSet.Definition("even", "1"));
     assertThat(ledger.applyRules("text", rules).get().text()).isEqualTo("text");
-    int node = ledger.registerNode("run", "node", 0).get().id();
+    int node = ledger.registerNode("run", "node", 0, 0).get().id();
     ledger.submit(Samples.findings(List.of(), List.of(Samples.keyedGap("g", 0, 3)))).get();
     assertThatThrownBy(() -> ledger.switchRule("none", false).get())
         .hasMessageContaining("no rule");
@@ -190,7 +190,7 @@ class RecoveryTest {
     try (TestCluster cluster = new TestCluster(dir, 5).startAll()) {
       assertThatThrownBy(() -> cluster.recover(0, List.of("m1")))
           .hasMessageContaining("needs no recovery");
-      int before = cluster.get(0).registerNode("run-a", "a", 0).get().id();
+      int before = cluster.get(0).registerNode("run-a", "a", 0, 0).get().id();
       cluster.get(0).submit(Samples.reports(0, 10)).get();
       cluster.assertAllServe(10);
       cluster.stop(0, 1, 2, 3, 4);
@@ -209,7 +209,7 @@ class RecoveryTest {
 
       cluster.awaitReady();
       assertThat(cluster.get(0).view().health().voters()).hasSize(5);
-      assertThat(cluster.get(0).registerNode("run-b", "b", 0).get().id())
+      assertThat(cluster.get(0).registerNode("run-b", "b", 0, 0).get().id())
           .isGreaterThan(before + 1000);
       cluster.get(1).submit(Samples.reports(10, 20)).get();
       cluster.startAll().assertAllServe(20);

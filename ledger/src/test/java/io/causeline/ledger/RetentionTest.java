@@ -94,7 +94,7 @@ class RetentionTest {
           .matches(gap -> gap.id().startsWith("unheard-"));
       assertThat(ledger.view().roster()).map(NodeState::name).containsExactly("gone", "silent");
       assertThat(ledger.view().nodeByRun()).containsOnlyKeys("gone", "silent");
-      assertThat(ledger.registerNode("new", "new", 0).get().id()).isEqualTo(5);
+      assertThat(ledger.registerNode("new", "new", 0, 0).get().id()).isEqualTo(5);
 
       // The deleted gap's suspects no longer lead to it.
       assertThat(ledger.archive().suspects(Search.ALL, null, 9).reports())
@@ -112,7 +112,7 @@ class RetentionTest {
   }
 
   private void end(Ledger ledger, String name, Status status) throws Exception {
-    ledger.setNodeStatus(ledger.registerNode(name, name, 0).get().id(), status, now.get()).get();
+    ledger.setNodeStatus(ledger.registerNode(name, name, 0, 0).get().id(), status, now.get()).get();
   }
 
   private void passTo(Ledger ledger, long time) throws Exception {

@@ -137,7 +137,7 @@ class StoredFormatTest {
   private static void writeEveryCommand(Ledger ledger, int round) throws Exception {
     ledger.applyRules("rules " + round, List.of(new RuleSet.Definition("r" + round, "f"))).get();
     ledger.switchRule("r" + round, false).get();
-    int node = ledger.registerNode("run" + round, "n" + round, 0).get().id();
+    int node = ledger.registerNode("run" + round, "n" + round, 0, 0).get().id();
     ledger.setNodeStatus(node, NodeState.Status.SILENT, 1).get();
     ledger.switchNode("n" + round, false).get();
     ledger.switchFleet(round == 0).get();

@@ -5,6 +5,7 @@ import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
 import io.causeline.monitor.leader.OldGaps;
 import io.causeline.monitor.leader.Outages;
+import io.causeline.monitor.leader.Resignation;
 import io.causeline.monitor.leader.Silence;
 import io.causeline.monitor.leader.Staffing;
 import io.causeline.monitor.leader.Watchdog;
@@ -46,6 +47,7 @@ public final class Exchange {
   private final OldGaps oldGaps;
   private final Watchdog watchdog;
   private final Outages outages;
+  private final Resignation resignation;
   private long ticks;
   private long starvedAt;
   private boolean answerWasSlow;
@@ -63,6 +65,7 @@ public final class Exchange {
     oldGaps = new OldGaps(around.ledger());
     watchdog = new Watchdog(around.ledger());
     outages = new Outages(around.ledger(), clock);
+    resignation = new Resignation(around.ledger(), machine.monotonic());
   }
 
   /** Any thread may ask, as for the details. */
@@ -114,6 +117,7 @@ public final class Exchange {
     // A monitor that has lost its disk learns from the others where the agents should go on.
     stages.intake.tick(view, storing && majorityStores(live));
     lead(view, live, leads && view.health().ready() && clock.known());
+    resignation.tick(leads, peers.inTouchFor(0), peers.justPaused(), machine.monotonic());
     sendHeartbeats(view);
     protectFromStarving();
   }

@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.report.Findings;
+import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -78,12 +79,20 @@ public final class SimStore implements AutoCloseable {
     apply(new Command.ApplyRules(text, rules), time);
   }
 
-  public void registerNode(String run, String name, long keyPrint, long time) {
-    apply(new Command.RegisterNode(run, name, keyPrint), time);
+  public void registerNode(String run, String name, long keyPrint, long begunAt, long time) {
+    apply(new Command.RegisterNode(run, name, keyPrint, begunAt), time);
   }
 
   public void setNodeStatus(int node, NodeState.Status status, long since, long time) {
     apply(new Command.SetNodeStatus(node, status, since), time);
+  }
+
+  public void flag(List<Gap> gaps, long through, long time) {
+    apply(new Command.Flag(gaps, through), time);
+  }
+
+  public void forgetNodes(List<Integer> nodes, long time) {
+    apply(new Command.Expire(List.of(), List.of(), nodes), time);
   }
 
   public void assign(List<String> workers, long time) {

@@ -31,6 +31,7 @@ class RestoreTest extends WithMonitors {
     client.applyRules("test.rules", RULES.replace("1h", "1s"));
     try (Sender sender = Sender.start()) {
       Recorder older = open(sender, "older");
+
       monitors.get(0).close();
       copy(ledgerOf(0), folder.resolve("backup"));
       monitors.set(0, Monitor.start(config(0)));
@@ -81,6 +82,11 @@ class RestoreTest extends WithMonitors {
                       && gap.from().isBefore(lost)
                       && gap.to() != null
                       && gap.to().isAfter(lost));
+      assertThat(client.gaps())
+          .filteredOn(gap -> gap.reason().contains("before it reached a monitor"))
+          .as("the gaps of the nodes that joined anew")
+          .isNotEmpty()
+          .allMatch(gap -> gap.from().isAfter(lost));
     }
   }
 
@@ -90,8 +96,8 @@ class RestoreTest extends WithMonitors {
     int port = addresses.get(0).agentPort();
     var welcome =
         (Frame.Welcome)
-            ask(port, Access.AGENT, Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0)));
-    var forgotten = new Frame.Hello("other", 2, welcome.cluster(), welcome.node() + 1, 0, 0);
+            ask(port, Access.AGENT, Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0, 0)));
+    var forgotten = new Frame.Hello("other", 2, welcome.cluster(), welcome.node() + 1, 0, 0, 0);
 
     assertThat(ask(port, Access.AGENT, Frames.encode(forgotten)))
         .isInstanceOfSatisfying(

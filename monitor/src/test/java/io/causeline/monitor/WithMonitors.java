@@ -67,7 +67,17 @@ abstract class WithMonitors {
             addresses.stream().map(it -> it.member().httpAddress()).toList(),
             Credentials.load(credentials(Access.ADMIN)));
     eventually().until(client::allReady);
+    // A monitor is ready a moment before it takes agents.
+    eventually()
+        .until(
+            () ->
+                client.status().monitors().stream()
+                    .allMatch(it -> it.up() && !it.state().equals("starting")));
     return client;
+  }
+
+  static MonitorAddress unusedAddress() {
+    return MonitorAddress.local(freePorts(MonitorAddress.PORTS), 0);
   }
 
   MonitorConfig config(int index) {

@@ -76,6 +76,11 @@ final class DeadNode implements Uplink.Source {
   }
 
   @Override
+  public long unheardMicros() {
+    return 0;
+  }
+
+  @Override
   public void welcomed(Frame.Welcome welcome) {}
 
   @Override

@@ -55,6 +55,8 @@ final class Encoder {
   /** No batch is made until the application has taken up an assignment. */
   private boolean begun;
 
+  private boolean ranUnheard;
+
   private int planVersion;
   private long planSince;
   private int oldestPlanInBatch = Integer.MAX_VALUE;
@@ -118,6 +120,7 @@ final class Encoder {
     planVersion = assignedVersion;
     planSince = clock.now();
     if (!begun && losses.takeMissed()) {
+      ranUnheard = true;
       long now = clock.now();
       long from = Math.max(0, now - (clock.localNanos() - wantedSince) / 1000 - 1);
       writer.notice(
@@ -198,6 +201,11 @@ final class Encoder {
         oldestPlanInBatch = Math.min(oldestPlanInBatch, copier.copy());
       }
     }
+  }
+
+  /** Whether it has recorded from the first event that was wanted. */
+  boolean beganInTime() {
+    return begun && !ranUnheard;
   }
 
   /** Whether no thread is in the middle of a record. */

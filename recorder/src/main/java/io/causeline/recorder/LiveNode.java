@@ -63,6 +63,11 @@ final class LiveNode implements Uplink.Source {
   private long wantedAfterIt;
   private long earlierClusterUntil;
 
+  /** Whether the last node of this recorder missed nothing before it joined. */
+  private boolean earlierBeganInTime;
+
+  private long lostThrough;
+
   /** The node of an earlier sender of this segment, until this one can say that it has ended. */
   private @Nullable Identity predecessor;
 
@@ -232,11 +237,19 @@ final class LiveNode implements Uplink.Source {
               identity,
               trustedFrom,
               clock,
-              wantedSince,
+              unrecordedSince(clock),
               spool.capacity(),
               this::store);
       encoder.use(plan, hashOfPlan, off);
     }
+  }
+
+  /** After a recovery, what the last node did is either checked or in the recovery's own gap. */
+  private long unrecordedSince(ClusterClock time) {
+    long micros = Math.max(0, time.now() - lostThrough);
+    return earlierBeganInTime && micros < unheardMicros()
+        ? time.localNanos() - micros * 1000
+        : wantedSince;
   }
 
   /** Makes the last batch, once no thread is in the middle of a record or time runs out. */
@@ -289,6 +302,11 @@ final class LiveNode implements Uplink.Source {
   }
 
   @Override
+  public long unheardMicros() {
+    return (config.localNanos().getAsLong() - wantedSince) / 1000;
+  }
+
+  @Override
   public void welcomed(Frame.Welcome welcome) {
     if (clock == null) {
       identity =
@@ -298,6 +316,7 @@ final class LiveNode implements Uplink.Source {
               welcome.cluster(),
               welcome.node(),
               identity.keyPrint());
+      lostThrough = welcome.lostThrough();
       clock = new ClusterClock(config.localNanos(), welcome.joinedAt());
       if (folder != null) {
         folder.begin(identity);
@@ -352,6 +371,7 @@ final class LiveNode implements Uplink.Source {
       // What the old node had not delivered is lost with it.
       losses.missed();
       earlierClusterUntil = clock.latestPossible();
+      earlierBeganInTime = encoder.beganInTime();
     }
     if (folder != null) {
       folder.end(true);

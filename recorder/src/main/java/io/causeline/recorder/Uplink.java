@@ -28,6 +28,9 @@ final class Uplink {
   interface Source {
     Identity identity();
 
+    /** For how long its events may have gone unrecorded, if it has yet to be welcomed. */
+    long unheardMicros();
+
     void welcomed(Frame.Welcome welcome);
 
     void planned(Frame.Plan plan);
@@ -156,7 +159,7 @@ final class Uplink {
   }
 
   private Frame.Hello hello() {
-    return source.identity().hello(spool.oldest());
+    return source.identity().hello(spool.oldest(), source.unheardMicros());
   }
 
   private void handle(Call from, Frame frame, long now) throws IOException {
@@ -174,6 +177,9 @@ final class Uplink {
       pings.answered(pong, clock, now);
     } else if (frame instanceof Frame.Plan plan) {
       source.planned(plan);
+    } else if (frame instanceof Frame.Members members) {
+      homecoming.cancel();
+      monitors.learn(members.monitors(), source.identity().node());
     } else if (frame instanceof Frame.Resend resend) {
       cursor = Math.min(cursor, resend.fromBatch());
     }

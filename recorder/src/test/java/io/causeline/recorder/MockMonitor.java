@@ -150,7 +150,7 @@ final class MockMonitor implements AutoCloseable {
     var held = cluster.batchesOf(node);
     long wanted = held.isEmpty() ? 0 : held.lastKey() + 1;
     synchronized (this) {
-      send(socket, new Frame.Welcome(cluster.id, node, cluster.now(), wanted, cluster.members));
+      send(socket, new Frame.Welcome(cluster.id, node, cluster.now(), 0, wanted, cluster.members));
       send(socket, cluster.plan);
       if (wanted > 0) {
         send(socket, new Frame.Ack(wanted - 1));

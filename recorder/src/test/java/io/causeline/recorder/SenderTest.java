@@ -64,6 +64,22 @@ class SenderTest {
   }
 
   @Test
+  void followsAChangeOfMembersThoughEveryMonitorThatItKnewGoes() throws IOException {
+    Recorder recorder = started(config());
+    Await.until("it is at home", () -> !monitors.get(1).connectedNodes.isEmpty());
+    cluster.members.clear();
+    try (MockMonitor successor = new MockMonitor(cluster)) {
+      monitors.forEach(it -> it.sendToAll(new Frame.Members(cluster.members)));
+      Await.until("it has moved", () -> !successor.connectedNodes.isEmpty());
+      for (MockMonitor monitor : monitors) {
+        monitor.close();
+      }
+      steps(recorder, 100);
+      awaitSteps(1, 100);
+    }
+  }
+
+  @Test
   void losesNothingWhenTwoMonitorsDie() throws IOException {
     Recorder recorder = started(config());
     for (int death = 0; death < 2; death++) {

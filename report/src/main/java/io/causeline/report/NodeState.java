@@ -7,8 +7,14 @@ package io.causeline.report;
  * @param joinedAt no record of the node is earlier
  * @param since if silent, the watermark at which it fell silent; if gone, a time by which it had
  *     certainly stopped; if exited, its last watermark
+ * @param begunAt its events may have gone unrecorded from this time until it joined
  */
-public record NodeState(int id, String name, long joinedAt, Status status, long since) {
+public record NodeState(
+    int id, String name, long joinedAt, Status status, long since, long begunAt) {
+  /** A node that may have run for any time before it joined. */
+  public NodeState(int id, String name, long joinedAt, Status status, long since) {
+    this(id, name, joinedAt, status, since, 0);
+  }
 
   /** Whether more records are to be expected. */
   public enum Status {

@@ -98,7 +98,7 @@ public final class Sink implements AutoCloseable {
       long token = ((Frame.Hello) next(in)).token();
       int node = nodes.computeIfAbsent(token, unused -> lastNode.incrementAndGet());
       long wanted = nextBatches.getOrDefault(node, 0L);
-      send(socket, new Frame.Welcome(1, node, now(), wanted, List.of(address())));
+      send(socket, new Frame.Welcome(1, node, now(), 0, wanted, List.of(address())));
       send(socket, plan);
       for (Frame frame = next(in); !(frame instanceof Frame.Goodbye); frame = next(in)) {
         if (frame instanceof Frame.Ping ping) {

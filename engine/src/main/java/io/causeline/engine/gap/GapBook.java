@@ -89,20 +89,13 @@ public final class GapBook {
 
   /**
    * A node's first batch says how long it ran before it reached a monitor. If that batch may have
-   * been put aside, all the time since the last node of that name is in doubt.
+   * been put aside, all the time since its run began is in doubt.
    */
   public void addUnreadJoins(long from, long to) {
     for (NodeState node : roster.all()) {
       if (node.joinedAt() >= from - Timing.NODE_SILENT && node.joinedAt() <= to) {
-        long namesakeEnded =
-            roster.all().stream()
-                .filter(other -> other.name().equals(node.name()))
-                .mapToLong(other -> roster.endedAt(other.id()))
-                .filter(ended -> ended <= node.joinedAt())
-                .max()
-                .orElse(0);
         for (InstalledRule rule : plan.edition().rules()) {
-          long since = Math.max(namesakeEnded, rule.installedAt());
+          long since = Math.max(node.begunAt(), rule.installedAt());
           if (since + 1 < node.joinedAt()) {
             gaps.state(
                 Ids.of("joined", node.id()),

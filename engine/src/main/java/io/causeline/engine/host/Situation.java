@@ -1,5 +1,6 @@
 package io.causeline.engine.host;
 
+import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.report.RuleCounts;
@@ -21,6 +22,7 @@ public record Situation(
     long now,
     long rosterTime,
     List<NodeState> roster,
+    ForgottenNodes forgottenNodes,
     RuleEdition rules,
     List<Long> checkedThrough,
     long flaggedThrough,

@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -11,6 +12,7 @@ public final class Roster {
 
   private final Int2ObjectMap<NodeState> byId = new Int2ObjectOpenHashMap<>();
   private List<NodeState> nodes = List.of();
+  private ForgottenNodes forgotten = ForgottenNodes.NONE;
   private long firstJoin = Long.MAX_VALUE;
 
   @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
@@ -24,6 +26,10 @@ public final class Roster {
               firstJoin,
               roster.stream().mapToLong(NodeState::joinedAt).min().orElse(Long.MAX_VALUE));
     }
+  }
+
+  public void setForgotten(ForgottenNodes those) {
+    forgotten = those;
   }
 
   public List<NodeState> all() {
@@ -41,7 +47,7 @@ public final class Roster {
 
   /** No record is earlier than this. */
   public long firstJoin() {
-    return firstJoin;
+    return Math.min(firstJoin, forgotten.firstJoin());
   }
 
   /** A time by which a node had stopped, or {@code Long.MAX_VALUE}. */
@@ -54,6 +60,7 @@ public final class Roster {
   }
 
   public boolean anyRanBetween(long from, long to) {
-    return nodes.stream().anyMatch(node -> node.joinedAt() <= to && endedAt(node.id()) >= from);
+    return forgotten.mayHaveRun(from, to)
+        || nodes.stream().anyMatch(node -> node.joinedAt() <= to && endedAt(node.id()) >= from);
   }
 }

@@ -233,6 +233,7 @@ public final class KeyOwner {
 
   private void follow(Situation situation) {
     roster.set(situation.roster());
+    roster.setForgotten(situation.forgottenNodes());
     limits.holds(partitions.size());
     if (situation.rules().version() != plan.edition().version()) {
       List<Check> before = plan.checks();

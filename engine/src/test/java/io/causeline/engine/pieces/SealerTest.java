@@ -7,6 +7,7 @@ import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.OpenSince;
@@ -103,6 +104,7 @@ class SealerTest implements PieceSource {
             now,
             now,
             roster,
+            ForgottenNodes.NONE,
             RuleEdition.NONE,
             List.of(),
             0,

@@ -18,6 +18,7 @@ import io.causeline.engine.protocol.Request;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.MemoryNode;
+import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.rules.RuleCompiler;
@@ -163,7 +164,17 @@ class ClockFallsTest implements PieceSource, Post, Owners {
     var rules = new RuleEdition(1, List.of(), List.of());
     return owner.tick(
         new Situation(
-            now, now, roster, rules, List.of(), 0, OpenSince.UNKNOWN, Map.of(), Set.of(), this));
+            now,
+            now,
+            roster,
+            ForgottenNodes.NONE,
+            rules,
+            List.of(),
+            0,
+            OpenSince.UNKNOWN,
+            Map.of(),
+            Set.of(),
+            this));
   }
 
   @Override

@@ -43,7 +43,7 @@ final class IntakeStub implements AutoCloseable {
       var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       Frame.Hello hello = (Frame.Hello) Frames.read(in);
       int node = hello.node() != 0 ? hello.node() : lastNode.incrementAndGet();
-      send(socket, new Frame.Welcome(1, node, now(), hello.oldestBatch(), addresses()));
+      send(socket, new Frame.Welcome(1, node, now(), 0, hello.oldestBatch(), addresses()));
       send(socket, new Frame.Plan(plan.encode(), false, 0));
       for (Frame frame = Frames.read(in);
           !(frame instanceof Frame.Goodbye);

@@ -3,7 +3,6 @@ package io.causeline.monitor.check;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
 import io.causeline.ledger.View;
-import io.causeline.monitor.leader.Watchdog;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
 import java.util.function.Supplier;
@@ -46,9 +45,10 @@ final class Situations {
         around.clock().now(),
         rosterTime,
         view.roster(),
+        view.storage().forgottenNodes(),
         rules,
         view.checkedThrough(),
-        view.cursors().getOrDefault(Watchdog.CURSOR, 0L),
+        view.flaggedThrough(),
         view.openSince(),
         view.counts(),
         view.openLosses(),

@@ -69,6 +69,7 @@ public final class Intake implements FetchServer.Spools {
     long acked = -1;
     long ackAt = Long.MIN_VALUE;
     int planVersion = -1;
+    List<Member> members = List.of();
 
     /** The welcome of a new node, while it waits for the latest rules to be compiled. */
     @Nullable Runnable postponed;
@@ -176,6 +177,10 @@ public final class Intake implements FetchServer.Spools {
         session.paused = false;
         session.link.setPaused(false);
       }
+      if (!session.members.equals(view.members())) {
+        session.members = view.members();
+        session.link.send(new Frame.Members(addresses(view)));
+      }
       sendPlan(session, view);
       acknowledge(session);
       NodeState state = view.node(session.node);
@@ -239,7 +244,7 @@ public final class Intake implements FetchServer.Spools {
     if (hello.node() == 0) {
       whenStored(
           session,
-          ledger.registerNode(run(hello), hello.name(), hello.keyPrint()),
+          ledger.registerNode(run(hello), hello.name(), hello.keyPrint(), begunAt(hello)),
           node -> welcome(session, hello, node));
     } else if (hello.cluster() == view.lineageId() && view.node(hello.node()) != null) {
       resume(session, hello);
@@ -266,6 +271,11 @@ public final class Intake implements FetchServer.Spools {
           around.ledger().setNodeStatus(node.id(), Status.GONE, around.clock().now()),
           done -> disown.run());
     }
+  }
+
+  /** The hello may have been on its way for about as long as its agent waits for an answer. */
+  private long begunAt(Frame.Hello hello) {
+    return Math.max(0, around.clock().now() - hello.unheardMicros() - Timing.MONITOR_SILENT);
   }
 
   private static String run(Frame.Hello hello) {
@@ -311,12 +321,21 @@ public final class Intake implements FetchServer.Spools {
     }
     NodeMarks.Mark mark = marks.of(node.id());
     session.cursor = new SpoolCursor(mark);
-    List<String> monitors = view.members().stream().map(Member::agentAddress).toList();
+    session.members = view.members();
     session.link.send(
         new Frame.Welcome(
-            around.peers().lineage(), node.id(), node.joinedAt(), mark.nextBatch(), monitors));
+            around.peers().lineage(),
+            node.id(),
+            node.joinedAt(),
+            view.lineage().lostThrough(),
+            mark.nextBatch(),
+            addresses(view)));
     sendPlan(session, view);
     acknowledge(session);
+  }
+
+  private static List<String> addresses(View view) {
+    return view.members().stream().map(Member::agentAddress).toList();
   }
 
   private void take(Session session, byte[] batch) {

@@ -9,7 +9,6 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Standing;
-import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
@@ -32,8 +31,6 @@ import java.util.stream.Stream;
  * they still check late what was flagged, and store its reports.
  */
 public final class Watchdog {
-  /** The ledger's cursor that holds the time through which it has flagged. */
-  public static final String CURSOR = "watchdog";
 
   /** A gap reaches this much further than it must, so that it need not be stated again at once. */
   private static final long AHEAD_MICROS = 500_000;
@@ -59,7 +56,7 @@ public final class Watchdog {
 
   /** The time up to which every violation has a report or a gap. */
   public static long checkedThrough(View view) {
-    return Math.max(view.overallCheckedThrough(), view.cursors().getOrDefault(CURSOR, 0L));
+    return Math.max(view.overallCheckedThrough(), view.flaggedThrough());
   }
 
   /**
@@ -134,10 +131,7 @@ public final class Watchdog {
     flaggedThrough = to;
     List<Gap> gaps = new ArrayList<>();
     rulesByStretch.forEach((stretch, names) -> gaps.add(gap(names, stretch, reason, late)));
-    writes.add(
-        CompletableFuture.allOf(
-            ledger.submit(new Findings(List.of(), gaps, List.of(), Map.of(), Map.of())),
-            ledger.advanceCursor(CURSOR, to)));
+    writes.add(ledger.flag(gaps, to));
   }
 
   /** A rule that has ended gets its own gap from each partition's owner, which may stand still. */
@@ -163,10 +157,11 @@ public final class Watchdog {
   }
 
   private static boolean anyMayHaveRun(View view, Stretch stretch) {
-    return view.roster().stream()
-        .anyMatch(
-            node ->
-                node.joinedAt() <= stretch.to
-                    && (!NodeMarks.hasEnded(node) || node.since() >= stretch.from));
+    return view.storage().forgottenNodes().mayHaveRun(stretch.from, stretch.to)
+        || view.roster().stream()
+            .anyMatch(
+                node ->
+                    node.joinedAt() <= stretch.to
+                        && (!NodeMarks.hasEnded(node) || node.since() >= stretch.from));
   }
 }

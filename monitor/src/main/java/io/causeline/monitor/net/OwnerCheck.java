@@ -12,30 +12,44 @@ import java.util.concurrent.Executor;
 final class OwnerCheck extends ChannelInboundHandlerAdapter {
   private final boolean asClient;
   private final Executor lookUps;
+  private final ClientLookUps clients;
 
-  OwnerCheck(boolean asClient, Executor lookUps) {
+  private interface Check {
+    void run() throws IOException;
+  }
+
+  OwnerCheck(boolean asClient, Executor lookUps, ClientLookUps clients) {
     this.asClient = asClient;
     this.lookUps = lookUps;
+    this.clients = clients;
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    context.channel().config().setAutoRead(false);
-    lookUps.execute(() -> check(context));
-  }
-
-  private void check(ChannelHandlerContext context) {
     Channel channel = context.channel();
-    if (!channel.isActive()) {
+    channel.config().setAutoRead(false);
+    var other = (InetSocketAddress) channel.remoteAddress();
+    if (asClient) {
+      lookUps.execute(() -> admitAfter(() -> LocalUser.requireServer(other), context));
       return;
     }
+    var connection = new LocalUser.Accepted(other, (InetSocketAddress) channel.localAddress());
+    var unused =
+        clients
+            .usersWith(connection)
+            .whenComplete(
+                (users, failure) -> {
+                  if (failure != null) {
+                    context.fireExceptionCaught(failure);
+                  } else {
+                    admitAfter(() -> LocalUser.requireClient(connection, users), context);
+                  }
+                });
+  }
+
+  private static void admitAfter(Check check, ChannelHandlerContext context) {
     try {
-      var other = (InetSocketAddress) channel.remoteAddress();
-      if (asClient) {
-        LocalUser.requireServer(other);
-      } else {
-        LocalUser.requireClient(other, (InetSocketAddress) channel.localAddress());
-      }
+      check.run();
       context.executor().execute(() -> admit(context));
     } catch (IOException e) {
       context.fireExceptionCaught(e);

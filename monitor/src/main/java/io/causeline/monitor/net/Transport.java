@@ -5,6 +5,7 @@ import io.causeline.ledger.RenewedCredentials;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Counters.Count;
 import io.causeline.wire.protocol.Credentials.Access;
+import io.causeline.wire.protocol.LocalUser;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -61,6 +62,7 @@ public final class Transport implements Executor, AutoCloseable {
   private final Expiries agents = new Expiries();
   private final @Nullable Tls credentials;
   private final Executor handshakes;
+  private final ClientLookUps clients;
   private final Counters counters;
 
   /**
@@ -73,6 +75,7 @@ public final class Transport implements Executor, AutoCloseable {
       Counters counters)
       throws IOException {
     this.handshakes = handshakes;
+    clients = new ClientLookUps(handshakes, LocalUser::usersOfClients);
     this.credentials = credentials == null ? null : new Tls(credentials);
     this.counters = counters;
     group = threads(networkThreads, "causeline-network");
@@ -265,7 +268,7 @@ public final class Transport implements Executor, AutoCloseable {
 
   private void secure(Channel channel, boolean asClient, Access role) {
     if (credentials == null) {
-      channel.pipeline().addLast(new OwnerCheck(asClient, handshakes));
+      channel.pipeline().addLast(new OwnerCheck(asClient, handshakes, clients));
       return;
     }
     SslHandler tls = credentials.handler(asClient, channel.alloc(), handshakes);

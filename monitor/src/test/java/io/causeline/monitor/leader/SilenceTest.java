@@ -48,7 +48,7 @@ class SilenceTest {
   @BeforeEach
   void join() {
     store.found(false, now);
-    store.registerNode("run", "shop", 0, now);
+    store.registerNode("run", "shop", 0, 0, now);
   }
 
   @AfterEach

@@ -78,6 +78,12 @@ final class SimLedger implements AutoCloseable {
     electionAt = timeline.now() + micros;
   }
 
+  /** As retention does, once they have ended. */
+  void forgetAllNodes() {
+    store.forgetNodes(roster().stream().map(NodeState::id).toList(), timeline.now());
+    readBack();
+  }
+
   void clearRules() {
     world.oracle.rulesEndAt = timeline.now();
     store.applyRules("", List.of(), timeline.now());
@@ -205,8 +211,9 @@ final class SimLedger implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<NodeState> registerNode(String run, String name, long keyPrint) {
-      return write(time -> store.registerNode(run, name, keyPrint, time))
+    public CompletableFuture<NodeState> registerNode(
+        String run, String name, long keyPrint, long begunAt) {
+      return write(time -> store.registerNode(run, name, keyPrint, begunAt, time))
           .thenApply(done -> stored.node(stored.nodeByRun().getOrDefault(run, 0)));
     }
 
@@ -218,6 +225,21 @@ final class SimLedger implements AutoCloseable {
     @Override
     public CompletableFuture<Void> advanceCursor(String consumer, long sequence) {
       return write(time -> store.advanceCursor(consumer, sequence, time));
+    }
+
+    @Override
+    public void resign() {
+      if (monitor.equals(leader)) {
+        world.monitors.stream()
+            .filter(other -> !other.equals(monitor) && linked(monitor, other) && hasMajority(other))
+            .findFirst()
+            .ifPresent(successor -> leader = successor);
+      }
+    }
+
+    @Override
+    public CompletableFuture<Void> flag(List<Gap> gaps, long through) {
+      return write(time -> store.flag(gaps, through, time));
     }
 
     @Override

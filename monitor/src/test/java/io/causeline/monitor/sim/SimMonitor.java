@@ -50,6 +50,9 @@ final class SimMonitor {
   /** Its disk is so full that it has left the ledger. */
   boolean cannotVote;
 
+  /** Nothing reaches its port for records, though the ledger's works. */
+  boolean deafToPeers;
+
   /** The thread that judges keys takes no turn. */
   boolean keysStandStill;
 
@@ -237,6 +240,7 @@ final class SimMonitor {
       Jvm receiver = world.monitor(to).process;
       if (receiver == null
           || !world.reaches(name, to)
+          || world.monitor(to).deafToPeers
           || world.lostTopics.contains(topic)
           || world.dice.chance(world.lossRate)) {
         return;

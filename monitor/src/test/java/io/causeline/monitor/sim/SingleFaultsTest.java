@@ -8,6 +8,7 @@ import io.causeline.monitor.peer.Copies;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.report.Gap;
+import io.causeline.report.Times;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,46 @@ class SingleFaultsTest {
     world.lostTopics.clear();
     pass(15 * SECOND);
     assertThat(shortage()).isNull();
+  }
+
+  @Test
+  void aLeaderThatCannotExchangeRecordsGivesUpTheLeadAndItsShare() {
+    SimMonitor leader = Objects.requireNonNull(world.ledger.leader());
+    leader.deafToPeers = true;
+    pass(20 * SECOND);
+
+    assertThat(world.ledger.view().workers()).hasSize(4).doesNotContain(leader.name);
+    assertThat(world.ledger.gaps).isEmpty();
+  }
+
+  @Test
+  void lostCheckpointsAreALossThoughRetentionHasForgottenTheirNodes() {
+    world.agents.forEach(SimAgent::exit);
+    pass(5 * SECOND);
+    world.ledger.forgetAllNodes();
+    faults.wipe(world.monitors, SECOND);
+    pass(8 * SECOND);
+    long joinedAt = world.timeline.now();
+    world.addAgent();
+    pass(8 * SECOND);
+
+    assertThat(world.ledger.gaps.values())
+        .as("for triggers that look back to the forgotten nodes' events")
+        .anyMatch(gap -> gap.rules().contains("kept") && Times.micros(gap.from()) > joinedAt);
+  }
+
+  @Test
+  void aNodeThatJoinsInSkippedTimeHasNoGapFromBeforeItsRun() {
+    long checked = world.ledger.checkedThrough();
+    faults.burst(30 * SECOND);
+    pass(8 * SECOND);
+    SimAgent joiner = world.addAgent();
+    pass(15 * SECOND);
+
+    assertThat(world.ledger.gaps.values())
+        .filteredOn(gap -> gap.reason().startsWith(joiner.name + " joined"))
+        .isNotEmpty()
+        .allMatch(gap -> Times.micros(gap.from()) > checked);
   }
 
   @Test

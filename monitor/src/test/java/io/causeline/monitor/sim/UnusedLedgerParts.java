@@ -122,11 +122,6 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public void resign() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
   public void close() {
     throw new UnsupportedOperationException();
   }

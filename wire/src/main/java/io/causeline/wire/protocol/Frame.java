@@ -21,20 +21,39 @@ public sealed interface Frame {
    * @param node from an earlier {@link Welcome}, else 0
    * @param oldestBatch the first batch that the agent can still send
    * @param keyPrint the fingerprint of the agent's hash key; 0 if it has none
+   * @param unheardMicros for how long a new node's events may have gone unrecorded
    */
-  record Hello(String name, long token, long cluster, int node, long oldestBatch, long keyPrint)
+  record Hello(
+      String name,
+      long token,
+      long cluster,
+      int node,
+      long oldestBatch,
+      long keyPrint,
+      long unheardMicros)
       implements Frame {}
 
   /**
    * Accepts a node.
    *
    * @param cluster random and not 0; tells this cluster of monitors from any other
+   * @param lostThrough the end of the time that a recovery of the monitors lost, which is a gap
+   *     already; 0 if there is none
    * @param nextBatch the first batch that this monitor lacks. An agent that no longer has it starts
    *     at a later one
    * @param monitors every monitor's {@code host:port} for agents, in the same order on each
    */
-  record Welcome(long cluster, int node, long joinedAt, long nextBatch, List<String> monitors)
+  record Welcome(
+      long cluster,
+      int node,
+      long joinedAt,
+      long lostThrough,
+      long nextBatch,
+      List<String> monitors)
       implements Frame {}
+
+  /** Says that the monitors have changed since the {@link Welcome}. */
+  record Members(List<String> monitors) implements Frame {}
 
   /** Turns an agent away, at any time. The monitor then closes the connection. */
   record Refused(Reason reason, String detail) implements Frame {}

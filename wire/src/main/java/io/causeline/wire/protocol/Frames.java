@@ -23,7 +23,7 @@ import java.util.zip.Inflater;
  * the release.
  */
 public final class Frames {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
   public static final int LENGTH_BYTES = 4;
   public static final int MAX_BODY_BYTES = 4 << 20;
 
@@ -40,6 +40,7 @@ public final class Frames {
   private static final int RESEND = 10;
   private static final int DEFLATED_BATCH = 11;
   private static final int SEEN = 12;
+  private static final int MEMBERS = 13;
 
   /** A larger batch comes from a burst, when both ends are shorter of time than of bandwidth. */
   private static final int DEFLATED_BYTES_MAX = 32 << 10;
@@ -166,16 +167,18 @@ public final class Frames {
       out.writeInt(hello.node());
       out.writeLong(hello.oldestBatch());
       out.writeLong(hello.keyPrint());
+      out.writeLong(hello.unheardMicros());
     } else if (frame instanceof Frame.Welcome welcome) {
       out.writeByte(WELCOME);
       out.writeLong(welcome.cluster());
       out.writeInt(welcome.node());
       out.writeLong(welcome.joinedAt());
+      out.writeLong(welcome.lostThrough());
       out.writeLong(welcome.nextBatch());
-      out.writeShort(welcome.monitors().size());
-      for (String monitor : welcome.monitors()) {
-        out.writeUTF(monitor);
-      }
+      writeTexts(welcome.monitors(), out);
+    } else if (frame instanceof Frame.Members members) {
+      out.writeByte(MEMBERS);
+      writeTexts(members.monitors(), out);
     } else if (frame instanceof Frame.Refused refused) {
       out.writeByte(REFUSED);
       out.writeByte(refused.reason().ordinal());
@@ -193,6 +196,13 @@ public final class Frames {
     }
   }
 
+  private static void writeTexts(List<String> texts, DataOutputStream out) throws IOException {
+    out.writeShort(texts.size());
+    for (String text : texts) {
+      out.writeUTF(text);
+    }
+  }
+
   private static Frame readBody(DataInputStream in) throws IOException {
     int type = in.readUnsignedByte();
     return switch (type) {
@@ -206,7 +216,13 @@ public final class Frames {
       case HELLO -> readHello(in);
       case WELCOME ->
           new Frame.Welcome(
-              in.readLong(), in.readInt(), in.readLong(), in.readLong(), readTexts(in));
+              in.readLong(),
+              in.readInt(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              readTexts(in));
+      case MEMBERS -> new Frame.Members(readTexts(in));
       case REFUSED -> new Frame.Refused(readReason(in), in.readUTF());
       case PLAN -> {
         boolean off = in.readBoolean();
@@ -255,7 +271,13 @@ public final class Frames {
               .formatted(release, version, Release.NAME, VERSION));
     }
     return new Frame.Hello(
-        in.readUTF(), in.readLong(), in.readLong(), in.readInt(), in.readLong(), in.readLong());
+        in.readUTF(),
+        in.readLong(),
+        in.readLong(),
+        in.readInt(),
+        in.readLong(),
+        in.readLong(),
+        in.readLong());
   }
 
   private static Frame.Reason readReason(DataInputStream in) throws IOException {

@@ -1,5 +1,7 @@
 package io.causeline.wire.protocol;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.FileInputStream;
@@ -14,8 +16,11 @@ import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -49,20 +54,43 @@ public final class LocalUser {
     return user == ROOT || user == id();
   }
 
+  /** The two ends of a connection that was accepted. */
+  public record Accepted(InetSocketAddress client, InetSocketAddress server) {}
+
   /** Throws unless a trusted user holds the client's end of a connection that was accepted. */
   public static void requireClient(InetSocketAddress client, InetSocketAddress server)
       throws IOException {
-    // A socket that its process has closed may be listed as root's, whoever made it.
-    Predicate<Row> fits =
-        row -> row.held() && row.local().equals(client) && row.remote().equals(server);
-    for (int reading = 0; reading < READINGS; reading++) {
-      Optional<Row> found = find(client.getPort(), false, fits);
-      if (found.isPresent()) {
-        require(found.get(), "the client");
-        return;
-      }
+    Accepted connection = new Accepted(client, server);
+    requireClient(connection, usersOfClients(Set.of(connection)));
+  }
+
+  /** The same, given what {@link #usersOfClients} has found. */
+  public static void requireClient(Accepted connection, Map<Accepted, Long> users)
+      throws IOException {
+    Long user = users.get(connection);
+    if (user == null) {
+      throw new SocketException("no process of this machine holds the client's end");
     }
-    throw new SocketException("no process of this machine holds the client's end");
+    require(user, "the client");
+  }
+
+  /** The users that hold the clients' ends. Many connections take about as long as one. */
+  public static Map<Accepted, Long> usersOfClients(Set<Accepted> connections) throws IOException {
+    Set<Integer> ports = connections.stream().map(it -> it.client.getPort()).collect(toSet());
+    Map<Accepted, Long> users = new HashMap<>();
+    Predicate<Row> isLast =
+        row -> {
+          Accepted ends = new Accepted(row.local(), row.remote());
+          // A socket that its process has closed may be listed as root's, whoever made it.
+          if (row.held() && connections.contains(ends)) {
+            users.put(ends, row.user());
+          }
+          return users.size() == connections.size();
+        };
+    for (int reading = 0; reading < READINGS && users.size() < connections.size(); reading++) {
+      find(ports, false, isLast);
+    }
+    return users;
   }
 
   /** Throws unless a trusted user listens at this loopback address. */
@@ -80,21 +108,21 @@ public final class LocalUser {
     int port = server.getPort();
     Optional<Row> found =
         find(
-            port,
+            Set.of(port),
             true,
             row -> row.local().equals(server) || row.local().getAddress().isAnyLocalAddress());
     if (found.isPresent()) {
-      require(found.get(), "port " + port);
+      require(found.get().user(), "port " + port);
     }
     return found.isPresent();
   }
 
-  private static void require(Row row, String what) throws IOException {
-    if (!trusts(row.user())) {
+  private static void require(long user, String what) throws IOException {
+    if (!trusts(user)) {
       throw new ProtocolException(
           what
               + " belongs to another user of this machine (uid "
-              + row.user()
+              + user
               + "); users can share a cluster only with credentials");
     }
   }
@@ -102,9 +130,9 @@ public final class LocalUser {
   private record Row(InetSocketAddress local, InetSocketAddress remote, long user, boolean held) {}
 
   /** Reads no further than it must, since the kernel's walk through a whole table is slow. */
-  private static Optional<Row> find(int port, boolean listener, Predicate<Row> fits)
+  private static Optional<Row> find(Set<Integer> ports, boolean listener, Predicate<Row> fits)
       throws IOException {
-    String mark = String.format(":%04X ", port);
+
     for (File table : TABLES.stream().filter(File::exists).toList()) {
       try (BufferedReader text = open(table, listener ? ROW_BYTES : Integer.MAX_VALUE)) {
         text.readLine();
@@ -113,9 +141,9 @@ public final class LocalUser {
           if (listener && !line.contains(LISTENING)) {
             break;
           }
-          if (line.contains(mark)) {
+          if (ports.contains(localPort(line))) {
             Row row = row(line);
-            if (row.local().getPort() == port && fits.test(row)) {
+            if (fits.test(row)) {
               return Optional.of(row);
             }
           }
@@ -123,6 +151,12 @@ public final class LocalUser {
       }
     }
     return Optional.empty();
+  }
+
+  /** A row begins with its number and a colon, and then the local address and port. */
+  private static int localPort(String line) {
+    int start = line.indexOf(':', line.indexOf(':') + 1) + 1;
+    return Integer.parseInt(line, start, start + 4, 16);
   }
 
   private static Row row(String line) throws UnknownHostException {

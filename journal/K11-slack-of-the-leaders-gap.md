@@ -1,0 +1,24 @@
+# The leader's gap had no room for an election
+
+K11 came from the audit, and the tester of overload found its three causes. When the leader was killed in a burst, `checkedThrough` got 10.5 and 12.9 s old, and 18 and 220 violations were told late.
+
+| Cause | Fix |
+|---|---|
+| The gap was due at 8.5 s, and an election alone takes over 1 s | It is due at 7.5 s while most workers are saturated or one has lately skipped, and at 6 s if the leader has also been starved of processor time |
+| It waited behind the leader's own reports, and no new one was begun until it was stored | `Ledger.flag` stores the gap and its time in one command, which overtakes the queue. Up to eight may be out |
+| The leader stopped flagging when the ledger was slow, and took 5 s of that for an outage | While monitors are skipping it flags regardless |
+
+## What was tried
+
+Flagging at 6 s under any overload was the plan. The simulation's `BURST` demands that 15% of a burst's triggers lie under no gap. At 7.5 s none of 16 seeds failed that, and at 7 or 6.5 s, five did.
+I blamed the gap's margin of 0.5 s for the clocks, but with 20 ms, 10 of 24 seeds still failed at 6 s. The unflagged stretch between two skips is simply that short.
+
+So 6 s applies only where elections are slow too, on a starved leader. The simulation's exchange thread takes no time, so `BURST` never starves it, and **does not measure this cost**:
+starved monitors leave more of a burst under gaps than before. What lies under the leader's gap is still checked and reported.
+
+## Results, and what is left
+
+With the first and third fixes alone, on cores that a build was using too, the script gave 10.1 s and 38 late. With all three, on quiet cores, it gave 9.6 s and none.
+`SingleFaultsTest.theLeadersDeathUnderOverloadMakesNoAnswerLate` and the ledger's `OutboxTest.theLeadersGapOvertakesAFloodOfReports` show the first two fixes. The third has no test of its own.
+
+The slack is 4 s at most, and 1.5 s when checking is late with no sign of overload. An election that takes longer still makes answers late.

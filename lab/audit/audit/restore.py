@@ -1,0 +1,56 @@
+"""A restore from a backup, under load."""
+
+import shutil
+
+from .abuse import REFERENCE_RULES
+from .application import start_bystander
+from .cluster import wait_until
+from .trial import NODES, Trial, live_nodes
+from .upkeep import LIGHT
+
+LOST_RULE = "\nrule lost { never any sends NoSuchMessage }\n"
+
+
+def restored(trial: Trial) -> None:
+    """Rules, nodes and members change after a backup. Then every voter's disk is lost."""
+    cluster = trial.cluster
+    voters = list(cluster.members)
+    # What was read before the restore is rightly lost, so the record begins after it.
+    trial.load(130, *LIGHT, recorded=False)
+    trial.at(10)
+    cluster.kill(4)
+    backup = shutil.copytree(cluster.data(4) / "ledger", cluster.folder / "backup")
+    cluster.start(4, 5)
+    cluster.run("monitors", "add", cluster.addresses[5])
+    cluster.members.append(5)
+    cluster.await_members()
+    rules = cluster.folder / "lost.rules"
+    rules.write_text(REFERENCE_RULES.read_text() + LOST_RULE)
+    cluster.run("rules", "apply", str(rules))
+    newcomer = start_bystander(trial)
+    trial.at(45)
+    cluster.kill(*voters)
+    with trial.outage():
+        cluster.wipe(*voters)
+        shutil.copytree(backup, cluster.data(4) / "ledger")
+        cluster.members.remove(5)
+        cluster.start(*voters)
+        wait_until(
+            lambda: all(cluster.client(i).call("status")[0] == 200 for i in voters), "five are up"
+        )
+    cluster.run("monitors", "recover")
+    cluster.await_members()
+    cluster.run("monitors", "add", cluster.addresses[5])
+    cluster.members.append(5)
+    cluster.await_members()
+    wait_until(lambda: live_nodes(cluster) == NODES + 1, "every JVM has joined anew")
+    trial.recorder.start()
+    trial.fault(0, trial.recorder.now() - trial.began)
+    trial.await_simulator()
+    newcomer.terminate()
+    newcomer.wait()
+    trial.judge()
+    installed = cluster.client(0).call("rules")[1]["text"]
+    trial.expect("rules-are-restored", LOST_RULE not in installed, "the lost rule is installed")
+    told = any("recovered" in gap["reason"] for gap in trial.history.last_gaps())
+    trial.expect("lost-time-is-told", told, "no gap names the recovery")
