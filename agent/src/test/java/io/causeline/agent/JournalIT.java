@@ -2,11 +2,11 @@ package io.causeline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.JournalMark;
+import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,6 +23,7 @@ class JournalIT {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
       App.Result result = App.run(List.of(App.agent(monitor, "journals")), "JournalApp");
       records = monitor.records();
+      assertThat(monitor.transcript("journals").notices()).contains(new Notice.CanPersist());
       assertThat(result.errors()).doesNotContain("causeline");
     }
   }
@@ -33,7 +34,7 @@ class JournalIT {
     var written = marks(style + "-writer", JournalMark.WRITING);
 
     assertThat(written).hasSize(2).doesNotHaveDuplicates();
-    assertThat(written.get(1).get("writer")).isNotEqualTo(0L);
+    assertThat(written.get(1).get(1)).isNotEqualTo(0L);
     assertThat(marks(style + "-writer", JournalMark.RECOVERED)).isEmpty();
     assertThat(marks(style + "-writer", JournalMark.LEAVING)).containsExactly(written.get(1));
     assertThat(marks(style + "-reader", JournalMark.RECOVERED)).last().isEqualTo(written.get(1));
@@ -55,11 +56,11 @@ class JournalIT {
         .matches(start -> start.role().outlivesIncarnations() && start.role().home() != 0);
   }
 
-  private static List<Map<String, @Nullable Object>> marks(String actor, JournalMark mark) {
+  private static List<List<@Nullable Object>> marks(String actor, JournalMark mark) {
     return records.all().stream()
         .filter(entry -> entry.actorId().equals(actor))
         .filter(entry -> JournalMark.of(entry.kind(), entry.shape()) == mark)
-        .map(Entry::fields)
+        .map(entry -> Arrays.asList(entry.fields().get("state"), entry.fields().get("writer")))
         .toList();
   }
 }

@@ -33,6 +33,7 @@ final class Records {
               it ->
                   !(it instanceof Notice.Ties
                       || it instanceof Notice.Parted
+                      || it instanceof Notice.CanPersist
                       || it instanceof Notice.Cluster))
           .forEach(notices::add);
     }

@@ -173,6 +173,55 @@ class IncarnationsTest {
     assertThat(release(state == 0 ? next : next.recovers(state, UNNAMED))).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "undated, UNCHECKED",
+    "undated after monitored writes, UNCHECKED",
+    "recent, UNCHECKED",
+    "older than the window, VIOLATED",
+    "recovered by another, VIOLATED"
+  })
+  void whatNoMonitoredNodeWroteIsAnUnknownPast(String event, Verdict expected) {
+    scene.pass(ofMinutes(70));
+    if (event.endsWith("writes")) {
+      scene.west.start("Order", 9, SHOP).wakes().writes(91, 5);
+      scene.pass(ofSeconds(1));
+    }
+    int minutes = event.equals("recent") ? 30 : event.startsWith("older") ? 65 : 0;
+    Entity order = scene.east.start("Order", 7, SHOP).recoversEventOfAge(71, ofMinutes(minutes));
+
+    assertThat(release(event.endsWith("another") ? scene.east.start("Order", 8, SHOP) : order))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true, UNCHECKED", "false, true, VIOLATED", "true, false, VIOLATED"})
+  void aLostNodeMayHaveRunItsFirstPersistentActor(
+      boolean canPersist, boolean journalIsUsed, Verdict expected) throws RuleException {
+    scene =
+        running(
+            """
+            rule paid {
+              when any sends Release(shipment: s)
+              must be followed by any receives Ack(shipment: s) within 2s
+            }
+            """,
+            new EngineConfig(256 << 20));
+    if (canPersist) {
+      scene.west.canPersist();
+    }
+    scene.pass(ofSeconds(1));
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(6));
+    Entity order = scene.east.start("Order", 7, SHOP).wakes();
+    order.sends(new Release(7));
+    if (journalIsUsed) {
+      order.writes(71, 5);
+    }
+
+    assertThat(verdict()).isEqualTo(expected);
+  }
+
   @Test
   void anIncarnationWhoseStartWasWithheldIsNotPutAfterItsTwin() throws RuleException {
     scene = running("", new EngineConfig(256 << 20));

@@ -39,6 +39,30 @@ class LossTest {
   }
 
   @Test
+  void thePartitionsNextOwnerClearsASuspectToo() {
+    releaseTwoWhileWestIsSilent();
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    scene.pass(ofSeconds(1));
+
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(5));
+
+    assertThat(shipments(scene.reports())).containsExactly(8L);
+    assertThat(scene.suspects()).isEmpty();
+  }
+
+  @Test
+  void aPatternThatOnlyLateRecordsMatchHasMatched() {
+    releaseTwoWhileWestIsSilent();
+
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.reports()).singleElement().matches(report -> !report.neverMatched());
+  }
+
+  @Test
   void aSuspectStaysOneIfTheSilentNodeNeverReturns() {
     releaseTwoWhileWestIsSilent();
 

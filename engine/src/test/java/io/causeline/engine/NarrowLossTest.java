@@ -137,6 +137,24 @@ class NarrowLossTest {
         .contains("records of east are missing");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"must", "must not"})
+  void aMisdatedEventDecidesNoDeadlineOnAnotherNode(String must) throws RuleException {
+    Scene scene =
+        new Scene(
+            "rule r { when Dock sends Release(shipment: s) "
+                + must
+                + " cause any receives Release(shipment: s) within 1s }");
+    Entity truck = scene.west.start("Truck", 7);
+    scene.pass(ofSeconds(1));
+    truck.receives(scene.east.start("Dock", 1).wakes().sends(new Release(7)));
+    scene.west.statesClockError(ofSeconds(3));
+    scene.pass(ofSeconds(8));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.counts("r").unchecked()).isEqualTo(1);
+  }
+
   @Test
   void oneNodesClockErrorIsItsOwnLossAndStallsNothing() throws RuleException {
     Scene scene = new Scene(PAID.replace("48h", "2s"));

@@ -344,6 +344,10 @@ final class Scene {
       agent.recorder().loss(reason);
     }
 
+    void canPersist() {
+      agent.recorder().canPersist();
+    }
+
     void seesMember(int home, long uid) {
       agent.recorder().memberUp(home, uid);
     }
@@ -532,13 +536,21 @@ final class Scene {
       return this;
     }
 
-    /** Like the two after it, this goes on with what the entity has just begun. */
+    /** Like those after it, this goes on with what the entity has just begun. */
     Entity writes(long state, long writer) {
       return marks(JournalMark.WRITING, state, writer);
     }
 
     Entity recovers(long state, long writer) {
       return marks(JournalMark.RECOVERED, state, writer);
+    }
+
+    Entity recoversEventOfAge(long state, Duration age) {
+      now++;
+      agent
+          .recorder()
+          .journal(context, JournalMark.RECOVERED, new JournalState(state, 0, age.toMillis()));
+      return this;
     }
 
     Entity leaves(long state, long writer) {

@@ -182,6 +182,37 @@ class SkipTest {
         .satisfies(gap -> assertThat(gap.checkedLate()).hasSize(lost ? 0 : Keys.PARTITIONS));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"edited", "one clause fewer", "another rule added"})
+  void aGapIsNotCheckedLateUnderOtherClauses(String change) throws RuleException {
+    String rule = "rule r { when Dock sends Release(shipment: s) %s }";
+    String paid = " must be preceded by any sends Ack(shipment: s) within 1s";
+    String more = " must be followed by any sends Ack(shipment: s) within 1s";
+    Scene scene = new Scene(rule.formatted(paid + more));
+    scene.west.start("Dock", 2);
+    scene.pass(ofSeconds(1));
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(3));
+    scene.west.start("Dock", 1).wakes().sends(new Release(7));
+    scene.pass(ofSeconds(3));
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofMillis(300));
+    scene.apply(
+        switch (change) {
+          case "edited" -> rule.formatted(paid.replace("1s", "2s") + more);
+          case "one clause fewer" -> rule.formatted(more);
+          default -> rule.formatted(paid + more) + PAID;
+        });
+    scene.east.takePlan();
+    scene.west.takePlan();
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.gaps())
+        .filteredOn(gap -> gap.reason().equals("west fell silent"))
+        .singleElement()
+        .matches(gap -> gap.checkedLate().isEmpty() != change.endsWith("added"));
+  }
+
   @Test
   void aFlowWhoseAckWasPutAsideIsNoSuspectWhileThatWillBeCheckedLate() throws RuleException {
     Scene scene = new Scene(PAID);

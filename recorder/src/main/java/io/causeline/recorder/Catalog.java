@@ -219,7 +219,11 @@ final class Catalog {
   /** Anyone could try out likely ids against a state's code, so it is keyed while any id is. */
   Reading reading(RoleReader role, JournalMark mark) {
     return new Reading(
-        role, false, mark.newShape(), new FieldPath[0], new boolean[] {idScheme != 0, false});
+        role,
+        false,
+        mark.newShape(),
+        new FieldPath[0],
+        new boolean[] {idScheme != 0, false, false});
   }
 
   Shape nameOnly(Class<?> type) {

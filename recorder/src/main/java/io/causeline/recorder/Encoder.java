@@ -45,6 +45,9 @@ final class Encoder {
 
   private long clockErrorUntilCount;
 
+  /** It also holds for the time in which those may truly have been made. */
+  private long clockErrorUntilTime;
+
   /** The latest assignment, and whether the application has yet to take it up. */
   private int assigned;
 
@@ -246,9 +249,10 @@ final class Encoder {
     if (latest >= clockError) {
       clockError = latest;
       clockErrorUntilCount = ring.claimed();
+      clockErrorUntilTime = clock.now();
     }
     int stated = clockError;
-    if (ring.taken() >= clockErrorUntilCount) {
+    if (ring.taken() >= clockErrorUntilCount && watermark + SLICE_MICROS >= clockErrorUntilTime) {
       clockError = 0;
     }
     return stated;

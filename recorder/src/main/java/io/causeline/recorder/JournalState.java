@@ -5,5 +5,10 @@ package io.causeline.recorder;
  *
  * @param state a code of a persistence id and a sequence number
  * @param writer a code of who wrote the event with that number, or 0 if that is unknown
+ * @param age of a recovered event, in milliseconds; 0 if that is unknown
  */
-public record JournalState(long state, long writer) {}
+public record JournalState(long state, long writer, long age) {
+  public JournalState(long state, long writer) {
+    this(state, writer, 0);
+  }
+}

@@ -73,6 +73,12 @@ public final class MemoryNode {
     clock.sample(micros * 1000, micros * 1000, micros, 0);
   }
 
+  /** The same after a freeze, in which cluster time has gone on by so much without its clock. */
+  synchronized void setClockAhead(long micros) {
+    long local = clock.localNanos();
+    clock.sample(local, local, local / 1000 + micros, 0);
+  }
+
   /** Makes a batch of each slice of time that has ended, as a real sender does. */
   public synchronized void flushWholeSlices() {
     if (!closed) {

@@ -109,6 +109,7 @@ final class Reading {
     if (message instanceof JournalState mark) {
       into.put(mark.state());
       into.put(mark.writer());
+      into.put(mark.age());
     }
     if (message instanceof Snapshot early && early.reading == this) {
       into.putWords(early.words);

@@ -281,6 +281,11 @@ public final class Recorder implements AutoCloseable {
     scribe.ties.part(nodeId, now(), removed);
   }
 
+  /** Says that the application has what it takes to use a journal. */
+  public void canPersist() {
+    scribe.ties.canPersist();
+  }
+
   /** Says that the actor system with this home has seen a member of its cluster come up. */
   public void memberUp(int home, long uid) {
     scribe.ties.members().add(home, uid);

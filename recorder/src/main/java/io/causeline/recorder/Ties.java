@@ -17,6 +17,7 @@ final class Ties {
   private static final int HOSTS_ENTITIES = Segment.TIES + 1;
   private static final int PEERS_EVER = Segment.TIES + 2;
   private static final int PARTINGS_EVER = Segment.TIES + 3;
+  private static final int CAN_PERSIST = Segment.TIES + 4;
   private static final int PEERS = Segment.TIES + 8;
 
   /** For each peer 0 while it is in touch, or else a time and these flags. */
@@ -45,6 +46,7 @@ final class Ties {
   synchronized void moveTo(Memory shared) {
     shared.setVolatile(HOSTS_ENTITIES, memory.getVolatile(HOSTS_ENTITIES));
     shared.setVolatile(WATCHED, memory.getVolatile(WATCHED));
+    shared.setVolatile(CAN_PERSIST, memory.getVolatile(CAN_PERSIST));
     memory = shared;
     members = new ClusterMembers(shared);
   }
@@ -55,6 +57,10 @@ final class Ties {
 
   synchronized void watch() {
     memory.setVolatile(WATCHED, 1);
+  }
+
+  synchronized void canPersist() {
+    memory.setVolatile(CAN_PERSIST, 1);
   }
 
   void hostEntity() {
@@ -107,7 +113,9 @@ final class Ties {
   List<Notice> take(long watermark, boolean last) {
     long count = memory.getVolatile(PEERS_EVER);
     long hosts = memory.getVolatile(HOSTS_ENTITIES);
-    long changes = count + hosts + memory.getVolatile(PARTINGS_EVER) + members.changes();
+    long canPersist = memory.getVolatile(CAN_PERSIST);
+    long changes =
+        count + hosts + memory.getVolatile(PARTINGS_EVER) + canPersist + members.changes();
     long period = watermark / Notice.Ties.REPEAT_MICROS;
     if (memory.getVolatile(WATCHED) == 0
         || (changes == changesSaid && period == periodSaid && !last)) {
@@ -127,6 +135,9 @@ final class Ties {
         notices.add(
             new Notice.Parted(peer, time != 0 ? time : registeredBy, (word & REMOVED) != 0));
       }
+    }
+    if (canPersist != 0) {
+      notices.add(new Notice.CanPersist());
     }
     return notices;
   }

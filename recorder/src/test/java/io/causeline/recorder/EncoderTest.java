@@ -37,6 +37,17 @@ class EncoderTest {
   }
 
   @Test
+  void aJumpOfTheClockIsOwnedUpToForAllTheTimeThatItSkips() {
+    stepAt(60_000);
+    node.setClockAhead(1_500_000);
+    node.flushWholeSlices();
+
+    assertThat(transcript.headers())
+        .hasSize(15)
+        .allMatch(header -> header.clockErrorMicros() >= 1_500_000);
+  }
+
+  @Test
   void oneBatchSpansTheRestOfALongPause() {
     stepAt(3_600_050_000L);
     micros.addAndGet(100_000);

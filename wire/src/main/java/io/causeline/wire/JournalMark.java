@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An aside that ties an actor to a state of a journal. Its first field is a code of the persistence
  * id and the sequence number. Its second is a code of that event's writer, or 0 if that is unknown.
+ * Its third is the event's age in milliseconds, or 0 if the journal does not say.
  */
 public enum JournalMark {
   /** The actor is about to hand the journal this event. */
@@ -16,9 +17,16 @@ public enum JournalMark {
   /** The actor has read the journal up to this event. */
   RECOVERED;
 
-  public static final List<String> FIELDS = List.of("state", "writer");
+  public static final List<String> FIELDS = List.of("state", "writer", "age");
+
+  private static final long WALL_CLOCKS_DIFFER_MILLIS = 60_000;
 
   private final String shapeName = "(" + name().toLowerCase(Locale.ROOT) + ")";
+
+  /** The latest time at which an event of this age can have been written. */
+  public static long writtenBy(long clock, long ageMillis) {
+    return Math.max(0, clock - 1_000 * Math.max(0, ageMillis - WALL_CLOCKS_DIFFER_MILLIS));
+  }
 
   public Shape newShape() {
     return new Shape(shapeName, List.of(), FIELDS, 0);

@@ -79,6 +79,9 @@ public sealed interface Notice {
    */
   record Parted(int peer, long by, boolean removed) implements Notice {}
 
+  /** The node could use a journal, even if it has not yet. It is said with its {@link Ties}. */
+  record CanPersist() implements Notice {}
+
   /** What a loss may have hidden. The order is part of the wire format. */
   enum Scope {
     /** Only records that no rule names, on this node. */
@@ -102,6 +105,8 @@ public sealed interface Notice {
     } else if (notice instanceof Cluster cluster) {
       out.int8(4).varint(cluster.home()).varint(cluster.members().size());
       cluster.members().forEach(out::varint);
+    } else if (notice instanceof CanPersist) {
+      out.int8(6);
     }
   }
 
@@ -113,6 +118,7 @@ public sealed interface Notice {
       case 3 -> Unused.skip(in);
       case 4 -> new Cluster(in.count(), in.list(ByteReader::varint));
       case 5 -> new Parted(in.count(), in.varint(), in.int8() != 0);
+      case 6 -> new CanPersist();
       default -> throw new WireException("unknown notice");
     };
   }

@@ -6,6 +6,7 @@ import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Ticks;
+import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
@@ -49,7 +50,12 @@ public final class SystemHooks {
   public static final class SystemMade {
     /** A JVM with no actor system, such as a tool that inherits the agent's flag, is no node. */
     @OnMethodEnter
-    public static void enter() {
+    public static void enter(@Argument(2) ClassLoader loader) {
+      for (String name : Framework.qualify("persistence.Persistence")) {
+        if (loader.getResource(name.replace('.', '/') + ".class") != null) {
+          Node.recorder().canPersist();
+        }
+      }
       Node.recorder().beginConnecting();
       Ticks.start();
     }

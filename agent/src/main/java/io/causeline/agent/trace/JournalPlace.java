@@ -14,6 +14,9 @@ final class JournalPlace {
   /** Some of the writes that this JVM has had confirmed, for recoveries that name no writer. */
   private static final @Nullable JournalState[] WRITTEN = new JournalState[1 << 14];
 
+  /** A journal that gives an earlier timestamp does not count milliseconds since 1970. */
+  private static final long DATES_BEGIN = 1_000_000_000_000L;
+
   private final long id;
 
   /** Durable state has no writers of its own. */
@@ -21,6 +24,10 @@ final class JournalPlace {
 
   private long number;
   private long writer;
+
+  /** When the event that it has recovered was written, by a wall clock; 0 if that is unknown. */
+  private long writtenAt;
+
   private boolean recovering = true;
 
   JournalPlace(String persistenceId) {
@@ -37,11 +44,11 @@ final class JournalPlace {
           read(Reflect.call(reply, "response"));
       case "persistence.JournalProtocol$ReplayedMessage" -> {
         Object event = Reflect.call(reply, "persistent");
-        yield moveTo(numberOf(event), writerOf(event));
+        yield recover(event, writerOf(event));
       }
       case "persistence.SnapshotProtocol$LoadSnapshotResult" -> {
         Object snapshot = Reflect.orNull(Reflect.call(reply, "snapshot"));
-        yield snapshot != null && moveTo(numberOf(Reflect.call(snapshot, "metadata")), 0);
+        yield snapshot != null && recover(Reflect.call(snapshot, "metadata"), 0);
       }
       case "persistence.JournalProtocol$RecoverySuccess" -> {
         recovering = false;
@@ -62,7 +69,14 @@ final class JournalPlace {
     if (moves) {
       number = sequenceNumber;
       writer = by;
+      writtenAt = 0;
     }
+    return moves;
+  }
+
+  private boolean recover(Object eventOrSnapshot, long by) {
+    boolean moves = moveTo(numberOf(eventOrSnapshot), by);
+    writtenAt = moves ? (Long) Reflect.call(eventOrSnapshot, "timestamp") : writtenAt;
     return moves;
   }
 
@@ -85,7 +99,10 @@ final class JournalPlace {
   /** Records a mark of where it is, unless the journal has nothing of it. */
   void mark(Frame frame, JournalMark mark) {
     if (number > 0) {
-      Node.recorder().journal(frame.context, mark, state());
+      JournalState at = state();
+      boolean isDated = mark == JournalMark.RECOVERED && writtenAt > DATES_BEGIN;
+      long age = isDated ? Math.max(0, System.currentTimeMillis() - writtenAt) : 0;
+      Node.recorder().journal(frame.context, mark, new JournalState(at.state(), at.writer(), age));
     }
   }
 

@@ -6,6 +6,7 @@ import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Causes;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Order;
+import io.causeline.engine.order.Recoveries;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.protocol.Vertex;
@@ -45,6 +46,18 @@ final class Absence {
             && shown(trial, Trial.NoteKind.ALL_CAUSES_KNOWN, () -> knowsAllCauses(trial, from))
         ? null
         : unseen;
+  }
+
+  /** Why an event since a time may have come before the trigger on a JVM with no agent, or null. */
+  @Nullable Doubt unmonitoredPast(Trial trial, long from) {
+    return trial.check.relation == Relation.PRECEDED_BY
+            && key.coverage.mayLackWritesSince(key.node(trial.cell), from)
+            && !shown(
+                trial,
+                Trial.NoteKind.ALL_WRITERS_KNOWN,
+                () -> Recoveries.areAllExplained(key.graph(), trial.record, from, trial.clock))
+        ? Doubt.UNMONITORED_WRITER
+        : null;
   }
 
   /** Each proof takes questions, so they are rationed, and none is tried in overload. */

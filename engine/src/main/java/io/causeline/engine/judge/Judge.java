@@ -184,5 +184,8 @@ final class Judge {
     }
     ruling.doubt(unseen);
     ruling.doubt(past);
+    if (ruling.closed && ruling.doubt == null) {
+      ruling.doubt(absence.unmonitoredPast(trial, from));
+    }
   }
 }

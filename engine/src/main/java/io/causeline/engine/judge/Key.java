@@ -18,11 +18,11 @@ import io.causeline.engine.protocol.Use;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
+import io.causeline.engine.state.ShownSuspects;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -94,7 +94,7 @@ final class Key {
     this.graphs = graphs;
 
     coverage = new Coverage();
-    scope = new Scope(0, coverage, new Long2ObjectLinkedOpenHashMap<>());
+    scope = new Scope(0, coverage, new ShownSuspects());
     moment = new Moment(0, 0, 0, 0);
   }
 

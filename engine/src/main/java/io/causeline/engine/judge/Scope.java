@@ -4,8 +4,8 @@ import io.causeline.engine.gap.Budget;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.state.EndedHistories;
+import io.causeline.engine.state.ShownSuspects;
 import io.causeline.engine.state.Watches;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 
@@ -21,8 +21,7 @@ public final class Scope {
   public final StepWait stepWait = new StepWait();
   public final Output output = new Output();
 
-  /** The id of each suspect that has been shown, by its trigger. Late checking may clear them. */
-  public final Long2ObjectLinkedOpenHashMap<String> suspects;
+  public final ShownSuspects suspects;
 
   /** Whether this is a second pass, which has yet to catch up with the first. */
   public boolean isLate;
@@ -35,7 +34,7 @@ public final class Scope {
 
   private Budget[] workBudgets = new Budget[0];
 
-  public Scope(int partition, Coverage coverage, Long2ObjectLinkedOpenHashMap<String> suspects) {
+  public Scope(int partition, Coverage coverage, ShownSuspects suspects) {
     this.partition = partition;
     this.coverage = coverage;
     this.suspects = suspects;

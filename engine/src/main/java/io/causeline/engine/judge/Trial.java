@@ -93,6 +93,7 @@ final class Trial {
     NOTHING_RELATED,
     CHAIN_BEGUN,
     ALL_CAUSES_KNOWN,
+    ALL_WRITERS_KNOWN,
     SUSPECT_SHOWN,
     POSTPONED
   }

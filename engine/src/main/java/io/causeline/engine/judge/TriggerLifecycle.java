@@ -29,8 +29,6 @@ final class TriggerLifecycle {
   /** In place of a due time: the trigger is done with. */
   static final long DONE = -1;
 
-  private static final int SUSPECTS_REMEMBERED = 4_096;
-
   final Judge judge;
 
   private final Key key;
@@ -193,6 +191,8 @@ final class TriggerLifecycle {
       return reported && check.clause.needsMatch() && growsUntil > key.moment.frontier()
           ? growsUntil
           : DONE;
+    } else if (ruling.verdict == Ruling.Verdict.HELD) {
+      clearSuspect(trial);
     } else if (ruling.verdict == Ruling.Verdict.IN_DOUBT && doubt != null) {
       boolean suspect = ruling.closed && !check.clause.negated() && !ruling.looksMatched;
       flag(trial, doubt, suspect && !awaitsLateCheck(trial, doubt) ? suspect(trial) : null);
@@ -209,16 +209,17 @@ final class TriggerLifecycle {
   private void conclude(Check check, int use) {
     if (TriggerState.of(row.use(use)) == TriggerState.OPEN) {
       count(settledAt, check, Counts.Kind.HELD);
-      String suspect =
-          key.scope.suspects.isEmpty() ? null : key.scope.suspects.remove(suspectCode(check, use));
-      if (suspect != null) {
-        key.scope.output.cleared.add(suspect);
-      }
     }
   }
 
-  private long suspectCode(Check check, int use) {
-    return Keys.combine(row.id(row.cellOf(use)), check.index);
+  private void clearSuspect(Trial trial) {
+    if (key.scope.suspects.remove(suspectCode(trial))) {
+      key.scope.output.cleared.add(evidence.reportId(trials.withValues(trial), Row.NO_CELL));
+    }
+  }
+
+  private static long suspectCode(Trial bare) {
+    return bare.code(Trial.NoteKind.SUSPECT_SHOWN, bare.valuesCode());
   }
 
   /** Returns whether this is the trigger's first report. */
@@ -348,10 +349,7 @@ final class TriggerLifecycle {
     }
     charge(chains, suspect);
     count(ruling.settledAt, trial.check, Counts.Kind.SUSPECTED);
-    key.scope.suspects.put(suspectCode(trial.check, trial.use), id);
-    if (key.scope.suspects.size() > SUSPECTS_REMEMBERED) {
-      key.scope.suspects.removeFirst();
-    }
+    key.scope.suspects.add(suspectCode(bare));
     return suspect;
   }
 

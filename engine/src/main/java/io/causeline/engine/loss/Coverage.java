@@ -2,6 +2,7 @@ package io.causeline.engine.loss;
 
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Groups;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.rules.Relation;
 import io.causeline.wire.ByteReader;
@@ -59,6 +60,9 @@ public final class Coverage {
         long system = Clusters.system(remark.node(), (int) remark.number());
         remark.key().forEach(member -> known.clusters.note(system, Keys.code(member)));
       }
+      case CAN_PERSIST -> known.ableToPersist.add(remark.node());
+      case STATES_REACHED -> known.journals.addReached(remark);
+      case STATES_RECOVERED -> known.journals.addRecovered(remark);
       case UNSEEN_START -> known.withUnseenStarts.add(remark.node());
       case UNKNOWN_CAUSE -> widen(known.unknownCauses, from, to);
       case HIDDEN_HAND_OFF ->
@@ -120,6 +124,7 @@ public final class Coverage {
     known.removals.drop(forgotten);
     known.clusters.drop(gone);
     known.withUnseenStarts.removeIf(gone);
+    known.ableToPersist.removeIf((int node) -> gone.test(node) && !known.ties.hasSpoken(node));
   }
 
   /** Whether two actor systems of one realm are known to have been in one cluster. */
@@ -174,6 +179,7 @@ public final class Coverage {
     }
     long since = from - TIES_HEAL;
     return !known.ties.areApart(seer, node)
+        || mayBeJoinedByJournal(seer, node, from)
         || lacksState(since, Long.MAX_VALUE)
         || known.lostEvents.overlaps(
             since,
@@ -183,6 +189,19 @@ public final class Coverage {
                     || (other != Loss.PEER
                         && areTied(seer, other)
                         && !wasCutOffBefore(other, from)));
+  }
+
+  /** A node may have run its very first persistent actor while its records are missing. */
+  private boolean mayBeJoinedByJournal(int seer, int node, long from) {
+    return known.journals.wasUsedSince(from)
+        && known.ableToPersist.contains(node)
+        && areTied(seer, Groups.HOSTS);
+  }
+
+  /** Whether something with no agent may have written to the viewer's journals since a time. */
+  public boolean mayLackWritesSince(int seer, long from) {
+    return known.journals.mayHaveUnmonitoredWriteSince(from)
+        && !(known.ties.hasSpoken(seer) && !areTied(seer, Groups.HOSTS));
   }
 
   private boolean touches(NodeLosses losses, int seer, long from, long to) {
@@ -243,7 +262,12 @@ public final class Coverage {
 
   /** Whether some node may have read events of this time or later without a clause's rule. */
   public boolean wasBlind(Check check, long from) {
-    return from <= blindThrough(check.installed.since());
+    return wasBlind(check.installed.since(), from);
+  }
+
+  /** The same for a version of the rules. */
+  public boolean wasBlind(int version, long from) {
+    return from <= blindThrough(version);
   }
 
   /** Why an event that was recorded may not be under its key, or null. */

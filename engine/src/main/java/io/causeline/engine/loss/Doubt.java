@@ -9,7 +9,8 @@ public enum Doubt {
   ORDER("the order of two events could not be found"),
   SEARCH("the search for the order of two events ran over its budget"),
   EXPIRED("the path between two events, if there is one, is older than what is kept"),
-  HAND_OFF("an entity moved within the clocks' error, or lived twice at once"),
+  HAND_OFF(
+      "an entity moved within the clocks' error, or lived twice at once, or has a namesake elsewhere"),
   ID("an actor's id has expired, is absent, or is hashed in two ways"),
   EVIDENCE("the events that would show a violation are no longer kept"),
   UNFETCHED("the chain of a violation could not be fetched in time"),
@@ -19,7 +20,8 @@ public enum Doubt {
   BUDGET("the rule is over its budget"),
   FLOOD("the rule is broken too often for every violation to be reported"),
   REMOVED("the rule was changed, removed or switched off while the match was open"),
-  SLOW("a search for this key took too long, so its report may come late");
+  SLOW("a search for this key took too long, so its report may come late"),
+  UNMONITORED_WRITER("an actor may have recovered what no monitored node wrote");
 
   public final String text;
 

@@ -15,6 +15,10 @@ final class KnownLosses {
   final Ties ties = new Ties();
   final Removals removals = new Removals(ties);
   final Clusters clusters = new Clusters();
+  final JournalUse journals = new JournalUse();
+
+  /** The nodes that could use a journal, whatever they have done so far. */
+  final IntSet ableToPersist = new IntOpenHashSet(0);
 
   /** The nodes that may run an incarnation whose start was not recorded under its identity. */
   final IntSet withUnseenStarts = new IntOpenHashSet(0);
@@ -70,7 +74,8 @@ final class KnownLosses {
     ties.write(out);
     removals.write(out);
     clusters.write(out);
-    for (IntSet nodes : List.of(lacking, withUnseenStarts)) {
+    journals.write(out);
+    for (IntSet nodes : List.of(lacking, withUnseenStarts, ableToPersist)) {
       out.varint(nodes.size());
       nodes.forEach((int node) -> out.varint(node));
     }
@@ -95,7 +100,8 @@ final class KnownLosses {
     ties.read(in);
     removals.read(in);
     clusters.read(in);
-    for (IntSet nodes : List.of(lacking, withUnseenStarts)) {
+    journals.read(in);
+    for (IntSet nodes : List.of(lacking, withUnseenStarts, ableToPersist)) {
       for (int left = in.count(); left > 0; left--) {
         nodes.add(in.count());
       }

@@ -1,14 +1,16 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.Vertex;
+import io.causeline.rules.Relation;
 import io.causeline.wire.Homes;
 import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
 import java.util.List;
 
 /** Says whether a recovery read what another actor wrote, whatever the two are called. */
-final class Recoveries {
+public final class Recoveries {
   private static final long UNKNOWN_WRITER = Keys.code(0);
 
   private Recoveries() {}
@@ -32,6 +34,42 @@ final class Recoveries {
             .distinct()
             .count();
     return writers <= 1 && realm(source) == realm(recovery) ? Answer.YES : Answer.UNKNOWN;
+  }
+
+  /**
+   * Whether all that an event's past has recovered since a time was written before it, or by an
+   * actor whose records lead to the recovery. It throws while it waits.
+   */
+  public static boolean areAllExplained(Graph graph, long event, long from, long clock) {
+    long fall = graph.fallSince(from);
+    long since = Math.max(0, from - fall);
+    long skew = graph.skewSince(since);
+    boolean[] unexplained = {false};
+    Doubt doubt =
+        Related.offer(
+            graph,
+            event,
+            Relation.PRECEDED_BY,
+            since,
+            clock + fall,
+            record -> {
+              unexplained[0] =
+                  graph.hasAskedArchivesEnough()
+                      || (record.type.mark == JournalMark.RECOVERED
+                          && writtenBy(record) >= from
+                          && graph
+                              .handOffs
+                              .across(record, since - skew, clock + fall + skew)
+                              .others()
+                              .isEmpty());
+              return unexplained[0];
+            });
+    return doubt == null && !unexplained[0];
+  }
+
+  private static long writtenBy(Vertex recovery) {
+    return JournalMark.writtenBy(
+        recovery.clock, recovery.values()[3] instanceof Long age ? age : 0);
   }
 
   private static Answer fits(Vertex source, Vertex recovery, long skew) {

@@ -74,7 +74,7 @@ public final class KeyOwner {
     this.post = post;
     questions = new Questions(directory, toSlices, toKeys, config.slicesMove);
     passes = new Passes(config, roster, new Snapshots(plan, types));
-    lateChecking = new LateChecking(config, roster, passes);
+    lateChecking = new LateChecking(config, plan, roster, passes);
     supply = new Supply(Request.Purpose.CHECKING, config);
     lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config);
     limits = new Limits(config);
@@ -291,6 +291,7 @@ public final class KeyOwner {
         if (again != null && !again.noted) {
           again.noted = true;
           gaps.addLate(again.outline);
+          tally.add(again.outline);
         }
         if (again != null || !late.answered.isEmpty()) {
           due.add(new Job(late, again));

@@ -1,6 +1,8 @@
 package io.causeline.engine.owner;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
@@ -51,11 +53,25 @@ final class LackGaps {
   }
 
   /** Those in whose time the late pass has lacked nothing but the nodes that are still awaited. */
-  List<Gap> checked(int partition, Coverage late, IntSet awaited, long stillUnchecked) {
+  List<Gap> checked(
+      int partition, RuleEdition rules, Coverage late, IntSet awaited, long stillUnchecked) {
     return byId.values().stream()
         .filter(gap -> isWhole(gap, late, awaited))
+        .filter(gap -> gap.rules().stream().allMatch(rule -> isUnchanged(rule, gap, rules, late)))
         .map(gap -> gap.checkedLateIn(partition, stillUnchecked))
         .toList();
+  }
+
+  /** A late pass has only the present clauses, and only what was recorded for them. */
+  private static boolean isUnchanged(String name, Gap gap, RuleEdition rules, Coverage late) {
+    for (InstalledRule rule : rules.rules()) {
+      if (rule.rule().name().equals(name)) {
+        // An edit that only removed clauses leaves no note of when it came.
+        boolean isDated = rule.clauses().stream().anyMatch(it -> it.serial() == rule.serial());
+        return !late.wasBlind(isDated ? rule.since() : rules.version(), Times.micros(gap.from()));
+      }
+    }
+    return false;
   }
 
   private static boolean isWhole(Gap gap, Coverage late, IntSet awaited) {

@@ -5,6 +5,7 @@ import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Counts;
 import io.causeline.engine.order.Roster;
+import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.Gap;
@@ -28,11 +29,13 @@ final class LateChecking {
   private static final int WAITING_MAX = 50;
 
   private final EngineConfig config;
+  private final Plan plan;
   private final Roster roster;
   private final Passes passes;
 
-  LateChecking(EngineConfig config, Roster roster, Passes passes) {
+  LateChecking(EngineConfig config, Plan plan, Roster roster, Passes passes) {
     this.config = config;
+    this.plan = plan;
     this.roster = roster;
     this.passes = passes;
   }
@@ -193,7 +196,8 @@ final class LateChecking {
         IntSet awaited = new IntOpenHashSet();
         partition.copies().forEach(each -> awaited.addAll(each.awaited));
         checked.addAll(
-            copy.gaps.checked(partition.number, late.scope.coverage, awaited, unchecked));
+            copy.gaps.checked(
+                partition.number, plan.edition(), late.scope.coverage, awaited, unchecked));
         replace(partition, copy, late);
       }
       return;

@@ -7,11 +7,11 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Visit;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
+import io.causeline.engine.state.ShownSuspects;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.rules.Clause;
 import io.causeline.wire.Keys;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +31,7 @@ final class Partition {
   private static final long CENSUS_MICROS_PER_KEY = 1_000;
 
   final int number;
-  final Long2ObjectLinkedOpenHashMap<String> suspects;
+  final ShownSuspects suspects;
   final Lateness lateness = new Lateness();
   final Statements statements = new Statements();
   Pass pass;

@@ -7,11 +7,11 @@ import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Chunks;
+import io.causeline.engine.state.ShownSuspects;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -41,12 +41,7 @@ final class Passes {
     boolean seesAll = first >= from - config.searchMicros / 4;
     long slice = Slices.of(seesAll ? Math.min(from, first) : from);
     Pass pass =
-        make(
-            partition,
-            new Long2ObjectLinkedOpenHashMap<>(),
-            new Coverage(),
-            slice,
-            Slices.firstMicro(slice) - 1);
+        make(partition, new ShownSuspects(), new Coverage(), slice, Slices.firstMicro(slice) - 1);
     pass.scope.output.counts.beginAfter(checkedThrough);
     if (!seesAll || config.lostThrough != 0) {
       // Nodes that ended long ago have left the roster.
@@ -61,7 +56,7 @@ final class Passes {
   Partition restore(
       List<byte[]> checkpoints, int number, long checkedThrough, BiConsumer<String, Long> removed) {
     List<ByteReader> readers = checkpoints.stream().map(ByteReader::new).toList();
-    Pass pass = read(readers, number, new Long2ObjectLinkedOpenHashMap<>(), removed);
+    Pass pass = read(readers, number, new ShownSuspects(), removed);
     Partition partition = new Partition(pass, checkedThrough);
     try {
       for (ByteReader in : readers) {
@@ -83,7 +78,7 @@ final class Passes {
   private Pass read(
       List<ByteReader> saved,
       int partition,
-      Long2ObjectLinkedOpenHashMap<String> suspects,
+      ShownSuspects suspects,
       BiConsumer<String, Long> removed) {
     List<Pass> made = new ArrayList<>();
     try {
@@ -138,7 +133,7 @@ final class Passes {
 
   private Pass make(
       int partition,
-      Long2ObjectLinkedOpenHashMap<String> suspects,
+      ShownSuspects suspects,
       Coverage coverage,
       long nextSlice,
       long judgedThrough) {

@@ -67,6 +67,7 @@ final class Snapshots {
     pass.rows.write(out, whole, saves, scratch);
     pass.residences.write(out, whole, saves);
     pass.scope.ended.write(out, whole, saves);
+    pass.scope.suspects.write(out);
     return out;
   }
 
@@ -96,6 +97,7 @@ final class Snapshots {
       fits &= pass.rows.read(in, scratch, row -> row.translate(legend, removed));
       pass.residences.read(in);
       pass.scope.ended.read(in);
+      pass.scope.suspects.read(in);
     }
     if (!fits) {
       pass.forget(0, Slices.lastMicro(last.nextSlice), "there was no room for more open matches");

@@ -65,7 +65,19 @@ public record Remark(
     /** The node's system with the numbered home is in one cluster with the members in the key. */
     CLUSTER,
     /** The node may run an incarnation whose start was not recorded under its identity. */
-    UNSEEN_START
+    UNSEEN_START,
+    /** The node could use a journal. */
+    CAN_PERSIST,
+    /**
+     * Actors wrote or stopped with so many states. Unless they are too many, the key has their
+     * prints.
+     */
+    STATES_REACHED,
+    /**
+     * Actors recovered. For some, the key has the state's print, and the time by which it was
+     * written.
+     */
+    STATES_RECOVERED
   }
 
   public static Remark of(Kind kind, int node, long from, long to, String reason) {

@@ -15,6 +15,7 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Homes;
+import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
@@ -108,6 +109,9 @@ final class Linker {
       String problem = decoder.decode(records, piece, batch);
       if (problem == null) {
         read(records, table.starts[piece], table.starts[piece + 1], plan);
+      } else if (Decoder.isMisdated(header)) {
+        // Its header's remark is the loss.
+        lacking.add(header.node());
       } else {
         lacking.add(header.node());
         long to = Math.max(header.since(), Math.max(header.watermark(), header.latest()));
@@ -269,9 +273,17 @@ final class Linker {
 
   private void indexMark(Records records, int position, Handling handling) {
     long state = Values.readCode(records.seekFields(position, in));
-    handling.noteClock(records.clock(position));
+    long clock = records.clock(position);
+    handling.noteClock(clock);
+    if (handling.type.handsOver()) {
+      remarks.journals.reached(state, clock);
+    } else {
+      Values.skip(in);
+      long age = Values.read(in) instanceof Long millis ? millis : 0;
+      remarks.journals.recovered(state, clock, JournalMark.writtenBy(clock, age));
+    }
     if (state == Keys.UNREADABLE) {
-      remarks.widen(Remark.Kind.HIDDEN_HAND_OFF, "id", "", 0, records.clock(position));
+      remarks.widen(Remark.Kind.HIDDEN_HAND_OFF, "id", "", 0, clock);
     } else {
       indexFar(state, position);
       Edges.add(marks, state, records, position);

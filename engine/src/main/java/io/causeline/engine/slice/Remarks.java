@@ -1,6 +1,5 @@
 package io.causeline.engine.slice;
 
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Groups;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.wire.BatchHeader;
@@ -36,6 +35,8 @@ final class Remarks {
     long to;
     long count;
   }
+
+  final JournalRemarks journals = new JournalRemarks();
 
   private final List<Remark> single = new ArrayList<>();
   private final Map<Subject, Span> spans = new LinkedHashMap<>();
@@ -89,7 +90,7 @@ final class Remarks {
     int node = header.node();
     long end = Math.max(header.watermark(), header.latest());
     int error = header.clockErrorMicros();
-    if (error > Timing.CLOCK_ERROR_MAX) {
+    if (Decoder.isMisdated(header)) {
       String reason = "its clock may be wrong by " + error / 1_000 + " ms";
       add(
           Remark.of(
@@ -119,6 +120,8 @@ final class Remarks {
         if (ties.hostsEntities()) {
           groups.tie(node, Groups.HOSTS);
         }
+      } else if (notice instanceof Notice.CanPersist) {
+        add(Remark.of(Remark.Kind.CAN_PERSIST, node, 0, 0, ""));
       } else if (notice instanceof Notice.Cluster cluster) {
         List<@Nullable Object> members = new ArrayList<>(cluster.members());
         add(new Remark(Remark.Kind.CLUSTER, node, 0, 0, "", "", cluster.home(), members));
@@ -151,6 +154,7 @@ final class Remarks {
 
   List<Remark> all() {
     List<Remark> all = new ArrayList<>(single);
+    journals.addTo(all);
     // One remark for each node says as much as all its associations do.
     for (int node : groups.followers()) {
       all.add(

@@ -1,0 +1,84 @@
+package io.causeline.engine.loss;
+
+import io.causeline.engine.protocol.Messages;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the monitored nodes have done with their journals. A recovery of a state that none of them
+ * reached shows that something unmonitored has written there. Only a print of each state is kept,
+ * so this notices ever less, and never takes a monitored write for another's.
+ */
+public final class JournalUse {
+  private static final int PRINTS = 1 << 16;
+
+  /** Null once it has every print. */
+  private @Nullable BitSet reached = new BitSet(0);
+
+  private long firstReachedAt = Long.MAX_VALUE;
+  private long lastUsedAt;
+  private long unmonitoredUntil;
+
+  public static long print(long state) {
+    return state & (PRINTS - 1);
+  }
+
+  void addReached(Remark remark) {
+    firstReachedAt = Math.min(firstReachedAt, remark.from());
+    lastUsedAt = Math.max(lastUsedAt, remark.to());
+    BitSet prints = reached;
+    if (prints != null) {
+      for (int at = 0; at < remark.key().size(); at++) {
+        prints.set((int) number(remark.key(), at));
+      }
+      boolean full = remark.number() > remark.key().size() || prints.nextClearBit(0) >= PRINTS;
+      reached = full ? null : prints;
+    }
+  }
+
+  void addRecovered(Remark remark) {
+    lastUsedAt = Math.max(lastUsedAt, remark.to());
+    List<@Nullable Object> values = remark.key();
+    for (int at = 0; at < values.size(); at += 2) {
+      long writtenBy = number(values, at + 1);
+      if (writtenBy < firstReachedAt
+          || (reached != null && !reached.get((int) number(values, at)))) {
+        // Whoever wrote that may have gone on until the monitored nodes took over.
+        long takenOverAt = Math.min(firstReachedAt, remark.from());
+        unmonitoredUntil = Math.max(unmonitoredUntil, Math.max(writtenBy, takenOverAt));
+      }
+    }
+  }
+
+  private static long number(List<@Nullable Object> values, int at) {
+    return (Long) Objects.requireNonNull(values.get(at));
+  }
+
+  boolean wasUsedSince(long time) {
+    return lastUsedAt != 0 && lastUsedAt >= time;
+  }
+
+  boolean mayHaveUnmonitoredWriteSince(long time) {
+    return unmonitoredUntil != 0 && unmonitoredUntil >= time;
+  }
+
+  void write(ByteWriter out) {
+    out.varint(firstReachedAt).varint(lastUsedAt).varint(unmonitoredUntil);
+    long[] words = reached == null ? new long[0] : reached.toLongArray();
+    out.int8(reached == null ? 1 : 0).varint(words.length).words(words, 0, words.length);
+  }
+
+  void read(ByteReader in) {
+    firstReachedAt = in.varint();
+    lastUsedAt = in.varint();
+    unmonitoredUntil = in.varint();
+    boolean full = in.int8() != 0;
+    long[] words = Messages.words(in);
+    reached = full ? null : BitSet.valueOf(words);
+  }
+}
