@@ -8,8 +8,8 @@ import java.util.Map;
  * Keeps a deleted report from being stored again when late checking or a takeover finds it anew.
  *
  * <p>Each has a mark, in one of two rounds. When the newer round is full, the older one's marks
- * give way to one time for each rule, up to which that rule takes no new report. That time is
- * always behind {@code checkedThrough}, so a violation that is found so late is under a gap.
+ * give way to one time for each rule. A report from before that time may or may not have been
+ * deleted, so a gap is stored in its place.
  */
 final class DeletedReports {
   static final int MARKS_PER_ROUND = 50_000;
@@ -33,22 +33,20 @@ final class DeletedReports {
     rounds = stored == null ? new Rounds(0, 0, Map.of(), Map.of(), Map.of()) : stored;
   }
 
-  boolean covers(PackedReport report) {
-    return report.settledAt() <= rounds.closed.getOrDefault(report.rule(), Long.MIN_VALUE)
-        || (rounds.newer.containsKey(report.rule()) && isMarked(rounds.round, report))
+  boolean has(PackedReport report) {
+    return (rounds.newer.containsKey(report.rule()) && isMarked(rounds.round, report))
         || (rounds.older.containsKey(report.rule()) && isMarked(rounds.round - 1, report));
   }
 
-  /** Retention deletes the oldest reports, and would take any as old, so it needs no mark. */
-  void add(PackedReport report, boolean asTheOldest) {
+  /** Whether it is from a time whose marks are gone. */
+  boolean mayHave(PackedReport report) {
+    return report.settledAt() <= rounds.closed.getOrDefault(report.rule(), Long.MIN_VALUE);
+  }
+
+  void add(PackedReport report) {
     long checked = Collections.min(head.checkedThrough);
     Map<String, Long> own = Map.of(report.rule(), report.settledAt());
-    if (asTheOldest && report.settledAt() < checked) {
-      rounds =
-          new Rounds(
-              rounds.round, rounds.marks, rounds.newer, rounds.older, latest(rounds.closed, own));
-      return;
-    }
+    // Reports that are still coming in for the first time must not become gaps.
     if (rounds.marks >= MARKS_PER_ROUND
         && rounds.older.values().stream().allMatch(t -> t < checked)) {
       String prefix = Layout.deletedIn(rounds.round - 1);

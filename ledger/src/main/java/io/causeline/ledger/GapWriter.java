@@ -121,7 +121,7 @@ final class GapWriter {
         || gaps.contains(gap)
         || writing.has(Layout.cleared(suspect.id()))
         || writing.has(Layout.report(suspect.id()))
-        || new DeletedReports(head, writing).covers(suspect)) {
+        || mayBeDeleted(suspect)) {
       return;
     }
     gaps.add(gap);
@@ -132,6 +132,11 @@ final class GapWriter {
       indexKeys(suspect).forEach(writing::mark);
     }
     store(stored, stored.gap(), stored.keyLists());
+  }
+
+  private boolean mayBeDeleted(PackedReport suspect) {
+    DeletedReports deleted = new DeletedReports(head, writing);
+    return deleted.has(suspect) || deleted.mayHave(suspect);
   }
 
   private void deleteBody(String id) {

@@ -23,10 +23,12 @@ final class ReportWriter {
 
   void add(PackedReport report) {
     StoredReport old = writing.get(Layout.report(report.id()), StoredReport.class);
-    if (old == null && deleted.covers(report)) {
+    if (old == null && deleted.has(report)) {
       return;
     }
-    if (old == null) {
+    if (old == null && deleted.mayHave(report)) {
+      gaps.add(SubstituteGaps.forPossiblyDeleted(report.unpack()));
+    } else if (old == null) {
       joinGroup(report);
       head.reports++;
       CountWriter.addReport(report, head);
@@ -51,13 +53,13 @@ final class ReportWriter {
   }
 
   /** Gives the number that existed. */
-  long delete(List<String> ids, boolean asTheOldest) {
-    long existed = ids.stream().filter(id -> delete(id, asTheOldest)).count();
+  long delete(List<String> ids) {
+    long existed = ids.stream().filter(this::delete).count();
     deleted.save();
     return existed;
   }
 
-  private boolean delete(String id, boolean asTheOldest) {
+  private boolean delete(String id) {
     StoredReport old = writing.get(Layout.report(id), StoredReport.class);
     if (old == null) {
       return false;
@@ -67,7 +69,7 @@ final class ReportWriter {
     Layout.indexKeys(old).forEach(writing::delete);
     leaveGroup(old);
     head.deleted(old.settledMicros(), old.sequence(), new View.Missed(1, 0));
-    deleted.add(old.asPacked(), asTheOldest);
+    deleted.add(old.asPacked());
     head.reports--;
     head.reportBytes -= old.diskBytes();
     return true;

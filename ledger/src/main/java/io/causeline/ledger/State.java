@@ -140,7 +140,7 @@ final class State {
       retain.retention().requireSound();
       head.retention = retain.retention();
     } else if (command instanceof Command.Expire old) {
-      new ReportWriter(head, writing, gaps).delete(old.reports(), true);
+      new ReportWriter(head, writing, gaps).delete(old.reports());
       old.gaps().forEach(gaps::deleteIfClosed);
       deletions += (long) old.reports().size() + old.gaps().size();
       old.nodes().forEach(node -> roster.forget(node, head, writing));
@@ -192,7 +192,7 @@ final class State {
       head.fleetOff = !wish.on();
     } else if (command instanceof Command.DeleteReports doomed) {
       deletions += Store.DELETIONS_WORTH_A_FLUSH;
-      return new ReportWriter(head, writing, gaps).delete(doomed.ids(), false);
+      return new ReportWriter(head, writing, gaps).delete(doomed.ids());
     } else if (command instanceof Command.AdvanceCursor cursor) {
       advance(cursor.consumer(), cursor.sequence());
     } else if (command instanceof Command.Flag flag) {

@@ -32,6 +32,14 @@ final class SubstituteGaps {
         "the ledger could not store a report; the monitors' logs have the cause");
   }
 
+  /** Covers one report that {@link DeletedReports} cannot tell from a deleted one. */
+  static Gap forPossiblyDeleted(Report report) {
+    return covering(
+        report,
+        "possibly-deleted-" + report.settledAt().getEpochSecond() / SECONDS_PER_GAP,
+        "violations were found late among so many deleted reports that they may be some of those");
+  }
+
   /** Covers all that a rule may have found, for a write of which nothing is known. */
   static Gap forUnknownFindings(RuleSet.Installed rule, long now) {
     return gap(

@@ -3,8 +3,11 @@ package io.causeline.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.report.Gap;
+import io.causeline.report.Times;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,33 +34,49 @@ class DeletedReportsTest {
   }
 
   @Test
-  void oldMarksGiveWayToATimeThatIsBehindCheckedThrough() throws Exception {
-    int count = 3 * DeletedReports.MARKS_PER_ROUND;
+  void aLateViolationThatIsOlderThanWhatRetentionTookIsReported() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 1)) {
+      cluster.clock = () -> Times.micros(Samples.START.plusSeconds(60));
+      Ledger ledger = cluster.startAll().get(0);
+      ledger.submit(Samples.reports(2, 2_000)).get();
+      ledger.retain(new Retention(0, 1 << 20, 0, 0)).get();
+      cluster.await("the size holds", () -> ledger.view().storage().reportBytes() <= 1 << 20);
+      ledger.retain(Retention.EVERYTHING).get();
+
+      ledger.submit(Samples.reports(0, 3)).get();
+
+      assertThat(ledger.archive().report(Samples.id(0))).isPresent();
+      assertThat(ledger.archive().report(Samples.id(2))).isEmpty();
+    }
+  }
+
+  @Test
+  void whereMarksHaveGoneAGapTakesAReportsPlace() throws Exception {
+    long start = Times.micros(Samples.START);
     try (DataFolder folder = new DataFolder(dir);
         Database database = new Database(folder.store(), true)) {
       Head head = new Head();
-      head.checkedThrough = List.of(2L * count);
+      head.checkedThrough = List.of(Long.MAX_VALUE);
       Database.Writing writing = database.write();
       DeletedReports deleted = new DeletedReports(head, writing);
-      for (int i = 0; i < count; i++) {
-        deleted.add(report("a", 2L * i), false);
+      for (int i = 0; i < 3 * DeletedReports.MARKS_PER_ROUND; i++) {
+        deleted.add(report("even", start + i));
       }
-      deleted.add(report("expired", 9), true);
-      deleted.add(report("expired", 4L * count), true);
       deleted.save();
       writing.commit();
 
-      DeletedReports read = new DeletedReports(head, database.write());
-      for (int i = 0; i < count; i += 999) {
-        assertThat(read.covers(report("a", 2L * i))).isTrue();
-      }
-      assertThat(database.write().keysUnder("deleted/"))
-          .hasSizeLessThanOrEqualTo(2 * DeletedReports.MARKS_PER_ROUND);
-      assertThat(read.covers(report("a", 2L * count - 3))).as("between two marks").isFalse();
-      assertThat(read.covers(report("b", 1))).as("of another rule").isFalse();
-      assertThat(read.covers(report("expired", 9))).isTrue();
-      assertThat(read.covers(report("expired", 4L * count))).isTrue();
-      assertThat(read.covers(report("expired", 3L * count))).as("not yet checked").isFalse();
+      // The first two are of the oldest round's time, but one is of another rule.
+      Database.Writing late = database.write();
+      ReportWriter reports = new ReportWriter(head, late, new GapWriter(head, late));
+      Stream.of(0, 1, 100).map(Samples::report).map(PackedReport::of).forEach(reports::add);
+      late.commit();
+
+      assertThat(late.keysUnder("deleted/")).hasSize(2 * DeletedReports.MARKS_PER_ROUND);
+      assertThat(late.keysUnder("report/")).containsOnly(Samples.id(1), Samples.id(100));
+      List<Archive.Change<Gap>> gaps = database.read(at -> new ArchiveReader(at).gapsAfter(0, 9));
+      assertThat(gaps)
+          .singleElement()
+          .matches(gap -> Samples.covers(gap.value(), Samples.report(0)));
     }
   }
 
