@@ -45,3 +45,12 @@ An `allOf` of asks still holds their replies until its first callback or read, b
 - Keep the `Stage`, and drop it at completion. A pending future would still hold its sources, which the JDK's never does: the program `abandoned` shows that leak.
 - Hold the replies weakly. Whether a `receives` event exists would then depend on the collector.
 - Note the sources at `tryFire` only if all are complete. The other source can complete between the hook and the JDK's own look, and this thread then completes the future unseen.
+
+## What the fix missed or broke
+
+| Found by | How it showed | Cause and fix | Scene of `OrderIT` |
+|---|---|---|---|
+| `agent/matrix` | On Akka, `context.ask` and Java's pipe sometimes doubled their reply | Opening `java.util.concurrent` let the search for a function's author into a converter's pending callbacks, where it found the application's. It now stops at a future | `LocalLinksIT`, on Akka only |
+| The tester of these fixes, hooks-3 | The read of a complete `minimalCompletionStage` was no cause | A copy that is born complete had no maker. It has one now | `minimalStage` |
+| hooks-4 | `obtrudeValue` lost its caller's past | It had no hook | `obtrude` |
+| hooks-5 | `acceptEitherAsync` followed the wrong source if the value given was null | Null was taken for no value | `eitherOvertakenByNull` |

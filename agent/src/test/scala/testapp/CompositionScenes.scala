@@ -21,9 +21,22 @@ final class CompositionScenes(shared: Shared) {
     play("anyOf")(first((a, b) => CompletableFuture.anyOf(a, b)))
     play("anyOfInAllOf")(first((a, b) => CompletableFuture.allOf(CompletableFuture.anyOf(a, b))))
     play("eitherOnExecutor")(eitherOnExecutor())
-    play("eitherOvertaken")(eitherOvertaken())
+    play("eitherOvertaken")(eitherOvertaken("late"))
+    play("eitherOvertakenByNull")(eitherOvertaken(null))
     play("gate")(gate())
     play("priorityPool")(priorityPool())
+    play("eventLoop")(eventLoop())
+    play("timersWithNoPast")(timersWithNoPast())
+    play("minimalStage") {
+      val reply = new CompletableFuture[Note]
+      step(reply.complete(Await.result(ask(), patience)))
+      Claims.causes(reply.minimalCompletionStage().toCompletableFuture.join(), mark())
+    }
+    play("obtrude") {
+      val future = new CompletableFuture[Object]
+      val after = markOn(step(future.asScala))
+      Claims.before(step { val sent = mark(); future.obtrudeValue("set"); sent }, await(after))
+    }
     piped("recover")(_().recover { case _: AskTimeoutException => "late" })
     piped("recoverWith")(ask => ask().recoverWith { case _: AskTimeoutException => ask() })
     piped("retry")(ask => retry(ask, 3, 1.second)(direct, system.scheduler))
@@ -123,11 +136,11 @@ final class CompositionScenes(shared: Shared) {
   }
 
   /** By the time that the executor runs the callback, the JDK gives it the other future's value. */
-  private def eitherOvertaken(): Unit = {
+  private def eitherOvertaken(lateValue: Object): Unit = {
     val (late, early) = (new CompletableFuture[Object], new CompletableFuture[Object])
     val (tasks, marks) = (new LinkedBlockingQueue[Runnable], new LinkedBlockingQueue[(Object, Note)])
     step(late.acceptEitherAsync(early, (value: Object) => marks.add(value -> mark()), (task: Runnable) => tasks.add(task)))
-    val sent = Map[Object, Note]("early" -> finish(early, "early"), "late" -> finish(late, "late"))
+    val sent = Map[Object, Note]("early" -> finish(early, "early"), lateValue -> finish(late, lateValue))
     take(tasks).run()
     val (taken, after) = take(marks)
     for ((value, note) <- sent) if (value == taken) Claims.before(note, after) else Claims.notBefore(note, after)
@@ -158,6 +171,22 @@ final class CompositionScenes(shared: Shared) {
       val before = step { val sent = mark(); system.scheduler.scheduleOnce(delay, new Job)(executor); sent }
       Claims.before(before, take(marks))
     }
+  }
+
+  private def eventLoop(): Unit = {
+    val (tasks, marks) = (new LinkedBlockingQueue[Runnable], new LinkedBlockingQueue[Note])
+    val task: Runnable = () => marks.add(mark())
+    val loop = ExecutionContext.fromExecutor(tasks.add(_))
+    val before = step { val sent = mark(); system.scheduler.scheduleOnce(1.milli, task)(loop); sent }
+    Scene.startOutside(new Thread(take(tasks)))
+    Claims.before(before, take(marks))
+  }
+
+  /** Both run on the scheduler's own thread. */
+  private def timersWithNoPast(): Unit = {
+    val marks = new LinkedBlockingQueue[Note]
+    def fire(): Note = { system.scheduler.scheduleOnce(1.milli)(marks.add(mark())); take(marks) }
+    Claims.notBefore(fire(), fire())
   }
 
   /** The reply comes only when all is set up. */

@@ -5,6 +5,7 @@ import io.causeline.agent.trace.StageCallback.Binary;
 import io.causeline.agent.trace.StageCallback.Manner;
 import io.causeline.agent.trace.StageCallback.Unary;
 import io.causeline.agent.trace.Stages;
+import io.causeline.agent.trace.Waits;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
@@ -208,6 +209,7 @@ public final class StageHooks {
     @OnMethodExit
     public static void exit(
         @Enter @Nullable Object done, @Argument(0) Object[] sources, @Return Object dependent) {
+      Waits.made(dependent);
       Stages.deriveFromAny(dependent, sources, done);
     }
   }
@@ -219,8 +221,20 @@ public final class StageHooks {
     @OnMethodExit
     public static void exit(@This Object source, @Return Object copy) {
       if (copy != source) {
+        // One that is born complete has passed no other hook.
+        Waits.made(copy);
         Stages.derive(copy, source, null);
       }
+    }
+  }
+
+  @Hook(
+      in = FUTURE,
+      method = {"obtrudeValue", "obtrudeException"})
+  public static final class Obtrude {
+    @OnMethodEnter
+    public static void enter(@This Object future, @Argument(0) @Nullable Object result) {
+      Stages.overwrite(future, result);
     }
   }
 

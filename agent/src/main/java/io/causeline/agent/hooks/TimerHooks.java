@@ -6,6 +6,7 @@ import io.causeline.agent.trace.Firing;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Timers;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -37,7 +38,7 @@ public final class TimerHooks {
     @OnMethodEnter(replacesArgument = 1)
     public static @Nullable Runnable enter(
         @Argument(1) @Nullable Runnable task, @Argument(2) @Nullable Object executor) {
-      return task == null || executor == null ? null : Firing.wrapUnlessSeen(task, executor);
+      return task == null || executor == null ? null : Timers.schedule(task, executor);
     }
   }
 
@@ -59,15 +60,20 @@ public final class TimerHooks {
   public static final class Arm {
     @OnMethodExit
     public static void exit(@This Holder timer, @Argument(0) @Nullable Object task) {
-      timer.causelineHold(task == null ? null : Firing.setUpOf(task));
+      timer.causelineHold(task == null ? null : Timers.setUpOf(task));
     }
   }
 
   @Hook(in = TIMER, method = "executeTask", probed = Probed.CLASSIC)
-  public static final class Fire extends Leaves {
+  public static final class Fire {
     @OnMethodEnter
-    public static @Nullable Frame enter(@This Holder timer) {
-      return Firing.handOver(timer);
+    public static Frame enter(@This Holder timer) {
+      return Timers.fire(timer);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable Frame frame, @Return boolean handedOver) {
+      Timers.fired(frame, handedOver);
     }
   }
 

@@ -4,6 +4,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +110,10 @@ public final class Authors {
   }
 
   private static List<Field> innerFields(Class<?> type) {
+    if (type == CompletableFuture.class) {
+      // A future that is also a function, as a converter is, did not write its own callbacks.
+      return List.of();
+    }
     Class<?> base = type.getSuperclass();
     List<Field> fields = new ArrayList<>(base == null ? List.of() : innerFields(base));
     for (Field field : type.getDeclaredFields()) {

@@ -43,6 +43,8 @@ public final class Continuation {
    */
   boolean bare;
 
+  boolean gaveTask;
+
   /** Whether it has handed its input on unchanged, which makes it transport. */
   private boolean passedOn;
 
@@ -165,6 +167,11 @@ public final class Continuation {
     return setUp == null || setUp.extras == null ? null : setUp.extras.timerMessage();
   }
 
+  /** Whether a continuation is running, and has neither sent, waited nor given a task. */
+  boolean isIdle() {
+    return setUp != null && !open && !gaveTask;
+  }
+
   /** Says that the run began earlier than its frame did. */
   void beganIn(int tick) {
     begunInTick = tick;
@@ -256,6 +263,7 @@ public final class Continuation {
       bare = false;
     }
     passedOn = false;
+    gaveTask = false;
   }
 
   private boolean isScalas() {

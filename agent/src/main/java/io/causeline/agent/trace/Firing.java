@@ -8,7 +8,6 @@ import java.lang.reflect.Proxy;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** A timer's task, wrapped so that each firing runs as a continuation. */
 public final class Firing implements Runnable {
@@ -17,9 +16,6 @@ public final class Firing implements Runnable {
 
   /** The interfaces of a task that its scheduler looks for, and that a wrapper must not hide. */
   private static final ClassFacts<Class<?>[]> MARKERS_OF = ClassFacts.from(Firing::markersOf);
-
-  private static final ClassFacts<Boolean> HIDES_TASKS =
-      ClassFacts.from(type -> Framework.isA(type, "dispatch.MessageDispatcher"));
 
   private final SetUp setUp;
   private final Runnable task;
@@ -33,28 +29,6 @@ public final class Firing implements Runnable {
   public static Runnable wrap(Runnable task) {
     SetUp setUp = SetUp.unlessPastless(Frames.current().top(), BuiltIn.TIMER);
     return setUp == null ? task : of(setUp, task);
-  }
-
-  /**
-   * The same, unless the executor could tell. It then gets the application's own task, from a frame
-   * that the scheduler {@linkplain #handOver enters} for it.
-   */
-  public static Runnable wrapUnlessSeen(Runnable task, Object executor) {
-    return Tasks.isApplicationsOwn(task) && !HIDES_TASKS.get(executor.getClass())
-        ? task
-        : wrap(task);
-  }
-
-  /** The set-up of a task that the scheduler takes in, unless a wrapper holds that. */
-  public static @Nullable SetUp setUpOf(Object task) {
-    return Tasks.isApplicationsOwn(task)
-        ? SetUp.unlessPastless(Frames.current().top(), BuiltIn.TIMER)
-        : null;
-  }
-
-  /** Enters the firing in which the scheduler gives such a task to its executor. */
-  public static @Nullable Frame handOver(Holder timer) {
-    return timer.causelineHeld() instanceof SetUp setUp ? Continuation.begin(setUp) : null;
   }
 
   static Runnable of(SetUp setUp, Runnable task) {

@@ -68,6 +68,7 @@ public final class SetUp extends Slot {
     if (!frame.hasPast()) {
       return null;
     }
+    frame.continuation.gaveTask = true;
     SetUp made = of(frame, kind, false);
     return made.hasPast() || (made.extras != null && made.extras.relayed() != null) ? made : null;
   }

@@ -88,7 +88,7 @@ public abstract class StageCallback {
     return manner == Manner.TAKES_EITHER ? null : second;
   }
 
-  private @Nullable Completion received(@Nullable Object value) {
+  private @Nullable Completion received(@Nullable Object value, boolean given) {
     if (first == null) {
       return null;
     }
@@ -96,20 +96,26 @@ public abstract class StageCallback {
     // The JDK looks again as it runs the callback, and prefers the first's value if that has come
     // since.
     boolean overtaken =
-        source != first
-            && value != null
-            && value != Stages.resultOf(source)
-            && value == Stages.resultOf(first);
+        source != first && given && !Stages.holds(source, value) && Stages.holds(first, value);
     return Stages.received(overtaken ? first : source, otherSource());
   }
 
   final @Nullable Frame begin(@Nullable Object input) {
+    return begin(input, true);
+  }
+
+  /** For a callback that is given no value. */
+  final @Nullable Frame begin() {
+    return begin(null, false);
+  }
+
+  private @Nullable Frame begin(@Nullable Object input, boolean given) {
     try {
       begun = true;
       if (dependent != null) {
         Stages.callBack(dependent);
       }
-      return Continuation.begin(setUp, received(input), callback, input);
+      return Continuation.begin(setUp, received(input, given), callback, input);
     } catch (Throwable failure) {
       Node.hookFailed(failure);
       return null;
@@ -174,7 +180,7 @@ public abstract class StageCallback {
 
     @Override
     public @Nullable Object get() {
-      Frame frame = begin(null);
+      Frame frame = begin();
       Object result = null;
       try {
         result = ((Supplier<Object>) callback).get();
@@ -186,7 +192,7 @@ public abstract class StageCallback {
 
     @Override
     public void run() {
-      Frame frame = begin(null);
+      Frame frame = begin();
       try {
         ((Runnable) callback).run();
       } finally {

@@ -16,6 +16,8 @@ public final class Stages {
   /** A subclass may override or refuse every public way to read it. */
   private static final VarHandle RESULT = resultHandle();
 
+  private static final @Nullable Object NULL = resultOf(CompletableFuture.completedFuture(null));
+
   /** What a dependent future will come after besides its sources, and whose future it is. */
   private record Basis(@Nullable Completion callback, @Nullable ActorState owner) {}
 
@@ -38,6 +40,11 @@ public final class Stages {
   /** Notes that the running code is about to complete a future. */
   public static void complete(Object future, @Nullable Object result) {
     note(future, Completion.send(Frames.current().top(), result));
+  }
+
+  /** Notes that the running code is about to set a future's result, whether it has one or not. */
+  public static void overwrite(Object future, @Nullable Object result) {
+    Outcomes.noted(future).causelineNote(Completion.send(Frames.current().top(), result));
   }
 
   /** Notes that the JDK fires a dependent future, which lasts until {@link #fired}. */
@@ -154,8 +161,12 @@ public final class Stages {
     return resultOf(stage) != null;
   }
 
+  static boolean holds(@Nullable Object stage, @Nullable Object value) {
+    return resultOf(stage) == (value == null ? NULL : value);
+  }
+
   /** The value of a future that has one which is not null; otherwise the JDK's own stand-in. */
-  static @Nullable Object resultOf(@Nullable Object stage) {
+  private static @Nullable Object resultOf(@Nullable Object stage) {
     return stage instanceof CompletableFuture<?> future ? RESULT.getVolatile(future) : null;
   }
 
