@@ -4,7 +4,7 @@ import java.util.concurrent.Semaphore
 import java.util.concurrent.TimeUnit.SECONDS
 import java.util.concurrent.atomic.AtomicInteger
 import org.apache.pekko.actor.{AbstractActor, Actor, ActorSystem, Props}
-import org.apache.pekko.actor.typed.{Behavior, SupervisorStrategy}
+import org.apache.pekko.actor.typed.{javadsl, Behavior, SupervisorStrategy}
 import org.apache.pekko.actor.typed.scaladsl.{AbstractBehavior, ActorContext, Behaviors}
 import org.apache.pekko.actor.typed.scaladsl.adapter._
 import scala.concurrent.Await
@@ -86,12 +86,15 @@ object KindsApp {
 
   def failsAtFirst(make: ActorContext[String] => Behavior[String]): Behavior[String] = {
     val tries = new AtomicInteger
-    Behaviors
-      .supervise(Behaviors.setup[String] { context =>
-        require(tries.incrementAndGet() > 2)
-        make(context)
-      })
-      .onFailure[Exception](SupervisorStrategy.restartWithBackoff(20.millis, 20.millis, 0))
+    val supervise = javadsl.Behaviors.supervise(Behaviors.setup[String] { context =>
+      require(tries.incrementAndGet() > 1)
+      make(context)
+    })
+    // What this method returns differs between the frameworks' versions.
+    supervise.getClass
+      .getMethod("onFailure", classOf[SupervisorStrategy])
+      .invoke(supervise, SupervisorStrategy.restartWithBackoff(20.millis, 20.millis, 0))
+      .asInstanceOf[Behavior[String]]
   }
 
   def local(): Props = {
