@@ -34,3 +34,7 @@ quarantined the dead member keeps order unchecked too. Agents of 0.2.0 say no pa
 Formats: a new notice in batch format 3, a new remark, and more in a checkpoint.
 
 **Left.** A removed member can still write to a shared journal, or read from it. What it does on reading what a live member persisted after the removal is not counted for a forward clause.
+
+**`node-killed` still fails.** At its own load it was run only on four crowded cores, which were overloaded before the kill. At 20,000 messages a second and a bug rate of 1% it had no wrong verdict, and kept two of its four limits:
+218 of 270,913 other triggers were unchecked, and 362 of 395 violations were reports. Only 156 of 166 planted violations after the removal were reports, and 2 of 5 in flight.
+Two seconds after the removal, the only gaps left were of the three exempt rules and of the three that look back a minute with no `history`.

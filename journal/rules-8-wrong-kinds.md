@@ -17,7 +17,7 @@ A classic actor whose constructor throws was already right, since its class is l
 **Not chosen.** Giving the early records an unknown kind would make a gap for every set-up that sends, though nearly all are written in the actor's own class.
 Holding them back is not possible, since the message's stamp names its record.
 
-**Test.** `KindsIT`.
+**Test.** `KindsIT`. One run with Guice 7.0.0 and Spring 6.1.14 also gave both kinds, with hashed ids.
 
 **Cost.** The loss for an early record comes when the kind is learned, so after a long backoff it names a time that `checkedThrough` has passed. A report that the early record
 gave under its provisional kind stays.
