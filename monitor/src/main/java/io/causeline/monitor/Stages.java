@@ -135,7 +135,10 @@ public final class Stages {
   /** Whether a recovery has begun another history than theirs. Any thread may ask. */
   public boolean areSuperseded() {
     long lineage = around.peers().lineage();
-    return lineage != 0 && lineage != around.ledger().view().lineageId();
+    // The rules are read first, so that only a ledger that has gone back has earlier ones.
+    int rules = rulebook.current().version();
+    View view = around.ledger().view();
+    return lineage != 0 && (lineage != view.lineageId() || rules > view.rules().version());
   }
 
   /** Says that the ledger's view has changed. Any thread may call it. */

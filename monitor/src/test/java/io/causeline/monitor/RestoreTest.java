@@ -53,15 +53,8 @@ class RestoreTest extends WithMonitors {
       eventually().until(() -> !client.recoverWithout(List.of()).isEmpty());
       eventually().until(client::allReady);
 
-      for (Recorder recorder : List.of(older, newer)) {
-        long first = lastId.get();
-        eventually()
-            .until(
-                () -> {
-                  runTwoFlows(recorder);
-                  return reportedIds(client).anyMatch(id -> id > first);
-                });
-      }
+      awaitReportOf(older, client);
+      awaitReportOf(newer, client);
       eventually()
           .until(
               () ->
@@ -91,13 +84,42 @@ class RestoreTest extends WithMonitors {
   }
 
   @Test
+  void anAgentDropsItsPlanIfEveryDiskWasSetBackTogether() throws IOException {
+    ApiClient client = start(1);
+    client.applyRules("test.rules", RULES.replace("1h", "1s"));
+    try (Sender sender = Sender.start()) {
+      Recorder recorder = open(sender, "app");
+      monitors.get(0).close();
+      copy(ledgerOf(0), folder.resolve("backup"));
+      monitors.set(0, Monitor.start(config(0)));
+      eventually()
+          .until(
+              () -> client.applyRules("test.rules", "rule lost { never any sends Ack }") != null);
+      eventually()
+          .until(
+              () -> {
+                runTwoFlows(recorder);
+                return !client.reports().isEmpty();
+              });
+
+      monitors.get(0).close();
+      Files.move(config(0).dir(), folder.resolve("lost"));
+      copy(folder.resolve("backup"), ledgerOf(0));
+      monitors.set(0, Monitor.start(config(0)));
+
+      awaitReportOf(recorder, client);
+      assertThat(reportedIds(client)).allMatch(id -> id % 2 == 1);
+    }
+  }
+
+  @Test
   void aNodeThatTheRosterLacksIsToldToJoinAnew() throws IOException {
     start(1);
     int port = addresses.get(0).agentPort();
     var welcome =
         (Frame.Welcome)
-            ask(port, Access.AGENT, Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0, 0)));
-    var forgotten = new Frame.Hello("other", 2, welcome.cluster(), welcome.node() + 1, 0, 0, 0);
+            ask(port, Access.AGENT, Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0, 0, 0)));
+    var forgotten = new Frame.Hello("other", 2, welcome.cluster(), welcome.node() + 1, 0, 0, 0, 0);
 
     assertThat(ask(port, Access.AGENT, Frames.encode(forgotten)))
         .isInstanceOfSatisfying(
@@ -112,6 +134,16 @@ class RestoreTest extends WithMonitors {
                 .withCredentials(credentials(Access.AGENT)));
     eventually().until(() -> recorder.nodeId() != 0);
     return recorder;
+  }
+
+  private void awaitReportOf(Recorder recorder, ApiClient client) {
+    long first = lastId.get();
+    eventually()
+        .until(
+            () -> {
+              runTwoFlows(recorder);
+              return reportedIds(client).anyMatch(id -> id > first);
+            });
   }
 
   private void runTwoFlows(Recorder recorder) {

@@ -11,6 +11,7 @@ final class DeadNode implements Uplink.Source {
   private final @Nullable SpoolFile file;
   private final Identity identity;
   private final Frame.Goodbye goodbye;
+  private final int planVersion;
   private final Uplink uplink;
   private final ClusterClock clock = new ClusterClock(System::nanoTime, 0);
   private boolean disowned;
@@ -42,6 +43,7 @@ final class DeadNode implements Uplink.Source {
         last != null && last.last()
             ? new Frame.Goodbye(lastBatch, true, last.watermark())
             : new Frame.Goodbye(lastBatch, false, stoppedBy);
+    planVersion = last == null ? 0 : last.planVersion();
     uplink = new Uplink(this, spool, dialer, monitors);
   }
 
@@ -78,6 +80,11 @@ final class DeadNode implements Uplink.Source {
   @Override
   public long unheardMicros() {
     return 0;
+  }
+
+  @Override
+  public int planVersion() {
+    return planVersion;
   }
 
   @Override

@@ -9,7 +9,8 @@ import io.causeline.wire.protocol.Frame;
  * @param keyPrint the fingerprint of its hash key
  */
 record Identity(String name, long token, long cluster, int node, long keyPrint) {
-  Frame.Hello hello(long oldestBatch, long unheardMicros) {
-    return new Frame.Hello(name, token, cluster, node, oldestBatch, keyPrint, unheardMicros);
+  Frame.Hello hello(long oldestBatch, long unheardMicros, int planVersion) {
+    return new Frame.Hello(
+        name, token, cluster, node, oldestBatch, keyPrint, unheardMicros, planVersion);
   }
 }

@@ -307,6 +307,11 @@ final class LiveNode implements Uplink.Source {
   }
 
   @Override
+  public int planVersion() {
+    return plan == null ? 0 : plan.version();
+  }
+
+  @Override
   public void welcomed(Frame.Welcome welcome) {
     if (clock == null) {
       identity =

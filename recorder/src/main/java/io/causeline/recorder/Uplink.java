@@ -31,6 +31,9 @@ final class Uplink {
     /** For how long its events may have gone unrecorded, if it has yet to be welcomed. */
     long unheardMicros();
 
+    /** The latest that it has recorded under; 0 if there is none. */
+    int planVersion();
+
     void welcomed(Frame.Welcome welcome);
 
     void planned(Frame.Plan plan);
@@ -159,7 +162,7 @@ final class Uplink {
   }
 
   private Frame.Hello hello() {
-    return source.identity().hello(spool.oldest(), source.unheardMicros());
+    return source.identity().hello(spool.oldest(), source.unheardMicros(), source.planVersion());
   }
 
   private void handle(Call from, Frame frame, long now) throws IOException {

@@ -246,7 +246,7 @@ public final class Intake implements FetchServer.Spools {
           session,
           ledger.registerNode(run(hello), hello.name(), hello.keyPrint(), begunAt(hello)),
           node -> welcome(session, hello, node));
-    } else if (hello.cluster() == view.lineageId() && view.node(hello.node()) != null) {
+    } else if (isOfThisHistory(hello, view) && view.node(hello.node()) != null) {
       resume(session, hello);
     } else {
       // This view may lag. Once it shows a write of its own, it has all that came before.
@@ -262,7 +262,7 @@ public final class Intake implements FetchServer.Spools {
         () -> refuse(session.link, Reason.UNKNOWN_NODE, "these monitors do not know the node");
     if (node == null) {
       disown.run();
-    } else if (hello.cluster() == view.lineageId()) {
+    } else if (isOfThisHistory(hello, view)) {
       welcome(session, hello, node);
     } else {
       // It ran through a recovery. The node that takes its place owns up to what it has missed.
@@ -276,6 +276,11 @@ public final class Intake implements FetchServer.Spools {
   /** The hello may have been on its way for about as long as its agent waits for an answer. */
   private long begunAt(Frame.Hello hello) {
     return Math.max(0, around.clock().now() - hello.unheardMicros() - Timing.MONITOR_SILENT);
+  }
+
+  /** If a majority of the disks were set back together, only a later plan gives that away. */
+  private static boolean isOfThisHistory(Frame.Hello hello, View view) {
+    return hello.cluster() == view.lineageId() && hello.planVersion() <= view.rules().version();
   }
 
   private static String run(Frame.Hello hello) {

@@ -22,6 +22,7 @@ public sealed interface Frame {
    * @param oldestBatch the first batch that the agent can still send
    * @param keyPrint the fingerprint of the agent's hash key; 0 if it has none
    * @param unheardMicros for how long a new node's events may have gone unrecorded
+   * @param planVersion the latest that the node has recorded under; 0 if there is none
    */
   record Hello(
       String name,
@@ -30,7 +31,8 @@ public sealed interface Frame {
       int node,
       long oldestBatch,
       long keyPrint,
-      long unheardMicros)
+      long unheardMicros,
+      int planVersion)
       implements Frame {}
 
   /**

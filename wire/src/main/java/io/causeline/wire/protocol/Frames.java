@@ -168,6 +168,7 @@ public final class Frames {
       out.writeLong(hello.oldestBatch());
       out.writeLong(hello.keyPrint());
       out.writeLong(hello.unheardMicros());
+      out.writeInt(hello.planVersion());
     } else if (frame instanceof Frame.Welcome welcome) {
       out.writeByte(WELCOME);
       out.writeLong(welcome.cluster());
@@ -277,7 +278,8 @@ public final class Frames {
         in.readInt(),
         in.readLong(),
         in.readLong(),
-        in.readLong());
+        in.readLong(),
+        in.readInt());
   }
 
   private static Frame.Reason readReason(DataInputStream in) throws IOException {
