@@ -9,4 +9,7 @@ came from it too.
 The ledger now keeps the span in which deleted nodes ran (`ForgottenNodes`), and all five count it. A ledger of format 2 with a limit on nodes is taken to have deleted some at any earlier time. One whose limit
 had been lifted again by the upgrade cannot be told from one that never had any.
 
+The first fix passed its test and failed the script. After an outage of two hours the node was deleted at once, while `checkedThrough` still lay seconds after its start. A pass with no state then went back to
+that start, as it does in a young cluster, and found the slices empty, since nobody was missed. Such a pass now never goes back over a deleted node, and a node's age counts from `checkedThrough`.
+
 `SingleFaultsTest.lostCheckpointsAreALossThoughRetentionHasForgottenTheirNodes` shows it. A chain still names a deleted node by its number.

@@ -82,7 +82,11 @@ final class Expiry {
             .mapToLong(RuleSet.Installed::installedAt)
             .min()
             .orElse(Long.MAX_VALUE);
-    long before = Math.min(cutOff, view.overallCheckedThrough());
+    // After an outage, checking may go back behind checkedThrough, and must find the nodes of then.
+    long before =
+        cutOff == Long.MIN_VALUE
+            ? cutOff
+            : cutOff - (view.rosterTime() - view.overallCheckedThrough());
     return view.roster().stream()
         .filter(node -> node.since() < before)
         .filter(

@@ -59,6 +59,11 @@ public final class Roster {
     return node != null && ended ? node.since() : Long.MAX_VALUE;
   }
 
+  /** Whether a node that is no longer here ran in or after this time, and would not be missed. */
+  public boolean lacksNodesSince(long time) {
+    return forgotten.mayHaveRun(time, Long.MAX_VALUE);
+  }
+
   public boolean anyRanBetween(long from, long to) {
     return forgotten.mayHaveRun(from, to)
         || nodes.stream().anyMatch(node -> node.joinedAt() <= to && endedAt(node.id()) >= from);

@@ -38,13 +38,13 @@ final class Passes {
   Pass begin(int partition, long checkedThrough, long now) {
     long first = config.lostThrough != 0 ? config.lostThrough : roster.firstJoin();
     long from = Math.min(Math.max(checkedThrough, first), now);
-    boolean seesAll = first >= from - config.searchMicros / 4;
+    boolean seesAll = first >= from - config.searchMicros / 4 && !roster.lacksNodesSince(first);
     long slice = Slices.of(seesAll ? Math.min(from, first) : from);
     Pass pass =
         make(partition, new ShownSuspects(), new Coverage(), slice, Slices.firstMicro(slice) - 1);
     pass.scope.output.counts.beginAfter(checkedThrough);
     if (!seesAll || config.lostThrough != 0) {
-      // Nodes that ended long ago have left the roster.
+
       pass.forget(
           0, Slices.firstMicro(slice) - 1, "no monitor had kept these keys' earlier events");
       pass.restorePosition(true);
