@@ -10,4 +10,7 @@
 
 A migration in the store was not chosen for operator-12: every monitor must close the gap at the same entry of the log, and with the same time.
 
-**Cost.** While such an old gap is open, the leader reads through the stored gaps once, 16 at a time. K2 changes reasons only, and no verdict.
+**A regression.** `OldGaps` first closed every open gap that was no declared loss. Meanwhile the ledger had gained an open gap of its own, for a rule that is off, and that was closed after a second.
+A test of the page showed it. It now closes only gaps of silent nodes (`SilenceTest.anyOtherOpenGapIsLeftAlone`).
+
+**Cost.** While any gap is open that is no declared loss, the leader reads through the stored gaps once, 16 at a time. K2 changes reasons only, and no verdict.

@@ -37,7 +37,7 @@ public final class OldGaps {
       List<Gap> closed =
           page.stream()
               .map(Archive.Change::value)
-              .filter(gap -> gap.to() == null && !gap.isOfDeclaredLoss())
+              .filter(OldGaps::isOpenSilence)
               .map(gap -> closed(gap, now))
               .toList();
       write =
@@ -45,6 +45,11 @@ public final class OldGaps {
               ? CompletableFuture.completedFuture(null)
               : ledger.submit(new Findings(List.of(), closed, List.of(), Map.of(), Map.of()));
     }
+  }
+
+  /** The ledger keeps other gaps open too, such as that of a rule which is off. */
+  private static boolean isOpenSilence(Gap gap) {
+    return gap.to() == null && !gap.isOfDeclaredLoss() && gap.reason().endsWith(" fell silent");
   }
 
   private static Gap closed(Gap open, long now) {

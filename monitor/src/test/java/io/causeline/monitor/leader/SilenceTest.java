@@ -86,17 +86,27 @@ class SilenceTest {
     assertThat(store.view().openLosses()).containsExactly(own);
   }
 
+  @Test
+  void anyOtherOpenGapIsLeftAlone() {
+    store.submit(
+        new Findings(
+            List.of(),
+            List.of(open("rule-off-1", "the rule is off")),
+            List.of(),
+            Map.of(),
+            Map.of()),
+        now);
+    new OldGaps(ledger).close(store.view(), now + SECOND);
+    assertThat(store.view().openGaps()).isEqualTo(1);
+  }
+
   private Gap open(String id) {
+    return open(id, "shop fell silent");
+  }
+
+  private Gap open(String id, String reason) {
     return new Gap(
-        id,
-        List.of("r"),
-        Times.instant(now),
-        null,
-        "shop fell silent",
-        List.of("shop"),
-        null,
-        null,
-        List.of());
+        id, List.of("r"), Times.instant(now), null, reason, List.of("shop"), null, null, List.of());
   }
 
   private static <T> T proxy(Class<T> type, InvocationHandler answers) {
