@@ -126,6 +126,19 @@ class IncarnationsTest {
   }
 
   @Test
+  void aRecoveryIsFoundFromTheWriteIfTheTriggersPastIsLong() {
+    paid(scene.east.start("Order", 7, SHOP)).writes(71, 5);
+    scene.pass(ofSeconds(1));
+    Entity wallet = scene.west.start("Wallet", 7, SHOP).recovers(71, 5);
+    for (int step = 0; step < 600; step++) {
+      scene.pass(ofMillis(100));
+      wallet.wakes();
+    }
+
+    assertThat(release(wallet)).isEqualTo(Verdict.HELD);
+  }
+
+  @Test
   void aWalkInAHotKeyFollowsARecoveryToo() throws RuleException {
     var config = new EngineConfig(256 << 20);
     config.crowd = 1;

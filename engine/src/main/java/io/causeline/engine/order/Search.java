@@ -80,6 +80,12 @@ public final class Search {
   private final ArrayDeque<Link> links = new ArrayDeque<>();
   private final List<Link> elsewhere = new ArrayList<>();
   private final List<Reached.Visit> edges = new ArrayList<>();
+
+  /**
+   * Few writes are ever recovered in the searched time, so these wait until the sides have passed.
+   */
+  private final List<Reached.Visit> writes = new ArrayList<>();
+
   private final ArrayDeque<Meeting> meetings = new ArrayDeque<>();
   private int forwardSeen;
   private int limit = FIRST_LIMIT;
@@ -157,7 +163,7 @@ public final class Search {
       Reached.Visit visit = forward.reached.inOrder.get(forwardSeen);
       meet(visit, backward, true);
       if (visit.record.type.handsOver()) {
-        edges.add(visit);
+        (visit.record.type.mark != null ? writes : edges).add(visit);
       }
     }
   }
@@ -274,6 +280,11 @@ public final class Search {
     long back = backwardFront();
     boolean exhausted = back == Long.MIN_VALUE;
     boolean crossed = exhausted || forwardFront() - fall > back;
+    if (crossed && !exhausted && !writes.isEmpty()) {
+      edges.addAll(writes);
+      writes.clear();
+      return null;
+    }
     if ((exhausted && (pastIsWhole || noLoss)) || (crossed && nothingLost)) {
       return handOffInDoubt || mayHaveMissedTwin(exhausted)
           ? Order.unknown(Doubt.HAND_OFF)
