@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Archive;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
 import java.util.ArrayDeque;
@@ -11,12 +12,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one leader has still to post to one receiver. Two cursors in the ledger stay behind all of
- * it, so the next leader repeats and never skips. Gaps have their own, since some are held back.
+ * What one leader has still to post to one receiver. Cursors in the ledger stay behind all of it,
+ * so the next leader repeats and never skips. Gaps have their own, since some are held back, and so
+ * has what is set aside.
  */
 final class Backlog {
   private static final int PAGE = 100;
@@ -30,6 +31,9 @@ final class Backlog {
   private static final int ASIDE_MOST = 100;
 
   private static final String GAPS = "-gaps";
+
+  /** The ledger counts a deletion beyond the other two cursors as missed, so those pass on. */
+  private static final String ASIDE = "-aside";
 
   private final Ledger ledger;
   private final Feed feed;
@@ -47,8 +51,11 @@ final class Backlog {
     reportCursor = cursor;
     gapCursor = cursor + GAPS;
     Map<String, Long> cursors = ledger.view().cursors();
-    reportsPosted = cursors.getOrDefault(reportCursor, 0L);
-    read = cursors.getOrDefault(gapCursor, reportsPosted);
+    reportsPosted =
+        Math.min(
+            cursors.getOrDefault(reportCursor, 0L),
+            cursors.getOrDefault(cursor + ASIDE, Long.MAX_VALUE));
+    read = Math.min(cursors.getOrDefault(gapCursor, reportsPosted), reportsPosted);
   }
 
   /** How many reports and gaps were deleted before the receiver with this cursor had taken them. */
@@ -93,16 +100,22 @@ final class Backlog {
     return aside.peek();
   }
 
-  void triedAside(boolean taken) {
+  boolean isDeleted(News item) {
+    Archive archive = ledger.archive();
+    return (item instanceof News.OfGap ? archive.gap(item.id()) : archive.report(item.id()))
+        .isEmpty();
+  }
+
+  void triedAside(boolean done) {
     News tried = aside.remove();
-    if (!taken) {
+    if (!done) {
       aside.add(tried);
     }
   }
 
   void storeCursors() throws InterruptedException, ExecutionException, TimeoutException {
-    long reports =
-        before(Stream.concat(waiting.stream(), aside.stream()).mapToLong(News::position), read);
+    long reports = before(waiting.stream().mapToLong(News::position), read);
+    advance(reportCursor + ASIDE, before(aside.stream().mapToLong(News::position), reports));
     advance(gapCursor, before(lasting.heldPositions(), reports));
     advance(reportCursor, reports);
   }

@@ -128,6 +128,11 @@ final class Webhook implements Runnable {
 
   private void offerAgain(News item, Backlog from)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    if (from.isDeleted(item)) {
+      from.triedAside(true);
+      givenUp.incrementAndGet();
+      return;
+    }
     asideDueAt = nanos.getAsLong() + PAUSE_LONGEST.toNanos();
     Receiver.Answer answer = receiver.post(Notification.of(List.of(item), receiver.takesValues()));
     from.triedAside(answer.accepted());

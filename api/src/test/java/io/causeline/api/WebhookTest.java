@@ -172,6 +172,21 @@ class WebhookTest {
   }
 
   @Test
+  void deletingWhatWasSetAsideEndsItsOffersAndCountsOnlyIt() {
+    status = body -> body.contains(Samples.id(53_000)) ? 500 : 204;
+    List<Report> reports = Samples.reports(53_000, 4, "deleted");
+    monitor.store(reports);
+    run(120);
+    monitor.ledger().deleteReports(reports.stream().map(Report::id).toList()).join();
+    bodies.clear();
+    run(120);
+
+    assertThat(bodies).isEmpty();
+    assertThat(webhook.givenUp()).isEqualTo(1);
+    assertThat(webhook.isFailing()).isFalse();
+  }
+
+  @Test
   void aReceiverThatFailsWheneverItHasSomethingToStoreLosesNothing() {
     status = body -> body.contains("\"ids\"") ? 500 : 204;
     monitor.store(Samples.reports(52_000, 300, "stored"));

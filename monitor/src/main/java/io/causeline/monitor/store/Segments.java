@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * and bytes.
  */
 final class Segments {
-  private static final int FORMAT = 0x434c4200 | BatchHeader.FORMAT_VERSION;
+  /** Each batch names its own format, so this need not change with theirs. */
+  private static final int FORMAT = 0x434c4202;
+
   private static final int HEAD_BYTES = Integer.BYTES + Long.BYTES;
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
 

@@ -55,6 +55,20 @@ class PieceStoreTest {
   }
 
   @Test
+  void aSegmentThatAnEarlierReleaseBeganIsKept() throws IOException {
+    fill(open(new DiskSegments(folder), SMALL), 10, 0);
+    Path first = folder.resolve("1.batches");
+    Files.write(first, ByteBuffer.wrap(Files.readAllBytes(first)).putInt(0x434c4202).array());
+
+    PieceStore reopened = open(new DiskSegments(folder), SMALL);
+    while (reopened.isLoading(0)) {
+      reopened.upkeep(CLUSTER, NOW, 0, NOW);
+    }
+
+    assertThat(read(reopened, 0)).isEqualTo(batches.get(0));
+  }
+
+  @Test
   void anotherClustersPiecesAreDeleted() throws IOException {
     fill(open(new DiskSegments(folder), SMALL), 10, 0);
 

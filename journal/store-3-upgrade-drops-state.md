@@ -1,0 +1,16 @@
+# store-3: an upgrade from 0.2.0 blinds the clauses that look far back
+
+**Found by** the tester who tried to break the fixes to stored data, store-3. The day's changes of format caused it.
+
+**How it showed.** After the upgrade, 0 of 20 violations of `preceded by ... within 1h` were reported, also for new keys. They lay under a gap. A JVM that had exited
+cleanly before it got a gap that said it had fallen silent.
+
+**Cause.** The batch log's mark included the batch format, so it was deleted though its batches can be read. Checkpoints of format 5 are refused, and a partition with no
+checkpoint cannot know that an event is missing from its past.
+
+**Fix.** The log's mark stays as it was, so the recent records survive.
+
+**What is still open.** Checkpoints are still dropped, under a gap, as working state may be. Format 5 lacks what the fixes to counts, removals and incarnations need, so
+a reader of it would have to guess. We did not try one. The changelog's upgrade steps state the effect.
+
+**Test.** `PieceStoreTest.aSegmentThatAnEarlierReleaseBeganIsKept`, and `lab/finds/run store-3` for what is open.
