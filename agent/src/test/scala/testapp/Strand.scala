@@ -288,7 +288,6 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
   }
 
   private def timer(): Unit = {
-    if (world.without("timerWithNoPast") && past.before.must.isEmpty) mark()
     val (on, mayBlock) = context()
     val body = new Later(mayBlock)
     val task: Runnable = () => body.value(Past.none)
@@ -473,7 +472,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
     })
 
   private def javaRace(): Unit = {
-    val (a, b, (on, mayBlock)) = (asJava(if (world.without("nullInRace")) valued() else sound()), asJava(sound()), async())
+    val (a, b, (on, mayBlock)) = (asJava(sound()), asJava(sound()), async())
     // Scala's converted future runs every callback on an executor, where the JDK looks at both sources again.
     val looksAgain = on.isDefined || a.real.getClass != classOf[CompletableFuture[_]]
     choose(

@@ -29,11 +29,7 @@ import org.junit.jupiter.api.Test;
 class RandomOrderIT {
   private static final int PROGRAMS = Integer.getInteger("programs", 300);
   private static final int FIRST = Integer.getInteger("programs.from", 0);
-
-  /** The default leaves out the moves that open bugs make fail. */
-  private static final String WITHOUT =
-      System.getProperty("programs.without", "timerWithNoPast,minimalStage,nullInRace");
-
+  private static final String WITHOUT = System.getProperty("programs.without", "");
   private static final int PROGRAMS_PER_JVM = 1000;
   private static final int FAILURES_SHOWN = Integer.getInteger("programs.shown", 3);
 
