@@ -20,5 +20,5 @@ With several candidates the early records have no kind. It is checked when the s
 
 **Cost.** A set-up that acts before it makes its behavior has its class file read once. Chains show no names for streams and other actors of the framework while any kind is hashed.
 
-**Left.** Behind a function value or an injector's `getInstance`, the forecast finds nothing. The early record then has the factory's kind, under a gap, and a rule that names the factory as a kind can report it.
-The same holds where a set-up makes its one `AbstractBehavior` only on some paths. A typed behavior that throws on `PreRestart` under its own supervisor is not a second failure.
+**Left.** Where a set-up returns what a function value or an injector made, its early records have no kind, and a rule that needs them gets a gap. If the forecast finds nothing, or the set-up makes
+its one `AbstractBehavior` only on some paths, an early record can have a wrong kind. It then lies under a gap, but a rule that names that kind can report it. A typed behavior that throws on `PreRestart` under its own supervisor is not a second failure.

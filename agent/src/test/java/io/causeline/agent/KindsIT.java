@@ -10,6 +10,7 @@ import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -44,13 +45,15 @@ class KindsIT {
   @Test
   void aThrowInPropsOrInPostStopIsAFailure() {
     assertThat(records.of(RecordKind.FAIL))
+        .filteredOn(failure -> failure.message().equals("IllegalStateException"))
         .map(failure -> failure.role().kind())
-        .containsOnlyOnce("Unmade", "Dying", "Actor");
+        .containsExactlyInAnyOrder("Unmade", "Dying", "Actor");
   }
 
   @Test
   void whatARuleMissedBeforeTheKindCouldBeKnownIsALoss() throws Exception {
     Records missed = play("KindsApp", "Welcome");
+    assertThat(missed.of(RecordKind.SEND)).as("it is not the factory's send").isEmpty();
     assertThat(missed.notices())
         .singleElement()
         .matches(it -> it instanceof Notice.Loss loss && loss.reason().contains("Buyer"));
@@ -66,9 +69,12 @@ class KindsIT {
     assertThat(entities.all()).map(Entry::actorId).noneMatch(id -> id.contains("secret"));
   }
 
-  /** The rules name one message that a buyer sends. */
+  /** The rules name one message, as a buyer's and as its factory's. */
   private static Records play(String main, String sent) throws Exception {
-    var captures = List.of(new Capture(EventKind.SEND, "Buyer", sent, List.of()));
+    var captures =
+        Stream.of("Buyer", "KindsApp")
+            .map(kind -> new Capture(EventKind.SEND, kind, sent, List.of()))
+            .toList();
     var plan =
         new CapturePlan(1, List.of(), List.of(), List.of("Buyer", "Patient"), List.of(), captures);
     try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {

@@ -28,6 +28,9 @@ final class Forecast {
   private static final int METHODS_MAX = 64;
   private static final List<String> NESTING = List.of("setup", "withTimers", "withStash");
 
+  private static final List<String> OPAQUE_MAKERS =
+      List.of("apply", "get", "getInstance", "getBean");
+
   private static final ClassFacts<AtomicReference<@Nullable Set<Class<?>>>> KNOWN =
       ClassFacts.from(type -> new AtomicReference<>());
 
@@ -39,7 +42,10 @@ final class Forecast {
     this.loader = loader;
   }
 
-  /** The behaviors' classes that this function may make for its own actor. */
+  /**
+   * The behaviors' classes that this function may make for its own actor. {@code Object} stands for
+   * any.
+   */
   static Set<Class<?>> of(Object setUp) {
     AtomicReference<@Nullable Set<Class<?>>> known = KNOWN.get(setUp.getClass());
     Set<Class<?>> made = known.get();
@@ -99,6 +105,8 @@ final class Forecast {
     for (AbstractInsnNode step : method.instructions) {
       if (step instanceof MethodInsnNode call && takesContext(call)) {
         follow(call.owner, call.name, call.desc);
+      } else if (returnsWhatAFunctionMade(step)) {
+        made.add(Object.class);
       } else if (step instanceof InvokeDynamicInsnNode lambda
           && isNestedSetUp(lambda)
           && lambda.bsmArgs[1] instanceof Handle body) {
@@ -110,6 +118,15 @@ final class Forecast {
   /** A behavior cannot be made without the actor's own context. */
   private static boolean takesContext(MethodInsnNode call) {
     return call.desc.substring(0, call.desc.indexOf(')')).contains("dsl/ActorContext;");
+  }
+
+  /** Such a result is cast, since the function's or the injector's method is generic. */
+  private static boolean returnsWhatAFunctionMade(AbstractInsnNode step) {
+    return step instanceof MethodInsnNode call
+        && OPAQUE_MAKERS.contains(call.name)
+        && call.desc.endsWith(")Ljava/lang/Object;")
+        && call.getNext().getOpcode() == Opcodes.CHECKCAST
+        && call.getNext().getNext().getOpcode() == Opcodes.ARETURN;
   }
 
   /** A set-up that is returned is this actor's. One that is passed on may be a child's. */
