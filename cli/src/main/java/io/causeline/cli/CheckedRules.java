@@ -31,6 +31,11 @@ record CheckedRules(Path file, String text, RuleSet rules) {
     return CatalogCheck.check(file.toString(), text, catalog);
   }
 
+  /** The same, once the agents have run this file. */
+  List<RuleException.Problem> unseenInRun(List<Sighting> catalog) throws RuleException {
+    return CatalogCheck.checkAfterRun(file.toString(), text, catalog);
+  }
+
   /** Replaces the cluster's rule file, and says what this keeps and forgets. */
   void install(ApiClient client) {
     List<String> changes = RuleChanges.on(client, rules);

@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /** Runs the gate's command, and knows the agents' processes of its JVMs by a mark they inherit. */
 final class GatedJvms {
   private static final String MARK = "CAUSELINE_GATE";
+  private static final String CALLERS = "CAUSELINE_CALLERS_";
   private static final String SENDER = "io.causeline.recorder.Shipper";
 
   private final String token = UUID.randomUUID().toString();
@@ -19,10 +21,16 @@ final class GatedJvms {
   int run(List<String> command, AgentFlag agent) throws IOException, InterruptedException {
     ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
     builder.environment().put(MARK, token);
-    // The launcher's choice of a locale must not change how the application behaves.
-    String locale = builder.environment().remove("CAUSELINE_CALLERS_LC_ALL");
-    if (locale != null) {
-      builder.environment().compute("LC_ALL", (name, own) -> locale.isEmpty() ? null : locale);
+    // The launcher has set aside the caller's locale and JVM options. An empty one was not set.
+    for (Map.Entry<String, String> aside : System.getenv().entrySet()) {
+      if (aside.getKey().startsWith(CALLERS)) {
+        builder.environment().remove(aside.getKey());
+        builder
+            .environment()
+            .compute(
+                aside.getKey().substring(CALLERS.length()),
+                (name, own) -> aside.getValue().isEmpty() ? null : aside.getValue());
+      }
     }
     builder
         .environment()

@@ -70,6 +70,36 @@ class GateIT {
   }
 
   @Test
+  void failsOnEachDeclaredKindThatFitsNoActor() throws Exception {
+    Packaged.Result result =
+        gate(
+            """
+            actor ByClass = class AbstractActor
+            actor ByPath = path "/user/*"
+            actor NoClass = class Tilll
+            actor NoName = name "til-*"
+            rule quiet { never ByClass fails or ByPath fails or NoClass fails or NoName fails }
+            """);
+
+    assertThat(result.out().lines().filter(line -> line.startsWith("FAILED")))
+        .containsExactly("FAILED: 2 names that no agent saw");
+    assertThat(result.err()).contains("'NoClass'; did you mean 'Till'?", "'NoName'");
+  }
+
+  @Test
+  void optionsForTheCommandsJvmsReachThemAlone() throws Exception {
+    Path rules = Files.writeString(dir.resolve("shop.rules"), HOLDS);
+    String script = "echo \"<$JAVA_TOOL_OPTIONS|$_JAVA_OPTIONS>\"";
+    ProcessBuilder command =
+        Packaged.command("gate", "--wait=1", "--rules", rules, "--", "sh", "-c", script);
+    command.environment().put("JAVA_TOOL_OPTIONS", "-XX:+UseSerialGC");
+    command.environment().put("_JAVA_OPTIONS", "-javaagent:of-the-tests.jar");
+
+    assertThat(Packaged.run(command).out())
+        .contains("<-XX:+UseSerialGC \"-javaagent:", "|-javaagent:of-the-tests.jar>");
+  }
+
+  @Test
   void withNoLocaleTextIsKeptAndTheCommandStillHasNone() throws Exception {
     String script =
         "\"$0\" gate --wait 1 --rules \"$1\" -- sh -c 'echo \"<$0|${LC_ALL-none}>\"' \"$(printf 'Z\\303\\274rich')\"";

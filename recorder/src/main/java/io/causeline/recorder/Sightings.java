@@ -81,21 +81,27 @@ final class Sightings {
       Class<?> type = next.type() == null ? null : Catalog.inSource(next.type());
       Role role = next.role();
       String name = type == null ? "" : Supertypes.nameOf(type);
-      String key = String.join(" ", role.kind(), role.className(), next.event().name(), name);
-      // A lambda's class has a new name in each run.
-      if (known.size() < Sighting.COUNT_MAX && !known.containsKey(key) && !key.contains("/0x")) {
-        // No rule can name an exception's class or read its fields.
-        Class<?> message = next.event() == EventKind.FAIL ? null : type;
-        List<String> supertypes = message == null ? List.of() : ClassOutline.supertypes(message);
-        List<Sighting.Field> fields = message == null ? List.of() : ClassOutline.fields(message);
-        known.put(
-            key,
-            new Sighting(role.kind(), role.className(), next.event(), name, supertypes, fields)
-                .encode());
-      }
+      // No rule can name an exception's class or read its fields.
+      Class<?> message = next.event() == EventKind.FAIL ? null : type;
+      describe(role.kind(), role.className(), next.event(), name, message);
+      // Only the agent can tell whether a declaration fits any actor.
+      role.kinds().stream()
+          .filter(kind -> !kind.equals(role.kind()))
+          .forEach(declared -> describe(declared, role.className(), EventKind.START, "", null));
     }
     return count == known.size()
         ? List.of()
         : new ArrayList<>(known.values()).subList(count, known.size());
+  }
+
+  private void describe(
+      String kind, String kindClass, EventKind event, String type, @Nullable Class<?> message) {
+    String key = String.join(" ", kind, kindClass, event.name(), type);
+    // A lambda's class has a new name in each run.
+    if (known.size() < Sighting.COUNT_MAX && !known.containsKey(key) && !key.contains("/0x")) {
+      List<String> supertypes = message == null ? List.of() : ClassOutline.supertypes(message);
+      List<Sighting.Field> fields = message == null ? List.of() : ClassOutline.fields(message);
+      known.put(key, new Sighting(kind, kindClass, event, type, supertypes, fields).encode());
+    }
   }
 }

@@ -6,8 +6,10 @@ import io.causeline.rules.syntax.RulesParser.ActorContext;
 import io.causeline.rules.syntax.RulesParser.ClauseContext;
 import io.causeline.rules.syntax.RulesParser.FieldPathContext;
 import io.causeline.rules.syntax.RulesParser.FileContext;
+import io.causeline.rules.syntax.RulesParser.KindDeclarationContext;
 import io.causeline.rules.syntax.RulesParser.NeverContext;
 import io.causeline.rules.syntax.RulesParser.PatternContext;
+import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.FieldNames;
 import io.causeline.wire.Sighting;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogCheck {
   private final Source source;
   private final List<Sighting> messages;
+  private final List<String> actorClasses;
   private final Set<String> kinds = new TreeSet<>();
   private final Set<String> declared = new HashSet<>();
   private final Set<String> types = new TreeSet<>();
@@ -40,6 +43,8 @@ public final class CatalogCheck {
   private CatalogCheck(Source source, List<Sighting> catalog) {
     this.source = source;
     messages = catalog.stream().filter(seen -> seen.event() != EventKind.FAIL).toList();
+    actorClasses =
+        catalog.stream().map(Sighting::kindClass).filter(it -> !it.isEmpty()).distinct().toList();
     catalog.forEach(seen -> kinds.add(seen.kind()));
     for (Sighting seen : messages) {
       types.add(TypeNames.simpleName(seen.type()));
@@ -54,14 +59,27 @@ public final class CatalogCheck {
   /** Returns each doubt once. An empty catalog gives none. */
   public static List<Problem> check(String fileName, String text, List<Sighting> catalog)
       throws RuleException {
-    if (catalog.isEmpty()) {
+    return check(fileName, text, catalog, false);
+  }
+
+  /**
+   * The same for a file that the agents have run, so that they know its declared kinds too. Then an
+   * empty catalog lacks every name.
+   */
+  public static List<Problem> checkAfterRun(String fileName, String text, List<Sighting> catalog)
+      throws RuleException {
+    return check(fileName, text, catalog, true);
+  }
+
+  private static List<Problem> check(
+      String fileName, String text, List<Sighting> catalog, boolean hasRun) throws RuleException {
+    if (catalog.isEmpty() && !hasRun) {
       return List.of();
     }
     Source source = new Source(fileName, text);
     FileContext file = source.parse();
     CatalogCheck check = new CatalogCheck(source, catalog);
-    file.kindDeclaration()
-        .forEach(kind -> check.declared.add(Literals.text(kind.kind().getText())));
+    file.kindDeclaration().forEach(kind -> check.declaration(kind, hasRun));
     file.show()
         .forEach(
             show -> show.fieldPath().forEach(path -> check.field(path, "no message has", catalog)));
@@ -72,6 +90,27 @@ public final class CatalogCheck {
     return check.doubts.values().stream()
         .sorted(Comparator.comparingInt(Problem::line).thenComparingInt(Problem::column))
         .toList();
+  }
+
+  /** The catalog has no actor's name, path or supertypes, so before a run little can be said. */
+  private void declaration(KindDeclarationContext syntax, boolean hasRun) {
+    CapturePlan.Kind kind = RuleCompiler.kind(syntax);
+    declared.add(kind.name());
+    String hint = "";
+    if (kind.by() == CapturePlan.By.CLASS && !kind.fits("", () -> "", actorClasses)) {
+      List<String> names = actorClasses.stream().map(TypeNames::simpleName).sorted().toList();
+      hint = hint(kind.pattern(), new TreeSet<>(names));
+    }
+    if (!kinds.contains(kind.name()) && (hasRun || !hint.isEmpty())) {
+      doubt(syntax, "no agent has seen an actor that fits the kind '" + kind.name() + "'" + hint);
+    }
+  }
+
+  private static String hint(String written, Set<String> simpleNames) {
+    String simple = TypeNames.simpleName(written);
+    return simpleNames.contains(simple)
+        ? "; did you mean '" + simple + "'?"
+        : Spelling.hint(simple, simpleNames);
   }
 
   private void actor(ActorContext actor) {
@@ -90,11 +129,7 @@ public final class CatalogCheck {
     String type = PatternCompiler.typeName(pattern.message().type().getText());
     List<Sighting> seen = messages.stream().filter(it -> it.isA(type)).toList();
     if (seen.isEmpty()) {
-      String simple = TypeNames.simpleName(type);
-      String hint =
-          types.contains(simple)
-              ? "; did you mean '" + simple + "'?"
-              : Spelling.hint(simple, types);
+      String hint = hint(type, types);
       if (!hint.isEmpty() || !isForbidden(pattern)) {
         doubt(pattern.message(), "no agent has seen a message '" + type + "'" + hint);
       }

@@ -71,7 +71,7 @@ public final class RuleCompiler {
         .toList();
   }
 
-  private static CapturePlan.Kind kind(KindDeclarationContext syntax) {
+  static CapturePlan.Kind kind(KindDeclarationContext syntax) {
     String pattern = Literals.text(syntax.getChild(syntax.getChildCount() - 1).getText());
     CapturePlan.By by = CapturePlan.By.valueOf(syntax.by.getText().toUpperCase(Locale.ROOT));
     return new CapturePlan.Kind(

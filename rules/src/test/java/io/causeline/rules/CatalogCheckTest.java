@@ -77,6 +77,15 @@ class CatalogCheckTest {
     assertThat(CatalogCheck.check("f", "show orderid", List.of())).isEmpty();
   }
 
+  @Test
+  void aDeclaredClassIsDoubtedIfItLooksMisspelt() throws RuleException {
+    assertThat(doubts("actor A = class Depot actor B = class SomeSupertype")).isEmpty();
+    assertThat(doubts("actor A = class Depott actor B = class shpo.Checkout"))
+        .containsExactly(
+            "f:1:1: no agent has seen an actor that fits the kind 'A'; did you mean 'Depot'?",
+            "f:1:24: no agent has seen an actor that fits the kind 'B'; did you mean 'Checkout'?");
+  }
+
   private static List<String> doubts(String rules) throws RuleException {
     return CatalogCheck.check("f", rules, CATALOG).stream().map(Object::toString).toList();
   }
