@@ -65,6 +65,8 @@ final class Supervisor implements AutoCloseable {
 
   private boolean voted;
   private boolean wasLed;
+  private boolean hadLeader;
+  private long ledAtNanos = System.nanoTime();
   private long calmAtNanos;
   private long waitedAtNanos;
 
@@ -154,6 +156,10 @@ final class Supervisor implements AutoCloseable {
       endOutage();
     }
     wasLed = led;
+    if (led) {
+      hadLeader = true;
+      ledAtNanos = System.nanoTime();
+    }
     try {
       Life current = life;
       // A monitor without a vote stores nothing here, so its disk may be full.
@@ -237,7 +243,7 @@ final class Supervisor implements AutoCloseable {
       join(current, leader);
     } else {
       Recovery plan = Recovery.plan(answers, System.currentTimeMillis());
-      problem = survey.explain(plan.problem());
+      problem = explain(plan, answers);
       Optional<Proposal> offered = Founding.offered(current.self(), plan, answers);
       if (offered.isPresent()) {
         folder.promise(offered.get().generation());
@@ -319,7 +325,7 @@ final class Supervisor implements AutoCloseable {
       calmAtNanos = System.nanoTime();
       waitedAtNanos = calmAtNanos;
     } else if (votes && calmMillis() < LEADERLESS_MILLIS) {
-      problem = "the monitors are electing a leader";
+      problem = Election.PROBLEM;
     } else {
       regroup(current, votes);
     }
@@ -332,12 +338,8 @@ final class Supervisor implements AutoCloseable {
     if (leader == null) {
       contact().onLeaderless(answers);
       Recovery plan = Recovery.plan(answers, 0);
-      problem = survey.explain(plan.problem());
-      // This monitor may have missed the latest changes of voters.
-      List<Voter> voters = Recovery.best(answers).voters();
-      long alive =
-          answers.stream().filter(one -> !one.idle() && voters.contains(one.self())).count();
-      boolean hopeless = alive <= Membership.names(voters).size() / 2;
+      problem = explain(plan, answers);
+      boolean hopeless = !Election.hasMajority(answers);
       boolean copying = answers.stream().anyMatch(one -> one.phase() == Phase.COPYING);
       Founding own = Objects.requireNonNull(founding);
       boolean invited =
@@ -373,6 +375,12 @@ final class Supervisor implements AutoCloseable {
 
   private Contact contact() {
     return Objects.requireNonNull(contact);
+  }
+
+  private String explain(Recovery plan, List<Standing> answers) {
+    return !plan.possible() && Election.isUnderWay(answers, hadLeader, millisSince(ledAtNanos))
+        ? Election.PROBLEM
+        : survey.explain(plan.problem());
   }
 
   private void endOutage() {
