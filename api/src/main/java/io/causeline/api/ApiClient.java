@@ -17,9 +17,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +41,6 @@ public final class ApiClient {
   private static final Duration WRITE_PATIENCE = Duration.ofSeconds(18);
 
   private static final Duration FOLLOW_TIMEOUT = Duration.ofMillis(1500);
-
-  private static final int SEARCH_PAGE = 100;
 
   private final Connection connection;
 
@@ -68,10 +69,20 @@ public final class ApiClient {
 
   /** Whether every monitor is up and current. */
   public boolean allReady() {
+    return readyMonitors().size() == connection.monitors().size();
+  }
+
+  /** The addresses, as they were given, of the monitors that are up and current. */
+  public Set<String> readyMonitors() {
+    return connection.monitors().stream()
+        .filter(this::isReady)
+        .map(URI::getAuthority)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isReady(URI monitor) {
     try {
-      connection
-          .monitors()
-          .forEach(monitor -> connection.ask(monitor, Connection.READY, null, READ_TIMEOUT));
+      connection.ask(monitor, Connection.READY, null, READ_TIMEOUT);
       return true;
     } catch (Refusal notYet) {
       return false;
@@ -96,6 +107,22 @@ public final class ApiClient {
     return read("/api/v1/gaps/" + Query.encode(id), Gap.class);
   }
 
+  /** Adds the chains that a large gap comes without. A suspect that has gone since is left out. */
+  public Gap withChains(Gap gap) {
+    List<Report> whole = new ArrayList<>();
+    for (Report suspect : gap.suspects()) {
+      try {
+        String path = "/api/v1/suspects/" + Query.encode(suspect.id()) + "/chain";
+        whole.add(suspect.events().isEmpty() ? read(path, Report.class) : suspect);
+      } catch (Refusal refusal) {
+        if (refusal.httpStatus() != 404) {
+          throw refusal;
+        }
+      }
+    }
+    return gap.withSuspects(whole);
+  }
+
   /** Every gap so far, earliest first. */
   public List<Gap> gaps() {
     return latest("gaps", Change::gap, Gap::id).stream()
@@ -103,7 +130,7 @@ public final class ApiClient {
         .toList();
   }
 
-  /** Passes on the reports that fit, latest first, up to a limit. */
+  /** Passes on the reports that fit, in the search's order, up to a limit. */
   public void search(Search search, long limit, Consumer<Report> consumer) {
     search("reports", search, limit, consumer);
   }
@@ -116,7 +143,8 @@ public final class ApiClient {
   private void search(String path, Search search, long limit, Consumer<Report> consumer) {
     String next = null;
     for (long left = limit; left > 0; ) {
-      String query = Math.min(left, SEARCH_PAGE) + Query.of(search) + Query.parameter("page", next);
+      String query =
+          Math.min(left, ReadRoutes.PAGE_MOST) + Query.of(search) + Query.parameter("page", next);
       Archive.Page page = read("/api/v1/" + path + "?limit=" + query, Archive.Page.class);
       page.reports().forEach(consumer);
       next = page.next();
@@ -140,19 +168,16 @@ public final class ApiClient {
     return readFeed("changes", after, consumer);
   }
 
-  /** The same for every report, with no gaps to read past. */
-  public void readReports(Consumer<Change> consumer) {
-    readFeed(REPORT_FEED, 0, consumer);
-  }
-
   private long readFeed(String feed, long after, Consumer<Change> consumer) {
-    Page page = new Page(List.of(), after, true);
+    String path = "/api/v1/" + feed + "?limit=" + ReadRoutes.PAGE_MOST + "&after=";
+    Page page = read(path + after, Page.class);
+    String lineage = page.lineage();
     while (page.more()) {
-      page =
-          read(
-              "/api/v1/" + feed + "?limit=" + ReadRoutes.PAGE_MOST + "&after=" + page.next(),
-              Page.class);
       page.changes().forEach(consumer);
+      page = read(path + page.next(), Page.class);
+      if (!Objects.equals(lineage, page.lineage())) {
+        throw Refusal.unavailable("the cluster was restored or made again meanwhile; ask again");
+      }
     }
     return page.next();
   }
@@ -177,23 +202,35 @@ public final class ApiClient {
    * thread is interrupted. A report that grows, or a gap that changes, comes again.
    *
    * @param outages told once of each time that no monitor answers
+   * @param startsAgain run when the cluster has been restored or made again, so that all comes anew
    */
-  public void follow(long after, Consumer<Change> consumer, Consumer<String> outages) {
+  public void follow(
+      long after, Consumer<Change> consumer, Consumer<String> outages, Runnable startsAgain) {
     followJson(
         after,
         change -> consumer.accept(Change.of(change.sequence(), change.value().parsed())),
-        outages);
+        outages,
+        startsAgain);
   }
 
   /** The same for a reader that only passes the JSON on. */
   public void followJson(
-      long after, Consumer<Archive.Change<Archive.Written>> consumer, Consumer<String> outages) {
+      long after,
+      Consumer<Archive.Change<Archive.Written>> consumer,
+      Consumer<String> outages,
+      Runnable startsAgain) {
     long position = after;
+    String lineage = null;
     boolean told = false;
     while (!Thread.currentThread().isInterrupted()) {
-      try (EventStream stream =
-          connection.open("/api/v1/stream?after=" + position, FOLLOW_TIMEOUT, PATIENCE)) {
+      String path = "/api/v1/stream?after=" + position + Query.parameter("lineage", lineage);
+      try (EventStream stream = connection.open(path, FOLLOW_TIMEOUT, PATIENCE)) {
         told = false;
+        if (lineage != null && !lineage.equals(stream.lineage())) {
+          position = 0;
+          startsAgain.run();
+        }
+        lineage = stream.lineage();
         for (var change = stream.next(); change != null; change = stream.next()) {
           consumer.accept(change);
           position = change.sequence();

@@ -36,7 +36,7 @@ final class Backlog {
   private static final String ASIDE = "-aside";
 
   private final Ledger ledger;
-  private final Feed feed;
+  private final String lineage;
   private final String reportCursor;
   private final String gapCursor;
   private final LastingGaps lasting = new LastingGaps();
@@ -47,10 +47,11 @@ final class Backlog {
 
   Backlog(Ledger ledger, String cursor) {
     this.ledger = ledger;
-    this.feed = new Feed(ledger);
     reportCursor = cursor;
     gapCursor = cursor + GAPS;
-    Map<String, Long> cursors = ledger.view().cursors();
+    View view = ledger.view();
+    lineage = Feed.lineageOf(view);
+    Map<String, Long> cursors = view.cursors();
     reportsPosted =
         Math.min(
             cursors.getOrDefault(reportCursor, 0L),
@@ -62,6 +63,11 @@ final class Backlog {
   static long missed(Ledger ledger, String cursor) {
     View.Storage storage = ledger.view().storage();
     return storage.missedBy(cursor).reports() + storage.missedBy(cursor + GAPS).gaps();
+  }
+
+  /** Whether the ledger has been recovered from older data, with its own cursors, since. */
+  boolean isOutdated() {
+    return !lineage.equals(Feed.lineageOf(ledger.view()));
   }
 
   /** The next things to post, at most {@code limit}. They stay here until they are removed. */
@@ -121,8 +127,12 @@ final class Backlog {
   }
 
   private void readFeed(long nanos) throws InterruptedException {
+    if (read >= ledger.view().sequence()) {
+      return;
+    }
+    Feed feed = new Feed(ledger, ledger.archive(), read, lineage);
     for (int pages = 0; pages < PAGES_AT_ONCE && read < ledger.view().sequence(); pages++) {
-      Page page = feed.after(read, PAGE);
+      Page page = feed.changes(PAGE);
       page.changes().forEach(change -> add(change, nanos));
       read = page.next();
     }
@@ -145,7 +155,7 @@ final class Backlog {
 
   private void advance(String cursor, long position)
       throws InterruptedException, ExecutionException, TimeoutException {
-    if (position > ledger.view().cursors().getOrDefault(cursor, -1L)) {
+    if (!isOutdated() && position > ledger.view().cursors().getOrDefault(cursor, -1L)) {
       ledger.advanceCursor(cursor, position).get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
   }

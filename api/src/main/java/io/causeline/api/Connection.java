@@ -94,7 +94,7 @@ final class Connection {
           HttpResponse.BodyHandler<byte[]> handler =
               head ->
                   head.statusCode() < 300
-                      ? stream.subscriber()
+                      ? stream.subscriber(head)
                       : HttpResponse.BodySubscribers.ofByteArray();
           join(send(monitor, path, null, limit, handler));
           return stream;

@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The feed as server-sent events: how a monitor writes them, and how a client reads them. */
 final class EventStream implements AutoCloseable {
+  /** The answer's header that names the lineage of its positions. */
+  static final String LINEAGE = "Causeline-Lineage";
+
+  /** An empty line, which says nothing of the feed. */
+  static final String SIGN_OF_LIFE = "\n";
+
   private static final String ID = "id: ";
   private static final String OF_GAP = "event: gap";
   private static final String OF_REPORT = "event: report";
@@ -30,6 +36,7 @@ final class EventStream implements AutoCloseable {
 
   private final Body body;
   private final BufferedReader lines;
+  private volatile String lineage = "";
 
   /** The stream ends if nothing comes for {@code silence}. */
   EventStream(Duration silence) {
@@ -48,7 +55,12 @@ final class EventStream implements AutoCloseable {
     return text.toString();
   }
 
-  HttpResponse.BodySubscriber<byte[]> subscriber() {
+  String lineage() {
+    return lineage;
+  }
+
+  HttpResponse.BodySubscriber<byte[]> subscriber(HttpResponse.ResponseInfo head) {
+    lineage = head.headers().firstValue(LINEAGE).orElse("");
     return body;
   }
 

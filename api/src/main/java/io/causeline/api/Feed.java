@@ -7,85 +7,110 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the change feed a page at a time. Readers pull, so a slow one holds up nobody else. */
+/**
+ * One reader's way through the change feed, a page at a time. Readers pull, so a slow one holds up
+ * nobody else. It proves that this monitor is current when it begins and whenever it has nothing to
+ * give. In a flood, a proof for each page would take far longer than the page.
+ */
 final class Feed {
   private final Ledger ledger;
-
-  Feed(Ledger ledger) {
-    this.ledger = ledger;
-  }
-
-  /** A page as JSON, which has the form of a {@link Page}. */
-  record JsonPage(List<Archive.Change<Archive.Written>> changes, long next) {
-    String json() {
-      StringBuilder json = new StringBuilder("{\"changes\":[");
-      String comma = "";
-      for (Archive.Change<Archive.Written> change : changes) {
-        json.append(comma).append("{\"position\":").append(change.sequence());
-        json.append(change.value().ofGap() ? ",\"gap\":" : ",\"report\":");
-        json.append(change.value().json()).append('}');
-        comma = ",";
-      }
-      return json + "],\"next\":" + next + ",\"more\":" + !changes.isEmpty() + "}";
-    }
-  }
+  private final Archive proven;
+  private final String lineage;
+  private long position;
 
   /**
-   * One reader's way through the feed. It proves that this monitor is current when it begins and
-   * whenever it has nothing to give. In a flood, a proof for each page would take far longer than
-   * the page.
+   * Starts again from 0 if the reader's place is of another cluster, or of a history that was lost.
+   *
+   * @param lineageOfPosition null if the reader does not say
    */
-  final class Follower {
-    private final Archive proven = ledger.archiveFromNow();
+  Feed(Ledger ledger, Archive archive, long position, @Nullable String lineageOfPosition) {
+    this.ledger = ledger;
+    proven = archive.proven();
+    View view = ledger.view();
+    lineage = lineageOf(view);
+    boolean foreign = lineageOfPosition != null && !lineageOfPosition.equals(lineage);
+    this.position = foreign || position > view.sequence() ? 0 : position;
+  }
 
-    JsonPage after(long position, int limit, Duration wait) throws InterruptedException {
-      Archive archive = proven;
-      if (ledger.view().sequence() <= position) {
-        Archive fresh = ledger.archiveFromNow();
-        archive = awaitChange(position, wait) ? proven : fresh;
-      }
-      return read(archive, position, limit);
+  static String lineageOf(View view) {
+    return Long.toHexString(view.lineageId());
+  }
+
+  String lineage() {
+    return lineage;
+  }
+
+  /** Waits up to {@code wait} for a change to read. */
+  boolean await(Duration wait) throws InterruptedException {
+    if (ledger.view().sequence() > position) {
+      return true;
+    }
+    Archive fresh = ledger.archiveFromNow();
+    boolean changed = awaitChange(wait);
+    if (!changed) {
+      fresh.gap("");
+      requireSameLineage();
+    }
+    return changed;
+  }
+
+  Page changes(int limit) {
+    return page(read(proven::changesAfter, limit));
+  }
+
+  Page reports(int limit) {
+    return page(read(proven::reportsAfter, limit));
+  }
+
+  Page gaps(int limit) {
+    return page(read(proven::gapsAfter, limit));
+  }
+
+  List<Archive.Change<Archive.Written>> written(int limit) {
+    return read(proven::jsonAfter, limit);
+  }
+
+  /** The JSON of {@link #changes}, made without parsing the reports. */
+  String json(int limit) {
+    List<Archive.Change<Archive.Written>> changes = written(limit);
+    StringBuilder json = new StringBuilder("{\"changes\":[");
+    String comma = "";
+    for (Archive.Change<Archive.Written> change : changes) {
+      json.append(comma).append("{\"position\":").append(change.sequence());
+      json.append(change.value().ofGap() ? ",\"gap\":" : ",\"report\":");
+      json.append(change.value().json()).append('}');
+      comma = ",";
+    }
+    json.append("],\"next\":").append(position).append(",\"more\":").append(!changes.isEmpty());
+    return json.append(",\"lineage\":\"").append(lineage).append("\"}").toString();
+  }
+
+  private <T> List<Archive.Change<T>> read(
+      BiFunction<Long, Integer, List<Archive.Change<T>>> after, int limit) {
+    long end = Math.max(position, ledger.view().sequence());
+    List<Archive.Change<T>> changes = after.apply(position, limit);
+    requireSameLineage();
+    // An empty page steps to the feed's known end, past the positions of deleted reports.
+    position = changes.isEmpty() ? end : changes.get(changes.size() - 1).sequence();
+    return changes;
+  }
+
+  private void requireSameLineage() {
+    if (!lineageOf(ledger.view()).equals(lineage)) {
+      throw Refusal.unavailable("the cluster has just been recovered from older data");
     }
   }
 
-  Page after(long position, int limit) {
-    long known = ledger.view().sequence();
-    return page(ledger.archive().changesAfter(position, limit), Math.max(position, known));
-  }
-
-  /** The next page. If it would be empty, waits up to {@code wait} for a change. */
-  JsonPage jsonAfter(long position, int limit, Duration wait) throws InterruptedException {
-    Archive archive = ledger.archive();
-    if (!wait.isZero() && ledger.view().sequence() <= position) {
-      archive = ledger.archiveFromNow();
-      awaitChange(position, wait);
-    }
-    return read(archive, position, limit);
-  }
-
-  private JsonPage read(Archive archive, long position, int limit) {
-    long known = ledger.view().sequence();
-    var changes = archive.jsonAfter(position, limit);
-    return new JsonPage(changes, next(changes, Math.max(position, known)));
-  }
-
-  Page reportsAfter(long position, int limit) {
-    long known = ledger.view().sequence();
-    return page(ledger.archive().reportsAfter(position, limit), Math.max(position, known));
-  }
-
-  Page gapsAfter(long position, int limit) {
-    long known = ledger.view().sequence();
-    return page(ledger.archive().gapsAfter(position, limit), Math.max(position, known));
-  }
-
-  private boolean awaitChange(long position, Duration wait) throws InterruptedException {
+  private boolean awaitChange(Duration wait) throws InterruptedException {
+    long reached = position;
     CountDownLatch changed = new CountDownLatch(1);
     Consumer<View> check =
         view -> {
-          if (view.sequence() > position) {
+          if (view.sequence() > reached) {
             changed.countDown();
           }
         };
@@ -98,13 +123,8 @@ final class Feed {
     }
   }
 
-  /** An empty page steps to the feed's known end, past the positions of deleted reports. */
-  private static long next(List<? extends Archive.Change<?>> changes, long end) {
-    return changes.isEmpty() ? end : changes.get(changes.size() - 1).sequence();
-  }
-
-  private static Page page(List<? extends Archive.Change<? extends Record>> stored, long end) {
+  private Page page(List<? extends Archive.Change<? extends Record>> stored) {
     List<Change> changes = stored.stream().map(it -> Change.of(it.sequence(), it.value())).toList();
-    return new Page(changes, next(stored, end), !changes.isEmpty());
+    return new Page(changes, position, !changes.isEmpty(), lineage);
   }
 }

@@ -55,11 +55,14 @@ final class Metrics {
         .filter(monitor -> monitor.name().equals(status.monitor()))
         .forEach(metrics::addOwn);
     metrics.gauge("webhook_failing", "Webhooks whose latest call failed", webhooks.failing());
-    metrics.counter(
-        "webhook_given_up",
-        "Reports and gaps refused for good, or deleted first",
-        (double) webhooks.givenUp(),
-        Labels.EMPTY);
+    // A starting monitor does not know the ledger's count, which would then seem to have risen.
+    if (view.clusterId() != 0) {
+      metrics.counter(
+          "webhook_given_up",
+          "Reports and gaps refused for good, or deleted first",
+          (double) webhooks.givenUp(),
+          Labels.EMPTY);
+    }
     metrics.addOpenMatches(status, view.openSince());
 
     MetricSnapshots.Builder all = MetricSnapshots.builder();

@@ -28,14 +28,23 @@ final class Query {
         time(http, "to"));
   }
 
-  /** The parameters that {@link #search} reads back, each after an ampersand. */
+  static Search orderedSearch(Context http) {
+    return switch (Objects.requireNonNullElse(text(http, "order"), "latest")) {
+      case "latest" -> search(http);
+      case "earliest" -> search(http).fromTheEarliest();
+      default -> throw Refusal.badInput("order must be latest or earliest");
+    };
+  }
+
+  /** The parameters that {@link #orderedSearch} reads back, each after an ampersand. */
   static String of(Search search) {
     return parameter("rule", search.rule())
         + parameter("key", search.key())
         + parameter("actor", search.actor())
         + parameter("group", search.group())
         + parameter("from", search.from())
-        + parameter("to", search.to());
+        + parameter("to", search.to())
+        + parameter("order", search.earliestFirst() ? "earliest" : null);
   }
 
   static String parameter(String name, @Nullable Object value) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.api.export.Export;
 import io.causeline.ledger.Archive;
 import io.causeline.ledger.RuleSet;
@@ -13,11 +14,14 @@ import io.causeline.report.Json;
 import io.causeline.report.Report;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,9 +39,11 @@ final class ReadRoutes {
       Json.MAPPER.copy().addMixIn(Report.class, NoChain.class);
 
   private final Backend backend;
-  private final Feed feed;
   private final Pages pages;
   private final Turns turns = new Turns(8, Duration.ofSeconds(2));
+
+  /** A follower is never refused for want of a turn. While it waits, it is sent a sign of life. */
+  private final Turns followersTurns = new Turns(4, Duration.ofMillis(400));
 
   /** Each follower holds a thread, so they may not have them all. */
   private final Semaphore followers = new Semaphore(FOLLOWERS_MOST);
@@ -45,11 +51,10 @@ final class ReadRoutes {
   ReadRoutes(Backend backend, Pages pages) {
     this.pages = pages;
     this.backend = backend;
-    this.feed = new Feed(backend.ledger());
   }
 
   void addTo(RoutesConfig routes) {
-    routes.get("/api/v1/status", http -> http.json(backend.status()));
+    routes.get("/api/v1/status", this::status);
     routes.get("/api/v1/ready", http -> awaitCurrent());
     routes.get("/api/v1/steady", http -> requireSteady());
     routes.get("/api/v1/changes", this::changes);
@@ -61,6 +66,7 @@ final class ReadRoutes {
     routes.get("/api/v1/reports/{id}", turns.inTurn(this::report));
     routes.get("/api/v1/suspects", turns.inTurn(this::suspects));
     routes.get("/api/v1/suspects/{id}", turns.inTurn(this::suspect));
+    routes.get("/api/v1/suspects/{id}/chain", turns.inTurn(this::suspectAlone));
     routes.get("/api/v1/gaps", turns.inTurn(this::gaps));
     routes.get("/api/v1/gaps/{id}", turns.inTurn(this::gap));
     routes.get("/api/v1/catalog", turns.inTurn(http -> http.json(archive().catalog())));
@@ -75,6 +81,12 @@ final class ReadRoutes {
 
   private Archive archive() {
     return backend.ledger().archive();
+  }
+
+  private void status(Context http) {
+    ObjectNode status = Json.MAPPER.valueToTree(backend.status());
+    View view = backend.ledger().view();
+    http.json(view.clusterId() == 0 ? status : status.put("lineage", Feed.lineageOf(view)));
   }
 
   /** Any read of the archive waits until this monitor is current, or says why it is not. */
@@ -103,12 +115,12 @@ final class ReadRoutes {
 
   private void reports(Context http) {
     int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
-    answer(http, archive().search(Query.search(http), Query.text(http, "page"), limit));
+    answer(http, archive().search(Query.orderedSearch(http), Query.text(http, "page"), limit));
   }
 
   private void suspects(Context http) {
     int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
-    answer(http, archive().suspects(Query.search(http), Query.text(http, "page"), limit));
+    answer(http, archive().suspects(Query.orderedSearch(http), Query.text(http, "page"), limit));
   }
 
   private void suspect(Context http) {
@@ -116,6 +128,12 @@ final class ReadRoutes {
     answer(
         http,
         archive().gapOf(id).orElseThrow(() -> Refusal.notFound("no suspect has the id " + id)));
+  }
+
+  private void suspectAlone(Context http) {
+    String id = http.pathParam("id");
+    http.json(
+        archive().suspect(id).orElseThrow(() -> Refusal.notFound("no suspect has the id " + id)));
   }
 
   private void report(Context http) {
@@ -137,7 +155,8 @@ final class ReadRoutes {
   }
 
   private void gaps(Context http) {
-    Page page = feed.gapsAfter(after(http), Query.limit(http, PAGE_USUAL, PAGE_MOST));
+    int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
+    Page page = feed(http, after(http)).gaps(limit);
     answer(http, "false".equals(http.queryParam("keys")) ? withoutKeys(page) : page);
   }
 
@@ -146,7 +165,7 @@ final class ReadRoutes {
         gaps.changes().stream()
             .map(it -> new Change(it.position(), null, requireNonNull(it.gap()).withKeys(null)))
             .toList();
-    return new Page(changes, gaps.next(), gaps.more());
+    return new Page(changes, gaps.next(), gaps.more(), gaps.lineage());
   }
 
   private void gap(Context http) {
@@ -177,44 +196,73 @@ final class ReadRoutes {
     long after = after(http);
     int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
     long wait = Query.number("waitMs", Query.text(http, "waitMs"), 0, 0, WAIT_MILLIS_MOST);
+    http.contentType("application/json");
     if (wait == 0) {
-      turns.inTurn(it -> send(it, feed.jsonAfter(after, limit, Duration.ZERO))).handle(http);
+      turns.inTurn(it -> it.result(bytes(feed(it, after).json(limit)))).handle(http);
       return;
     }
     admitFollower();
     try {
-      send(http, feed.jsonAfter(after, limit, Duration.ofMillis(wait)));
+      // A reader that will wait anyway needs no entry of its own for the proof.
+      boolean idle = backend.ledger().view().sequence() <= after;
+      Feed feed = feed(http, after, idle ? backend.ledger().archiveFromNow() : archive());
+      feed.await(Duration.ofMillis(wait));
+      Optional<InputStream> page = Optional.empty();
+      while (page.isEmpty()) {
+        page = followersTurns.answer(() -> bytes(feed.json(limit)));
+      }
+      http.result(page.get());
     } finally {
       followers.release();
     }
   }
 
-  private static void send(Context http, Feed.JsonPage page) {
-    http.contentType("application/json").result(page.json().getBytes(StandardCharsets.UTF_8));
-  }
-
   private void reportChanges(Context http) {
-    answer(http, feed.reportsAfter(after(http), Query.limit(http, PAGE_USUAL, PAGE_MOST)));
+    int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
+    answer(http, feed(http, after(http)).reports(limit));
   }
 
   /** Server-sent events. The stream ends when this monitor stops being current. */
-  private void stream(Context http) throws InterruptedException {
+  private void stream(Context http) throws Exception {
     long after =
         Query.number("Last-Event-ID", http.header("Last-Event-ID"), after(http), 0, Long.MAX_VALUE);
-    Feed.Follower follower = feed.new Follower();
-    Feed.JsonPage page = feed.jsonAfter(after, PAGE_USUAL, Duration.ZERO);
+    Feed feed = feed(http, after);
+    http.header(EventStream.LINEAGE, feed.lineage());
     admitFollower();
     try (OutputStream out = http.contentType("text/event-stream").res().getOutputStream()) {
-      while (true) {
-        out.write(EventStream.text(page.changes()).getBytes(StandardCharsets.UTF_8));
+      for (boolean changed = true; ; changed = feed.await(HEARTBEAT)) {
+        try (InputStream text = changed ? events(feed) : input(EventStream.text(List.of()))) {
+          text.transferTo(out);
+        }
         out.flush();
-        page = follower.after(page.next(), PAGE_MOST, HEARTBEAT);
       }
-    } catch (IOException | UnavailableException ended) {
+    } catch (IOException | UnavailableException | Refusal ended) {
       LOG.debug("a stream ended; its reader resumes by position", ended);
     } finally {
       followers.release();
     }
+  }
+
+  private InputStream events(Feed feed) throws Exception {
+    return followersTurns
+        .answer(() -> bytes(EventStream.text(feed.written(PAGE_MOST))))
+        .orElseGet(() -> input(EventStream.SIGN_OF_LIFE));
+  }
+
+  private static InputStream input(String text) {
+    return new ByteArrayInputStream(bytes(text));
+  }
+
+  private Feed feed(Context http, long after) {
+    return feed(http, after, archive());
+  }
+
+  private Feed feed(Context http, long after, Archive archive) {
+    return new Feed(backend.ledger(), archive, after, Query.text(http, "lineage"));
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
   }
 
   /** A list needs no chains, and they can be a thousand times the size of the rest. */

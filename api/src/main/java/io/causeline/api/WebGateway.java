@@ -5,6 +5,7 @@ import io.javalin.http.Context;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.List;
@@ -31,7 +32,12 @@ public final class WebGateway implements AutoCloseable {
   private void relay(Context http, ApiClient cluster) {
     checkToken(http);
     String query = http.queryString() == null ? "" : "?" + http.queryString();
-    http.contentType("application/json").result(cluster.relay(http.path() + query));
+    try {
+      String path = new URI(http.path() + query).toASCIIString();
+      http.contentType("application/json").result(cluster.relay(path));
+    } catch (URISyntaxException e) {
+      throw Refusal.badInput("the address is not percent-encoded: " + e.getReason());
+    }
   }
 
   /** The page keeps the token for its own origin. A cookie would reach every port of the host. */

@@ -11,17 +11,24 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
 import io.javalin.util.JavalinBindException;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +57,7 @@ final class WebServer {
                 setup.http.compressionStrategy = CompressionStrategy.NONE;
                 setup.jsonMapper(new JavalinJackson(Json.MAPPER, false));
                 setup.staticFiles.add("/web");
+                setup.jetty.modifyServer(jetty -> jetty.setErrorHandler(WebServer::answerUnread));
                 setup.jetty.addConnector(
                     (jetty, http) -> connector(jetty, http, listen, credentials));
                 setup.routes.before(new Guard(listen.getHostString(), credentials, otherPages));
@@ -79,6 +87,15 @@ final class WebServer {
     routes.exception(UnavailableException.class, (cause, http) -> refuse(http, 503, cause));
     routes.exception(
         HttpResponseException.class, (cause, http) -> refuse(http, cause.getStatus(), cause));
+  }
+
+  /** For a request that Jetty refuses before any path sees it. */
+  private static boolean answerUnread(Request request, Response response, Callback done)
+      throws IOException {
+    var failure = new Requests.Failure(HttpStatus.getMessage(response.getStatus()));
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, "application/json");
+    response.write(true, ByteBuffer.wrap(Json.MAPPER.writeValueAsBytes(failure)), done);
+    return true;
   }
 
   private static ServerConnector connector(

@@ -77,7 +77,7 @@ final class Webhook implements Runnable {
         hasAside = false;
         startAfresh();
       } else if (nanos.getAsLong() - resumeAt >= 0) {
-        if (backlog == null) {
+        if (backlog == null || backlog.isOutdated()) {
           backlog = new Backlog(backend.ledger(), receiver.cursor());
           // The ledger counts what a receiver misses only if it has that receiver's cursors.
           backlog.storeCursors();

@@ -2,8 +2,12 @@ package io.causeline.api;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
@@ -25,9 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The paths that change something. Each answers once its change is acknowledged. */
 final class WriteRoutes {
-  /** Every field of a request is required. */
-  private static final ObjectMapper STRICT =
-      Json.MAPPER.copy().setDefaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL));
+  /** Every field of a request is required, once and with its own type. */
+  private static final ObjectMapper STRICT = strictMapper();
 
   private final Backend backend;
   private final Ledger ledger;
@@ -35,6 +38,20 @@ final class WriteRoutes {
   WriteRoutes(Backend backend) {
     this.backend = backend;
     this.ledger = backend.ledger();
+  }
+
+  private static ObjectMapper strictMapper() {
+    ObjectMapper strict =
+        Json.MAPPER
+            .copy()
+            .setDefaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
+            .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS);
+    for (CoercionInputShape shape : CoercionInputShape.values()) {
+      strict.coercionConfigDefaults().setCoercion(shape, CoercionAction.Fail);
+    }
+    return strict;
   }
 
   void addTo(RoutesConfig routes) {
@@ -83,6 +100,9 @@ final class WriteRoutes {
   }
 
   private CompletableFuture<?> setSwitch(Requests.SetSwitch request, Changes to) {
+    if (request.scope() == Switch.Scope.FLEET && !request.name().isEmpty()) {
+      throw Refusal.badInput("the fleet is every node, so its name must be empty");
+    }
     return switch (request.scope()) {
       case RULE -> to.switchRule(request.name(), request.on()).thenAccept(rules -> {});
       case NODE -> to.switchNode(knownNode(request.name()), request.on());

@@ -15,11 +15,13 @@ import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Sighting;
+import io.causeline.wire.Values;
 import io.javalin.Javalin;
 import io.javalin.http.Handler;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -28,6 +30,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -36,6 +39,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -79,6 +83,50 @@ class ApiTest {
         .hasSize(240)
         .startsWith(Samples.id(1249));
     assertThat(client.reports()).filteredOn(it -> it.rule().equals("paged")).hasSize(250);
+  }
+
+  @Test
+  void pagesFromTheEarliestWhateverTheOrderInWhichTheyWereStored() {
+    monitor.store(Samples.reports(80_300, 300, "ordered"));
+    monitor.store(Samples.reports(80_000, 300, "ordered"));
+    List<Report> found = new ArrayList<>();
+    Search all = new Search("ordered", null, null, null, null, null);
+    client.search(all.fromTheEarliest(), Long.MAX_VALUE, found::add);
+
+    assertThat(found).hasSize(600).isSortedAccordingTo(Comparator.comparing(Report::settledAt));
+  }
+
+  @Test
+  void findsAValueAsTheApplicationHasItAndTakesNoTextForANumber() {
+    String text = "x".repeat(300);
+    List<Object> values =
+        List.of(new BigDecimal("12.50"), 100.0, 0.0000005, text, Samples.START, "12.5", "12.50", 7);
+    monitor.store(
+        IntStream.range(0, values.size())
+            .mapToObj(
+                at ->
+                    Samples.withKey(
+                        90_000 + at, Objects.requireNonNull(Values.normalize(values.get(at)))))
+            .toList());
+    monitor.store(List.of(Samples.report(90_009, "keyed", "" + Values.normalize(text))));
+
+    assertThat(keyed("12.50", null)).containsExactly(6, 0);
+    assertThat(keyed("100.0", null)).containsExactly(1);
+    assertThat(keyed("0.0000005", null)).containsExactly(2);
+    assertThat(keyed("5E-7", null)).containsExactly(2);
+    assertThat(keyed(text, null)).containsExactly(3);
+    assertThat(keyed(Samples.START.toString(), null)).containsExactly(4);
+    assertThat(keyed("007", null)).isEmpty();
+    assertThat(keyed(null, "Dock/" + text)).containsExactly(9);
+  }
+
+  private static List<Integer> keyed(@Nullable String key, @Nullable String actor) {
+    List<Integer> found = new ArrayList<>();
+    client.search(
+        new Search("keyed", key, actor, null, null, null),
+        9,
+        report -> found.add(Integer.parseInt(report.id(), 16) - 90_000));
+    return found;
   }
 
   @Test
@@ -135,7 +183,8 @@ class ApiTest {
                   follower.follow(
                       end,
                       change -> seen.add(Objects.requireNonNull(change.report()).id()),
-                      outage -> {}));
+                      outage -> {},
+                      () -> {}));
       thread.start();
       monitor.store(Samples.reports(4000, 1, "followed"));
       assertThat(seen.take()).isEqualTo(Samples.id(4000));
@@ -298,11 +347,21 @@ class ApiTest {
       GET /api/v1/reports?from=yesterday    |                              | 400 | RFC 3339
       GET /api/v1/reports?page=nonsense     |                              | 400 | page
       GET /api/v1/reports/x?format=pdf      |                              | 400 | format must be
+      GET /api/v1/reports/%00               |                              | 400 | {"error":
       GET /api/v1/gaps/none                 |                              | 404 | no gap
       POST /api/v1/rules                    | {"name": "x"}                | 400 | text
       POST /api/v1/rules                    | null                         | 400 | JSON object
       POST /api/v1/reports/delete           | {"ids": [null]}              | 400 | malformed
       POST /api/v1/switches                 | {"scope":"fleet", "name":""} | 400 | malformed
+      POST /api/v1/switches | {"scope":"fleet", "name":"", "on":""}        | 400 | malformed
+      POST /api/v1/switches | {"scope":"fleet", "name":"", "on":1}         | 400 | malformed
+      POST /api/v1/switches | {"scope":2, "name":"", "on":true}            | 400 | malformed
+      POST /api/v1/switches | {"scope":"2", "name":"", "on":true}          | 400 | malformed
+      POST /api/v1/switches | {"scope":"fleet", "name":"shop", "on":true}  | 400 | must be empty
+      POST /api/v1/reports/delete           | {"ids": [7]}                 | 400 | malformed
+      POST /api/v1/reports/delete           | {"ids": [], "ids": []}       | 400 | malformed
+      POST /api/v1/reports/delete           | {"ids": []} {"ids": []}      | 400 | malformed
+      POST /api/v1/retention | {"reportSeconds":0, "reportBytes":0.5, "gapSeconds":0, "nodeSeconds":0} | 400 | malformed
       POST /api/v1/switches | {"scope":"node", "name":"typo", "on":false}  | 404 | typo
       """)
   void namesTheCauseOfABadRequest(String request, String body, int status, String cause)
@@ -387,6 +446,7 @@ class ApiTest {
       assertThat(answer(send(port, "GET /api/v1/status", "", login))).contains("checkedThrough");
       assertThat(answer(send(port, "GET /api/v1/status", ""))).contains(" 403 ");
       assertThat(answer(send(port, "GET /api/v1/status", "", login + "x"))).contains(" 403 ");
+      assertThat(answer(send(port, "GET /api/v1/reports?key=a|b", "", login))).contains(" 400 ");
       assertThat(answer(send(port, "POST /api/v1/rules", "{}", login, JSON))).contains(" 404 ");
     }
   }

@@ -9,7 +9,11 @@ import io.causeline.report.OpenSince;
 import io.causeline.report.Times;
 import io.causeline.report.Totals;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +77,20 @@ class MetricsTest {
             "causeline_verdicts_total{rule=\"paid\",verdict=\"held\"} 8.0",
             "causeline_verdicts_total{rule=\"paid\",verdict=\"unchecked\"} 1.0",
             "causeline_suspects_total{rule=\"paid\"} 1.0");
+  }
+
+  @Test
+  void aStartingMonitorStatesNoCountThatItHasYetToLearn(@TempDir Path own) throws Exception {
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        TestMonitor starting = new TestMonitor(own, "127.0.0.1:" + silent.getLocalPort());
+        ApiServer api = starting.serve();
+        InputStream page =
+            URI.create("http://127.0.0.1:" + api.port() + "/metrics").toURL().openStream()) {
+      assertThat(page)
+          .asString(StandardCharsets.UTF_8)
+          .contains("webhook_failing")
+          .doesNotContain("given_up");
+    }
   }
 
   @Test

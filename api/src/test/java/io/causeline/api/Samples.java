@@ -1,7 +1,9 @@
 package io.causeline.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.report.Event;
 import io.causeline.report.Gap;
+import io.causeline.report.Json;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
 import io.causeline.report.Standing;
@@ -10,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reports and gaps for tests. */
 final class Samples {
@@ -76,6 +79,26 @@ final class Samples {
         List.of(Report.HISTORY, Report.NO_OUTSIDE_ORDER),
         true,
         "rule paid { when Dock(\"" + dock + "\") sends DockRelease " + plain.clauseText() + " }");
+  }
+
+  /** A report whose JSON takes about 300 kB. */
+  static Report withLongChain(int number) {
+    Report plain = report(number, "long", "D-1");
+    List<Event> events =
+        IntStream.range(0, 1500)
+            .mapToObj(at -> event("e" + at, Event.Kind.SEND, "Dock/D-1", "Pass", Map.of(), at))
+            .toList();
+    return plain.withChain(
+        true,
+        plain.matches(),
+        Stream.concat(plain.events().stream(), events.stream()).toList(),
+        plain.links());
+  }
+
+  static Report withKey(int number, Object key) {
+    ObjectNode json = Json.MAPPER.valueToTree(report(number, "keyed", "D-1"));
+    json.putPOJO("bindings", Map.of("s", key));
+    return Json.MAPPER.convertValue(json, Report.class);
   }
 
   static String id(int number) {

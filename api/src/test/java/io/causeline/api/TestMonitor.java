@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** A real ledger of one voter, with the least around it that the API needs. */
 final class TestMonitor implements Backend, AutoCloseable {
@@ -32,14 +33,17 @@ final class TestMonitor implements Backend, AutoCloseable {
   private final Member self;
   private final Ledger ledger;
 
-  TestMonitor(Path dir) throws Exception {
+  /** With other founders, which never run, it stays at its start. */
+  TestMonitor(Path dir, String... otherFounders) throws Exception {
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       self = member("127.0.0.1:" + free.getLocalPort());
     }
+    List<Member> founders =
+        Stream.concat(Stream.of(self), Stream.of(otherFounders).map(this::member)).toList();
     ledger =
         RaftLedger.open(
-            new LedgerConfig(dir, self, List.of(self), null, () -> Times.micros(Instant.now())));
-    while (!ledger.view().health().ready()) {
+            new LedgerConfig(dir, self, founders, null, () -> Times.micros(Instant.now())));
+    while (otherFounders.length == 0 && !ledger.view().health().ready()) {
       Thread.sleep(20);
     }
   }

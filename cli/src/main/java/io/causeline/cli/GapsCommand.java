@@ -37,21 +37,28 @@ final class GapsCommand implements Callable<Integer> {
     if (id != null && (json || incidents.isEmpty())) {
       incidents = List.of(new Incident(id, List.of(client.gap(id))));
     }
-    incidents.forEach(this::print);
+    for (Incident incident : incidents) {
+      print(incident, client);
+    }
     if (incidents.isEmpty() && !json) {
       Out.line(onlyOpen ? "No open gaps" : "No gaps");
     }
     return Exit.OK;
   }
 
-  private void print(Incident incident) {
+  private void print(Incident incident, ApiClient client) {
     if (json) {
-      incident.parts().stream().filter(part -> !onlyOpen || part.to() == null).forEach(Out::json);
+      incident.parts().stream()
+          .filter(part -> !onlyOpen || part.to() == null)
+          .map(client::withChains)
+          .forEach(Out::json);
       return;
     }
     Out.paragraph(ReportText.of(incident));
     if (id != null) {
-      incident.suspects().forEach(suspect -> Out.paragraph(ReportText.of("SUSPECT", suspect)));
+      incident.parts().stream()
+          .flatMap(part -> client.withChains(part).suspects().stream())
+          .forEach(suspect -> Out.paragraph(ReportText.of("SUSPECT", suspect)));
     }
   }
 }

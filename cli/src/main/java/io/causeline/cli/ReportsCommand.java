@@ -5,6 +5,7 @@ import io.causeline.api.Change;
 import io.causeline.api.Refusal;
 import io.causeline.api.export.Export;
 import io.causeline.ledger.Archive;
+import io.causeline.ledger.Search;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import java.io.IOException;
@@ -75,7 +76,11 @@ final class ReportsCommand implements Callable<Integer> {
     if (id != null) {
       print(client.report(id));
     } else if (follow) {
-      client.follow(0, this::printChange, outage -> System.err.println(Text.safeLines(outage)));
+      client.follow(
+          0,
+          this::printChange,
+          outage -> System.err.println(Text.safeLines(outage)),
+          this::startAgain);
     } else if (groups) {
       printGroups(selection.groups(client));
     } else {
@@ -88,13 +93,19 @@ final class ReportsCommand implements Callable<Integer> {
     if (selects) {
       selection.find(client, Objects.requireNonNullElse(limit, Long.MAX_VALUE), this::printOnce);
     } else {
-      client.readReports(change -> printOnce(change.report()));
+      client.search(Search.ALL.fromTheEarliest(), Long.MAX_VALUE, this::printOnce);
     }
     if (printed.isEmpty() && format == null) {
       Out.line(
           (selects ? "No report fits." : "No reports.")
               + " 'causeline status' shows what has been checked.");
     }
+  }
+
+  private void startAgain() {
+    System.err.println(
+        "The cluster was restored or made again, so its reports follow from the first.");
+    printed.clear();
   }
 
   private void printChange(Change change) {
@@ -108,8 +119,8 @@ final class ReportsCommand implements Callable<Integer> {
     }
   }
 
-  private void printOnce(@Nullable Report report) {
-    if (report != null && printed.add(report.id())) {
+  private void printOnce(Report report) {
+    if (printed.add(report.id())) {
       print(report);
     }
   }

@@ -30,7 +30,9 @@ final class Watcher implements AutoCloseable {
   private Watcher(ApiClient client, SightingLog log) {
     this.client = client;
     this.log = log;
-    follower = new Thread(() -> client.followJson(0, this::note, outage -> {}), "watcher");
+    follower =
+        new Thread(
+            () -> client.followJson(0, this::note, outage -> {}, () -> position.set(0)), "watcher");
     follower.setDaemon(true);
   }
 

@@ -16,12 +16,24 @@ import org.jspecify.annotations.Nullable;
 public interface Archive {
   int COUNTED_MAX = 5_000;
 
+  /** Waits once until this monitor is current, and gives an archive that does not wait again. */
+  default Archive proven() {
+    return this;
+  }
+
   Optional<Report> report(String id);
 
+  /**
+   * Wherever a gap is given, it has all its suspects but only about a megabyte of their chains. The
+   * other suspects have no events and no links.
+   */
   Optional<Gap> gap(String id);
 
-  /** One of the gaps that show this suspect. */
+  /** One of the gaps that show this suspect, whose own chain it holds. */
   Optional<Gap> gapOf(String suspect);
+
+  /** One suspect with its chain. */
+  Optional<Report> suspect(String id);
 
   /**
    * Reports whose latest change comes after {@code sequence}, oldest change first. Start from 0. A
@@ -45,7 +57,7 @@ public interface Archive {
   /** The same as JSON. Parsing a report costs several times as much as passing it on. */
   List<Change<Written>> jsonAfter(long sequence, int limit);
 
-  /** Reports that fit, latest {@code settledAt} first. {@code page} is an earlier result's next. */
+  /** Reports that fit, by {@code settledAt}. {@code page} is an earlier result's next. */
   Page search(Search search, @Nullable String page, int limit);
 
   /** The same for the suspects of all gaps. */

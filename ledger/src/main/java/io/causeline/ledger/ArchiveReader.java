@@ -26,12 +26,17 @@ final class ArchiveReader implements Archive {
   private static final long PAGE_BYTES = 1 << 20;
 
   private final Database.Reading reading;
+  private final SuspectReader suspects;
+
+  /** What was read only to find a page's items. */
+  private long bytesSkipped;
 
   /** What unpacking has added to the bytes read. */
   private long bytesUnpacked;
 
   ArchiveReader(Database.Reading reading) {
     this.reading = reading;
+    suspects = new SuspectReader(reading);
   }
 
   @Override
@@ -41,19 +46,24 @@ final class ArchiveReader implements Archive {
 
   @Override
   public Optional<Gap> gap(String id) {
-    List<Report> suspects = new ArrayList<>();
-    reading.ascend(
-        Layout.suspectsOf(id),
-        "",
-        (key, json) -> suspects.add(suspect(key).orElseGet(() -> Codec.read(json, Report.class))));
-    suspects.sort(Comparator.comparing(Report::settledAt));
-    return Optional.ofNullable(reading.get(Layout.gap(id), StoredGap.class))
-        .map(stored -> withKeys(stored).withSuspects(suspects));
+    return gap(id, null);
   }
 
   @Override
   public Optional<Gap> gapOf(String suspect) {
-    return reading.texts(Layout.gapsOf(suspect)).stream().findFirst().flatMap(this::gap);
+    return reading.texts(Layout.gapsOf(suspect)).stream()
+        .findFirst()
+        .flatMap(id -> gap(id, suspect));
+  }
+
+  private Optional<Gap> gap(String id, @Nullable String wanted) {
+    return Optional.ofNullable(reading.get(Layout.gap(id), StoredGap.class))
+        .map(stored -> withKeys(stored).withSuspects(suspects.of(id, wanted)));
+  }
+
+  @Override
+  public Optional<Report> suspect(String id) {
+    return suspects.whole(id);
   }
 
   @Override
@@ -83,69 +93,35 @@ final class ArchiveReader implements Archive {
     return gap(id).map(gap -> new Written(true, Codec.text(gap)));
   }
 
-  private Optional<Report> suspect(String id) {
-    return Optional.ofNullable(reading.get(Layout.suspect(id), PackedReport.class))
-        .map(
-            packed -> {
-              bytesUnpacked += packed.jsonBytes() - packed.deflated().length;
-              return packed.unpack();
-            });
-  }
-
   @Override
   public Page search(Search search, @Nullable String page, int limit) {
-    return search("", this::report, search, page, limit);
+    return search(reportIndexes(), search, page, limit);
   }
 
   @Override
   public Page suspects(Search search, @Nullable String page, int limit) {
-    return search(Layout.OF_SUSPECTS, this::suspect, search, page, limit);
+    return search(
+        new SearchIndexes(reading, Layout.OF_SUSPECTS, this::suspect), search, page, limit);
   }
 
-  private Page search(
-      String space,
-      Function<String, Optional<Report>> find,
-      Search search,
-      @Nullable String page,
-      int limit) {
+  private SearchIndexes reportIndexes() {
+    return new SearchIndexes(reading, "", this::report);
+  }
+
+  private Page search(SearchIndexes indexes, Search search, @Nullable String page, int limit) {
     if (page != null && !page.matches("[0-9a-f]{16}.+")) {
       throw new RefusedException("the page is not one that an earlier answer gave as its next");
     }
-    List<String> places = places(space, search, page, limit + 1);
+    List<String> places = indexes.places(search, page, limit + 1);
+    bytesSkipped = bytesRead();
     List<Report> reports = new ArrayList<>();
     for (String place : places) {
       if (reports.size() == limit || (!reports.isEmpty() && isPageFull())) {
         return new Page(reports, place);
       }
-      reports.add(find.apply(Layout.idAt(place)).orElseThrow());
+      reports.add(indexes.at(place));
     }
     return new Page(reports, null);
-  }
-
-  /** Walks the index that is likely to be the shortest, and probes the others. */
-  private List<String> places(String space, Search search, @Nullable String page, int limit) {
-    List<String> indexes = new ArrayList<>();
-    Optional.ofNullable(search.key()).map(Layout::byKey).ifPresent(indexes::add);
-    Optional.ofNullable(search.actor()).map(Layout::byActor).ifPresent(indexes::add);
-    Optional.ofNullable(search.group()).map(Layout::byGroup).ifPresent(indexes::add);
-    Optional.ofNullable(search.rule()).map(Layout::byRule).ifPresent(indexes::add);
-    String walked = indexes.isEmpty() ? Layout.BY_TIME : indexes.remove(0);
-    String latest = (search.to() == null ? "" : Layout.sortable(search.to())) + Database.LAST;
-    String earliest = search.from() == null ? "" : Layout.sortable(search.from());
-    List<String> places = new ArrayList<>();
-    reading.descend(
-        space + walked,
-        page != null && page.compareTo(latest) < 0 ? page : latest,
-        (place, none) -> {
-          if (place.compareTo(earliest) < 0) {
-            return false;
-          }
-          if (indexes.stream().allMatch(index -> reading.has(space + index + place))) {
-            places.add(place);
-          }
-          return places.size() < limit;
-        });
-    return places;
   }
 
   @Override
@@ -161,7 +137,7 @@ final class ArchiveReader implements Archive {
               (search.rule() != null && !search.rule().equals(group.rule()))
                   || (search.group() != null && !search.group().equals(group.id())));
     } else {
-      places("", search, null, COUNTED_MAX).stream()
+      reportIndexes().places(search, null, COUNTED_MAX).stream()
           .collect(Collectors.groupingBy(this::groupAt, TreeMap::new, Collectors.toList()))
           .forEach(
               (id, places) -> {
@@ -194,7 +170,11 @@ final class ArchiveReader implements Archive {
   }
 
   private boolean isPageFull() {
-    return reading.bytesRead() + bytesUnpacked > PAGE_BYTES;
+    return bytesRead() - bytesSkipped > PAGE_BYTES;
+  }
+
+  private long bytesRead() {
+    return reading.bytesRead() + bytesUnpacked + suspects.bytesUnpacked();
   }
 
   private Gap withKeys(StoredGap stored) {

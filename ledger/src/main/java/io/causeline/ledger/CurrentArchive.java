@@ -24,6 +24,12 @@ final class CurrentArchive implements Archive {
   }
 
   @Override
+  public Archive proven() {
+    awaitCurrent.run();
+    return new CurrentArchive(source, () -> {});
+  }
+
+  @Override
   public Optional<Report> report(String id) {
     return query(archive -> archive.report(id));
   }
@@ -36,6 +42,11 @@ final class CurrentArchive implements Archive {
   @Override
   public Optional<Gap> gapOf(String suspect) {
     return query(archive -> archive.gapOf(suspect));
+  }
+
+  @Override
+  public Optional<Report> suspect(String id) {
+    return query(archive -> archive.suspect(id));
   }
 
   @Override

@@ -62,7 +62,7 @@ record PackedReport(
     return allButBrace + ",\"acknowledgedAt\":" + Codec.text(acknowledgedAt) + "}";
   }
 
-  private byte[] inflate() {
+  byte[] inflate() {
     Inflater inflater = new Inflater();
     try {
       byte[] json = new byte[jsonBytes];

@@ -19,6 +19,7 @@ final class RemoteArchive implements Archive {
     REPORT,
     GAP,
     GAP_OF,
+    SUSPECT,
     REPORTS_AFTER,
     GAPS_AFTER,
     JSON_AFTER,
@@ -88,6 +89,11 @@ final class RemoteArchive implements Archive {
   }
 
   @Override
+  public Optional<Report> suspect(String id) {
+    return ask(Kind.SUSPECT, id, 0, 0, null).items().stream().findAny().map(Item::report);
+  }
+
+  @Override
   public List<Change<Report>> reportsAfter(long sequence, int limit) {
     return changes(Kind.REPORTS_AFTER, sequence, limit, Report.class);
   }
@@ -141,6 +147,7 @@ final class RemoteArchive implements Archive {
       case REPORT -> listing(archive.report(id).map(it -> new Change<>(0, it)).stream().toList());
       case GAP -> listing(archive.gap(id).map(it -> new Change<>(0, it)).stream().toList());
       case GAP_OF -> listing(archive.gapOf(id).map(it -> new Change<>(0, it)).stream().toList());
+      case SUSPECT -> listing(archive.suspect(id).map(it -> new Change<>(0, it)).stream().toList());
       case REPORTS_AFTER -> listing(archive.reportsAfter(asked.sequence(), asked.limit()));
       case GAPS_AFTER -> listing(archive.gapsAfter(asked.sequence(), asked.limit()));
       case JSON_AFTER -> listing(archive.jsonAfter(asked.sequence(), asked.limit()));

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param group the id of an {@link Archive.Group}
  * @param from the earliest {@code settledAt}, inclusive
  * @param to the latest {@code settledAt}, inclusive
+ * @param earliestFirst in place of latest first
  */
 public record Search(
     @Nullable String rule,
@@ -18,6 +19,21 @@ public record Search(
     @Nullable String actor,
     @Nullable String group,
     @Nullable Instant from,
-    @Nullable Instant to) {
+    @Nullable Instant to,
+    boolean earliestFirst) {
   public static final Search ALL = new Search(null, null, null, null, null, null);
+
+  public Search(
+      @Nullable String rule,
+      @Nullable String key,
+      @Nullable String actor,
+      @Nullable String group,
+      @Nullable Instant from,
+      @Nullable Instant to) {
+    this(rule, key, actor, group, from, to, false);
+  }
+
+  public Search fromTheEarliest() {
+    return new Search(rule, key, actor, group, from, to, true);
+  }
 }

@@ -3,9 +3,11 @@ package io.causeline.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causeline.report.Report;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,6 +101,10 @@ class RecoveryTest {
     assertThat(ledger.applyRules("text", rules).get().text()).isEqualTo("text");
     int node = ledger.registerNode("run", "node", 0, 0).get().id();
     ledger.submit(Samples.findings(List.of(), List.of(Samples.keyedGap("g", 0, 3)))).get();
+    // Together they are longer than any text that the JSON parser takes.
+    Report[] suspects =
+        IntStream.range(500, 580).mapToObj(it -> Samples.report(it, 1000)).toArray(Report[]::new);
+    ledger.submit(Samples.findings(List.of(), List.of(Samples.gap("large", null, suspects)))).get();
     assertThatThrownBy(() -> ledger.switchRule("none", false).get())
         .hasMessageContaining("no rule");
     assertThat(ledger.view().rules().text()).isEqualTo("text");
@@ -109,6 +115,7 @@ class RecoveryTest {
             it -> it.report(Samples.id(3)),
             it -> it.report("none"),
             it -> it.gap("g"),
+            it -> it.suspect(Samples.id(579)).orElseThrow(),
             it -> it.gapsAfter(0, 9),
             it -> it.changesAfter(8, 9),
             it -> it.search(Search.ALL, null, 4),

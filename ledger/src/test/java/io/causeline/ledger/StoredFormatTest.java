@@ -52,6 +52,7 @@ class StoredFormatTest {
           .extracting(Archive.Group::count)
           .containsExactly(2L, 2L);
       assertThat(ledger.archive().gap("g")).contains(Samples.gap("g", null, Samples.report(8)));
+      assertThat(ledger.archive().suspect(Samples.id(8))).contains(Samples.report(8));
       assertThat(ledger.archive().gap("k")).contains(Samples.keyedGap("k", 0, 3));
       View view = ledger.view();
       assertThat(view.roster())

@@ -1,0 +1,122 @@
+package io.causeline.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.causeline.report.Gap;
+import io.causeline.report.Json;
+import io.causeline.report.Report;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import java.util.zip.InflaterInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Large items in the feed, and a reader whose place is in another cluster's. */
+@Timeout(60)
+class FeedTest {
+  @TempDir Path dir;
+
+  @Test
+  void aGapComesWithAllItsSuspectsButFewLongChainsAndEachChainCanBeHad() throws Exception {
+    List<Report> suspects = IntStream.range(0, 20).mapToObj(Samples::withLongChain).toList();
+    Gap gap = Samples.gap("large", false, List.of("long")).withSuspects(suspects);
+    try (TestMonitor monitor = new TestMonitor(dir);
+        ApiServer server = monitor.serve()) {
+      monitor.store(List.of(), gap);
+
+      for (String path : List.of("changes", "changes?waitMs=1", "gaps", "gaps/large")) {
+        JsonNode answer = get(server, path);
+        assertThat(answer.toString().length()).as(path).isLessThan(1_200_000);
+        assertThat(answer.findValue("suspects")).as(path).hasSize(20);
+      }
+      JsonNode last = get(server, "suspects/" + Samples.id(19)).get("suspects").get(19);
+      assertThat(Json.MAPPER.convertValue(last, Report.class)).isEqualTo(suspects.get(19));
+      ApiClient client = clientOf(server.port());
+      assertThat(client.withChains(client.gap("large")).equals(gap)).isTrue();
+    }
+  }
+
+  @Test
+  void answersBeyondTheFirstFewWaitCompressedAndArriveWhole() throws IOException {
+    byte[] answer = "an event ".repeat(10_000).getBytes(StandardCharsets.UTF_8);
+    HeldAnswers answers = new HeldAnswers(1);
+    try (InputStream first = answers.hold(answer);
+        InputStream second = answers.hold(answer)) {
+      assertThat(second).isInstanceOf(InflaterInputStream.class);
+      assertThat(first.readAllBytes()).isEqualTo(second.readAllBytes()).isEqualTo(answer);
+    }
+    assertThat(answers.hold(answer)).isInstanceOf(ByteArrayInputStream.class);
+  }
+
+  @Test
+  void aPlaceOfAnotherLineageOrPastTheEndStartsAgain() throws Exception {
+    try (TestMonitor monitor = new TestMonitor(dir);
+        ApiServer server = monitor.serve()) {
+      monitor.store(Samples.reports(0, 3, "paid"));
+      String own = get(server, "status").get("lineage").asText();
+
+      for (String path : List.of("changes?", "changes?waitMs=1&", "changes/reports?")) {
+        assertThat(get(server, path + "after=2&lineage=" + own).get("changes")).hasSize(1);
+        assertThat(get(server, path + "after=2&lineage=other").get("changes")).hasSize(3);
+        assertThat(get(server, path + "after=4").get("changes")).hasSize(3);
+        assertThat(get(server, path + "after=3").get("lineage").asText()).isEqualTo(own);
+      }
+    }
+  }
+
+  @Test
+  void aFollowerMissesNothingOfANewClusterThatIsAlreadyPastItsPlace() throws Exception {
+    BlockingQueue<String> seen = new LinkedBlockingQueue<>();
+    try (TestMonitor old = new TestMonitor(dir.resolve("old"));
+        TestMonitor fresh = new TestMonitor(dir.resolve("fresh"))) {
+      old.store(Samples.reports(0, 1, "paid"));
+      fresh.store(Samples.reports(1, 2, "paid"));
+      ApiServer first = old.serve();
+      var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), first.port());
+      Thread follower =
+          new Thread(
+              () ->
+                  clientOf(listen.getPort())
+                      .follow(
+                          0,
+                          change -> seen.add(Objects.requireNonNull(change.report()).id()),
+                          outage -> {},
+                          () -> seen.add("again")));
+      follower.start();
+      assertThat(seen.take()).isEqualTo(Samples.id(0));
+
+      first.close();
+      try (ApiServer unused = ApiServer.start(new ApiConfig(listen, null, List.of()), fresh)) {
+        assertThat(seen.take()).isEqualTo("again");
+        assertThat(List.of(seen.take(), seen.take())).containsExactly(Samples.id(1), Samples.id(2));
+      } finally {
+        follower.interrupt();
+        follower.join();
+      }
+    }
+  }
+
+  private static ApiClient clientOf(int port) {
+    return new ApiClient(List.of("127.0.0.1:" + port), null);
+  }
+
+  private static JsonNode get(ApiServer server, String path) throws IOException {
+    URI address = URI.create("http://127.0.0.1:" + server.port() + "/api/v1/" + path);
+    try (InputStream answer = address.toURL().openStream()) {
+      return Json.MAPPER.readTree(answer);
+    }
+  }
+}
