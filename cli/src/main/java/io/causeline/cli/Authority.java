@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -121,11 +122,26 @@ final class Authority {
         false,
         new ExtendedKeyUsage(purposes.toArray(KeyPurposeId[]::new)));
     if (role == Access.AGENT) {
-      byte[] hashKey = Files.readAllBytes(home.resolve(Credentials.HASH_KEY_FILE));
-      Secrets.write(folder.resolve(Credentials.HASH_KEY_FILE), hashKey);
+      shareHashKey(folder.resolve(Credentials.HASH_KEY_FILE));
     }
     writePem(folder.resolve(Credentials.AUTHORITY_FILE), certificate);
     writePem(folder.resolve(Credentials.CERTIFICATE_FILE), sign(draft, key));
+  }
+
+  /**
+   * The agents' key is the one that the operator changes, and a renewal must not undo that. So both
+   * names are one file, and a key that the agents' folder still has counts before the authority's.
+   */
+  private void shareHashKey(Path agents) throws IOException {
+    Path own = home.resolve(Credentials.HASH_KEY_FILE);
+    byte[] hashKey = Files.readAllBytes(Files.exists(agents) ? agents : own);
+    Secrets.write(own, hashKey);
+    Files.deleteIfExists(agents);
+    try {
+      Files.createLink(agents, own);
+    } catch (FileSystemException onAnotherDisk) {
+      Secrets.write(agents, hashKey);
+    }
   }
 
   private static GeneralNames hostNames(List<String> hosts) {

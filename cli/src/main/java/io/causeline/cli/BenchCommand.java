@@ -54,7 +54,7 @@ final class BenchCommand implements Callable<Integer> {
     int port = Ports.findFree(ScratchCluster.MONITORS * MonitorAddress.PORTS);
     LocalCluster cluster = ScratchCluster.create("bench", port, heapBytes >> 20, tls, () -> {});
     Path dir = cluster.dir();
-    cluster.start(List.of());
+    cluster.startOnAnyPorts(List.of());
     RuleFile ruleFile = reference ? RuleFile.REFERENCE : RuleFile.PAID_RELEASE;
     Path rules = Files.writeString(dir.resolve(ruleFile.fileName()), ruleFile.text());
 

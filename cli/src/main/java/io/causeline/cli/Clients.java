@@ -11,10 +11,14 @@ import org.jspecify.annotations.Nullable;
 final class Clients {
   private Clients() {}
 
+  static String apiAddress(MonitorAddress monitor) {
+    return monitor.host() + ":" + monitor.httpPort();
+  }
+
   static ApiClient of(List<MonitorAddress> monitors, @Nullable Path credentials)
       throws IOException {
     return new ApiClient(
-        monitors.stream().map(at -> at.host() + ":" + at.httpPort()).toList(),
+        monitors.stream().map(Clients::apiAddress).toList(),
         credentials == null ? null : RoleFolder.load(credentials));
   }
 }

@@ -62,7 +62,11 @@ final class DemoCommand implements Callable<Integer> {
     Path dir = cluster.dir();
 
     Out.line("Starting " + ScratchCluster.MONITORS + " monitors...");
-    cluster.start(QUICK_START);
+    if (firstPort == null) {
+      cluster.startOnAnyPorts(QUICK_START);
+    } else {
+      cluster.start(QUICK_START);
+    }
     ApiClient client = cluster.client();
     client.applyRules("paid-release.rules", RuleFile.PAID_RELEASE.text());
     Out.paragraph("\n" + RuleFile.PAID_RELEASE.text().strip());

@@ -76,7 +76,11 @@ final class GateCommand implements Callable<Integer> {
             false,
             List.of());
     LocalCluster cluster = ScratchCluster.create("gate", layout, () -> {});
-    cluster.start(List.of());
+    if (port == null) {
+      cluster.startOnAnyPorts(List.of());
+    } else {
+      cluster.start(List.of());
+    }
     ApiClient client = cluster.client();
     client.applyRules(rules.toString(), checked.text());
     Instant installed = client.status().now();
@@ -94,7 +98,7 @@ final class GateCommand implements Callable<Integer> {
         .limit(SHOWN_MOST)
         .forEach(gap -> Out.paragraph(ReportText.of(gap)));
     Out.paragraph(StatusText.ofNodesAndRules(status));
-    List<RuleException.Problem> unseen = checked.unseenNames(client.catalog());
+    List<RuleException.Problem> unseen = checked.unseenInRun(client.catalog());
     CheckedRules.warn(unseen);
     List<String> failures = new ArrayList<>(GateResult.failures(exit, wait));
     if (strict && !unseen.isEmpty()) {

@@ -2,6 +2,7 @@ package io.causeline.cli;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
+import io.causeline.api.Status;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.report.Json;
 import io.causeline.wire.protocol.Credentials;
@@ -17,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,14 +29,18 @@ import org.jspecify.annotations.Nullable;
 final class LocalCluster {
   static final int FORMAT = 1;
   private static final String LAYOUT_FILE = "cluster.json";
+  private static final int PORT_TRIES = 3;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
   /** What {@code up} was asked for. It is kept, so that a later {@code up} needs no options. */
-  record Layout(
-      int format, int monitors, int port, long heapMib, boolean tls, List<URI> webhooks) {}
+  record Layout(int format, int monitors, int port, long heapMib, boolean tls, List<URI> webhooks) {
+    Layout from(int firstPort) {
+      return new Layout(format, monitors, firstPort, heapMib, tls, webhooks);
+    }
+  }
 
   private final Path dir;
-  private final Layout layout;
+  private Layout layout;
 
   private LocalCluster(Path dir, Layout layout) throws IOException {
     this.dir = dir.toRealPath();
@@ -109,6 +116,10 @@ final class LocalCluster {
         .reduce(Duration.ZERO, Duration::plus);
   }
 
+  boolean hasData() {
+    return processes().stream().anyMatch(monitor -> Files.exists(monitor.dir()));
+  }
+
   boolean isRunning() {
     return processes().stream().anyMatch(monitor -> monitor.process().isPresent());
   }
@@ -122,6 +133,39 @@ final class LocalCluster {
         processes().stream().flatMap(it -> it.processOfAnotherRelease().stream()).toList());
     List<LocalMonitor> down = processes().stream().filter(it -> it.process().isEmpty()).toList();
     down.forEach(LocalMonitor::requireFreePorts);
+    LocalMonitor stopped = firstToStop(down, jvmOptions, monitor -> true);
+    if (stopped != null) {
+      throw Refusal.unavailable(stopped.lastWords());
+    }
+    return down.size();
+  }
+
+  /**
+   * The same for a new cluster whose ports the user left open. A port that was free when it was
+   * chosen may be taken before its monitor listens, and the cluster then starts again on others.
+   */
+  int startOnAnyPorts(List<String> jvmOptions) throws IOException, InterruptedException {
+    for (int tries = 1; ; tries++) {
+      // Another cluster that has taken the ports would answer too.
+      LocalMonitor stopped = firstToStop(processes(), jvmOptions, LocalMonitor::hasListened);
+      if (stopped == null) {
+        return layout.monitors();
+      } else if (tries == PORT_TRIES) {
+        throw Refusal.unavailable(stopped.lastWords());
+      }
+      stop();
+      for (LocalMonitor monitor : processes()) {
+        deleteTree(monitor.dir());
+      }
+      layout = layout.from(Ports.findFree(layout.monitors() * MonitorAddress.PORTS));
+      save(dir, layout);
+    }
+  }
+
+  /** Starts these monitors. Returns one that has stopped, or null once the cluster is ready. */
+  private @Nullable LocalMonitor firstToStop(
+      List<LocalMonitor> down, List<String> jvmOptions, Predicate<LocalMonitor> mayBeAsked)
+      throws IOException, InterruptedException {
     List<String> arguments = new ArrayList<>(List.of("--cluster", joined(monitors(), ",")));
     if (layout.tls()) {
       arguments.add("--credentials=" + credentials(Access.MONITOR));
@@ -134,10 +178,10 @@ final class LocalCluster {
     }
     ApiClient client = client();
     long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
-    while (!client.allReady()) {
+    while (!down.stream().allMatch(mayBeAsked) || !membersAreReady(client)) {
       for (int index = 0; index < down.size(); index++) {
         if (!started.get(index).isAlive()) {
-          throw Refusal.unavailable(down.get(index).lastWords());
+          return down.get(index);
         }
       }
       if (System.nanoTime() > deadline) {
@@ -145,7 +189,20 @@ final class LocalCluster {
       }
       Thread.sleep(100);
     }
-    return down.size();
+    return null;
+  }
+
+  /** A monitor that was removed is started, so that it can be added again, but is never ready. */
+  private boolean membersAreReady(ApiClient client) {
+    Set<String> ready = client.readyMonitors();
+    return !ready.isEmpty()
+        && members(client).stream().map(Clients::apiAddress).allMatch(ready::contains);
+  }
+
+  /** Those of the folder's monitors that belong to the cluster. */
+  List<MonitorAddress> members(ApiClient client) {
+    List<String> names = client.status().monitors().stream().map(Status.Monitor::name).toList();
+    return monitors().stream().filter(monitor -> names.contains(monitor.toString())).toList();
   }
 
   void stop() throws IOException, InterruptedException {
@@ -158,7 +215,11 @@ final class LocalCluster {
   /** Stops the cluster and removes its folder, reports included. */
   void delete() throws IOException, InterruptedException {
     stop();
-    try (Stream<Path> files = Files.walk(dir)) {
+    deleteTree(dir);
+  }
+
+  private static void deleteTree(Path root) throws IOException {
+    try (Stream<Path> files = Files.walk(root)) {
       for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(file);
       }

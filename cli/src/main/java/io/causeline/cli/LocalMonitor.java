@@ -3,7 +3,9 @@ package io.causeline.cli;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.wire.Release;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.Optional;
 
 /** One monitor of a local cluster, run as a background process. */
 record LocalMonitor(Path dir, MonitorAddress address) {
+  private static final String MARK = "-Dcauseline.monitor=";
   private static final String THIS_RELEASE = "-Dcauseline.release=" + Release.NAME;
 
   Path pidFile() {
@@ -25,7 +28,7 @@ record LocalMonitor(Path dir, MonitorAddress address) {
   /** Found by its mark, since a pid file can be wiped, or name another process after a reboot. */
   Optional<ProcessHandle> process() {
     return ProcessHandle.allProcesses()
-        .filter(it -> has(it, mark()))
+        .filter(it -> folderOf(it).filter(dir::equals).isPresent())
         .filter(it -> it.info().user().equals(ProcessHandle.current().info().user()))
         .findAny();
   }
@@ -35,11 +38,29 @@ record LocalMonitor(Path dir, MonitorAddress address) {
   }
 
   private static boolean has(ProcessHandle process, String argument) {
-    return process.info().arguments().map(List::of).orElse(List.of()).contains(argument);
+    return arguments(process).contains(argument);
   }
 
-  private String mark() {
-    return "-Dcauseline.monitor=" + dir;
+  private static List<String> arguments(ProcessHandle process) {
+    return process.info().arguments().map(List::of).orElse(List.of());
+  }
+
+  private static Optional<Path> folderOf(ProcessHandle process) {
+    return arguments(process).stream()
+        .filter(argument -> argument.startsWith(MARK))
+        .findFirst()
+        .map(mark -> afterRenames(Path.of(mark.substring(MARK.length())), process));
+  }
+
+  /** If the cluster's folder has been renamed, the monitor's open log shows where it is now. */
+  private static Path afterRenames(Path marked, ProcessHandle process) {
+    try {
+      Path log = Files.readSymbolicLink(Path.of("/proc/" + process.pid() + "/fd/1"));
+      Path now = log.resolveSibling("").resolveSibling(marked.getFileName());
+      return log.startsWith(now) && LocalCluster.existsIn(now.resolveSibling("")) ? now : marked;
+    } catch (IOException endedOrAnotherUsers) {
+      return marked;
+    }
   }
 
   Process start(List<String> jvmOptions, List<String> clusterArguments, String webhooks)
@@ -49,7 +70,7 @@ record LocalMonitor(Path dir, MonitorAddress address) {
         new ArrayList<>(List.of("monitor", "--dir=" + dir, "--address=" + address));
     arguments.addAll(clusterArguments);
     List<String> options =
-        new ArrayList<>(List.of(mark(), THIS_RELEASE, "@" + Home.file("monitor.options")));
+        new ArrayList<>(List.of(MARK + dir, THIS_RELEASE, "@" + Home.file("monitor.options")));
     options.add("-XX:CompilerDirectivesFile=" + Home.file("monitor.directives"));
     options.addAll(jvmOptions);
     List<String> command = new ArrayList<>(List.of("nohup"));
@@ -63,6 +84,16 @@ record LocalMonitor(Path dir, MonitorAddress address) {
     Process process = builder.start();
     Files.writeString(pidFile(), process.pid() + "\n");
     return process;
+  }
+
+  /** Whether it has ever held its ports. */
+  boolean hasListened() {
+    try {
+      String log = new String(Files.readAllBytes(logFile()), StandardCharsets.UTF_8);
+      return log.contains(MonitorCommand.runningLine(address));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   String lastWords() throws IOException {

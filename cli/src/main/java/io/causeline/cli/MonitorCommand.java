@@ -137,13 +137,18 @@ final class MonitorCommand implements Callable<Integer> {
     }
     monitor.ownProcess();
     Runtime.getRuntime().addShutdownHook(new Thread(monitor::close));
-    Out.line("Monitor " + address + " is running");
+    Out.line(runningLine(address));
     if (!members.contains(address)) {
       Out.line(
           "--cluster does not list it, so it takes part only after 'monitors add' or 'replace'");
     }
     new CountDownLatch(1).await();
     return Exit.OK;
+  }
+
+  /** Printed once the monitor listens on all its ports. */
+  static String runningLine(MonitorAddress address) {
+    return "Monitor " + address + " is running";
   }
 
   private MonitorConfig checkedConfig() throws IOException {

@@ -67,15 +67,20 @@ final class UpCommand implements Callable<Integer> {
     }
     CheckedRules checked = rules == null ? null : CheckedRules.read(rules);
     try (FileChannel unused = LocalCluster.lock(dir)) {
-      LocalCluster cluster =
-          LocalCluster.save(dir, LocalCluster.existsIn(dir) ? changedLayout() : newLayout());
-      int started = cluster.start(List.of());
+      boolean exists = LocalCluster.existsIn(dir);
+      LocalCluster cluster = LocalCluster.save(dir, exists ? changedLayout() : newLayout());
+      // Only a folder with no monitor's data may be cleared for another try.
+      boolean staysPut = exists || port != null || cluster.hasData();
+      int started = staysPut ? cluster.start(List.of()) : cluster.startOnAnyPorts(List.of());
       ApiClient client = cluster.client();
       if (checked != null) {
         checked.install(client);
       }
       Out.line(
-          Text.count(cluster.monitors().size(), "monitor") + " ready (" + started + " started)");
+          Text.count(cluster.members(client).size(), "monitor")
+              + " ready ("
+              + started
+              + " started)");
       Out.line(
           "Web page: "
               + (cluster.layout().tls() ? "run causeline web --dir " + dir : client.webAddress()));

@@ -91,6 +91,23 @@ class CommandsTest {
   }
 
   @Test
+  void aRenewalKeepsAHashKeyThatWasChanged() throws IOException {
+    Path key = dir.resolve("agent/hash.key");
+    Authority.issueMissing(dir, List.of());
+    Files.writeString(key, "written over");
+    Files.move(dir.resolve("agent"), dir.resolve("old-agent"));
+    Authority.issueMissing(dir, List.of());
+    assertThat(key).hasContent("written over");
+
+    Files.delete(key);
+    Files.writeString(key, "replaced");
+    Files.delete(dir.resolve("agent/cert.pem"));
+    Authority.issueMissing(dir, List.of());
+    assertThat(key).hasContent("replaced");
+    assertThat(dir.resolve("authority/hash.key")).hasContent("replaced");
+  }
+
+  @Test
   void aFolderOfTheWrongRoleIsNamed() throws IOException {
     Authority.issueMissing(dir, List.of());
 
