@@ -2,6 +2,7 @@ const TIMEOUT_MS = 15_000;
 export const STATUS_TIMEOUT_MS = 3_000;
 const PROBE_TIMEOUT_MS = 2_000;
 const TOKEN = "causeline-token";
+const PROBES = "causeline-monitors";
 
 /** Keeps the token that `causeline web` put in the address, and takes it out of sight. */
 export function logIn() {
@@ -37,18 +38,23 @@ export async function get(path, query = {}) {
   return JSON.parse(await getText(path, query), keepDigits);
 }
 
-/** An image on each of the other monitors, which loads only while that one is current. @type {string[]} */
-let probes = [];
+/**
+ * An image on each of the other monitors, which loads only while that one is current. They are
+ * stored, since Back may load this page from the browser's cache after its monitor has died.
+ * @type {string[]}
+ */
+let probes = JSON.parse(localStorage.getItem(PROBES) ?? "[]");
 let probesFor = "";
 
 /** Learns where else this page is served. The gateway moves on by itself. @param {Status} status */
 export async function learnMonitors(status) {
-  const names = status.monitors.map((monitor) => monitor.name).join();
+  const names = [status.lineage, ...status.monitors.map((monitor) => monitor.name)].join();
   if (names !== probesFor && !status.problem && !localStorage.getItem(TOKEN)) {
     /** @type {string[]} */
     const all = await get("pages");
     probes = all.filter((probe) => new URL(probe).origin !== location.origin);
     probesFor = names;
+    localStorage.setItem(PROBES, JSON.stringify(probes));
   }
 }
 

@@ -168,6 +168,7 @@ export function holder(element) {
     const selection = getSelection();
     const inUse =
       element.querySelector("tbody:hover, tbody:focus-within") ||
+      (!button.hidden && button.matches(":focus")) ||
       (selection?.type === "Range" && element.contains(selection.anchorNode));
     if (news && inUse) {
       button.textContent = `Show ${news}`;

@@ -71,6 +71,16 @@ export function lines(event) {
   return event.source ?? (event.usualSources && `usually ${event.usualSources.join(" or ")}`);
 }
 
+/** Why no rule is being checked, or "" if some is. @param {Status} status */
+export function idleness({ rules, off }) {
+  const isOff = (/** @type {RuleStatus} */ rule) =>
+    off.some((it) => it.scope === "fleet" || (it.scope === "rule" && it.name === rule.name));
+  if (rules.length === 0) {
+    return "No rules";
+  }
+  return rules.every(isOff) ? "Switched off" : "";
+}
+
 /** The address of a search. @param {Record<string, string>} search */
 export function reportsAddress(search) {
   return `#/reports?${new URLSearchParams(search)}`;

@@ -1,29 +1,44 @@
 import { get } from "./api.js";
 import { millis } from "./format.js";
 
-/** @type {Map<string, Gap>} */
-const gaps = new Map();
-let position = 0;
+/** What has been read of one lineage's feed. */
+const unread = () => ({
+  /** @type {Map<string, Gap>} */
+  gaps: new Map(),
+  position: 0,
+  lineage: "",
+});
+let known = unread();
+let surplusSeen = "";
 
-/** Every gap that this page has read, without its keys or its suspects' chains. */
-export const feed = {
-  all: () => [...gaps.values()],
-  async catchUp() {
-    for (let more = true; more; ) {
-      /** @type {GapPage} */
-      const page = await get("gaps", {
-        after: String(position),
-        limit: "500",
-        chains: "false",
-        keys: "false",
-      });
-      for (const { gap } of page.changes) {
-        gaps.set(gap.id, gap);
-      }
-      ({ next: position, more } = page);
+/** Every gap, without its keys or its suspects' chains. @param {Status} status @returns {Promise<Gap[]>} */
+export async function allGaps(status) {
+  // The feed does not tell of deletions, but the total does.
+  const held = new Set([...known.gaps.values()].map((gap) => gap.incident ?? gap.id)).size;
+  if (held > status.gaps && surplusSeen !== `${held} ${status.gaps}`) {
+    surplusSeen = `${held} ${status.gaps}`;
+    known = unread();
+  }
+  const own = known;
+  for (let more = true; more; ) {
+    /** @type {GapPage} */
+    const page = await get("gaps", {
+      after: String(own.position),
+      limit: "500",
+      chains: "false",
+      keys: "false",
+    });
+    if (own.lineage && own.lineage !== page.lineage) {
+      known = unread();
+      return allGaps(status);
     }
-  },
-};
+    for (const { gap } of page.changes) {
+      own.gaps.set(gap.id, gap);
+    }
+    ({ next: own.position, lineage: own.lineage, more } = page);
+  }
+  return [...own.gaps.values()];
+}
 
 /** One fault's gaps as one, under the id and reason of the first. @param {Gap[]} gaps @returns {Gap[]} */
 export function incidents(gaps) {

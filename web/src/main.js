@@ -1,6 +1,6 @@
 import { get, learnMonitors, logIn, moveOn, STATUS_TIMEOUT_MS } from "./api.js";
 import { badge, patch, show } from "./dom.js";
-import { duration, millis, plural } from "./format.js";
+import { duration, idleness, millis, plural } from "./format.js";
 import { catalogView } from "./views/catalog.js";
 import { clusterView } from "./views/cluster.js";
 import { coverageView } from "./views/coverage.js";
@@ -20,17 +20,17 @@ function find(selector) {
 
 /** @returns {[tab: string, view: View]} */
 function route() {
-  const address = new URL(location.hash.slice(1), location.origin);
+  const address = new URL(location.origin + location.hash.replace(/^#?\/*/, "/"));
   const [, screen, id, suspect] = address.pathname.split("/");
   const query = Object.fromEntries(address.searchParams);
   if (screen === "reports" && id) {
     return ["reports", reportView(id)];
   }
   if (screen === "gaps" && id) {
-    return ["coverage", suspect ? suspectView(`gaps/${id}`, suspect) : gapView(id)];
+    return ["coverage", suspect ? suspectView(suspect) : gapView(id)];
   }
   if (screen === "suspects" && id) {
-    return ["coverage", suspectView(`suspects/${id}`, id)];
+    return ["coverage", suspectView(id)];
   }
   if (screen === "catalog") {
     return [screen, catalogView()];
@@ -46,13 +46,18 @@ function showHealth(status) {
   const lag = status.checkedThrough && millis(status.now) - millis(status.checkedThrough);
   const late = typeof lag !== "number" || lag > HEALTHY_LAG_MS || status.problem;
   const down = status.monitors.filter((monitor) => !monitor.up).length;
+  const idle = status.problem ? "" : idleness(status);
+  const partly = down > 0 || status.openGaps > 0 || status.off.length > 0;
   patch(find("#health"), [
     down > 0 && badge(`${plural(down, "monitor")} down`, "doubt"),
     status.openGaps > 0 && badge(plural(status.openGaps, "open gap"), "doubt"),
-    badge(
-      typeof lag === "number" ? `Checked up to ${duration(lag)} ago` : "Nothing checked yet",
-      late ? "bad" : down > 0 ? "doubt" : "good",
-    ),
+    !idle && status.off.length > 0 && badge("Partly off", "doubt"),
+    idle
+      ? badge(idle, late ? "bad" : "doubt")
+      : badge(
+          typeof lag === "number" ? `Checked up to ${duration(lag)} ago` : "Nothing checked yet",
+          late ? "bad" : partly ? "doubt" : "good",
+        ),
   ]);
 }
 
@@ -63,6 +68,8 @@ function showHealth(status) {
 let shown;
 let trouble = "";
 let polls = 0;
+/** @type {string | undefined} */
+let lineage;
 
 function showTrouble() {
   find("#alert").textContent = trouble || shown.trouble;
@@ -100,6 +107,14 @@ async function poll() {
   try {
     /** @type {Status} */
     const status = await get("status");
+    const earlier = lineage;
+    lineage = status.lineage ?? lineage;
+    if (earlier && earlier !== lineage) {
+      // All that the screen holds is of another cluster, or of a history that was lost.
+      clearTimeout(slow);
+      open();
+      return;
+    }
     showHealth(status);
     trouble = status.problem ? `Nothing is being acknowledged: ${status.problem}` : "";
     refresh(status);
@@ -122,7 +137,11 @@ function open() {
   for (const link of document.querySelectorAll("nav a")) {
     link.setAttribute("aria-current", String(link.getAttribute("href") === `#/${tab}`));
   }
+  const choosing = document.activeElement?.matches("main select");
   show(find("main"), [view.element]);
+  if (choosing) {
+    view.element.querySelector("select")?.focus();
+  }
   scrollTo(0, 0);
   poll();
 }

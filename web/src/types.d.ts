@@ -93,6 +93,7 @@ interface GapPage {
   changes: { gap: Gap }[];
   next: number;
   more: boolean;
+  lineage: string;
 }
 
 interface RuleFile {
@@ -117,6 +118,7 @@ interface NodeStatus {
 
 interface Status {
   monitor: string;
+  lineage?: string;
   now: string;
   checkedThrough: string | null;
   problem?: string;

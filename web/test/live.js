@@ -6,7 +6,7 @@ import { test } from "node:test";
 const START = "2027-01-04T10:00:00Z";
 
 /** @param {number} number @param {Partial<Violation>} more @returns {Violation} */
-function report(number, more = {}) {
+export function report(number, more = {}) {
   return {
     id: `r${number}`,
     rule: "paid",
@@ -26,7 +26,7 @@ function report(number, more = {}) {
 }
 
 /** @param {number} at @param {string} actor @returns {ChainEvent} */
-function event(at, actor) {
+export function event(at, actor) {
   const time = new Date(Date.parse(START) + at).toISOString();
   return { id: `e${at}`, kind: "send", node: "n", actor, message: "Go", fields: {}, time };
 }
@@ -34,9 +34,10 @@ function event(at, actor) {
 /**
  * Opens a screen whose data the test changes. Its clock is driven by hand, so nothing waits.
  * @param {Page} first @param {string} origin @param {string} screen
- * @param {Record<string, unknown>} answers by path, read anew for each request
+ * @param {Record<string, unknown>} answers by path, read anew for each request. That for "status" is
+ *   laid over the real one. A function is given the query, and a number is a failure's status
  */
-async function staged(first, origin, screen, answers) {
+export async function staged(first, origin, screen, answers) {
   const browser = first.context().browser();
   assert.ok(browser);
   const page = await browser.newPage({
@@ -46,13 +47,18 @@ async function staged(first, origin, screen, answers) {
   await page.clock.install();
   let polls = 0;
   await page.route("**/api/v1/**", async (route) => {
-    const path = new URL(route.request().url()).pathname.replace("/api/v1/", "");
+    const url = new URL(route.request().url());
+    const path = url.pathname.replace("/api/v1/", "");
+    const given = answers[path];
+    const answer = typeof given === "function" ? given(url.searchParams) : given;
     if (path === "status") {
       await route.fulfill({
-        json: { ...(await (await route.fetch()).json()), reports: polls++, gaps: 1 },
+        json: { ...(await (await route.fetch()).json()), reports: polls++, gaps: 1, ...answer },
       });
+    } else if (typeof answer === "number") {
+      await route.fulfill({ status: answer, json: { error: `refused with ${answer}` } });
     } else {
-      await (path in answers ? route.fulfill({ json: answers[path] }) : route.continue());
+      await (answer ? route.fulfill({ json: answer }) : route.continue());
     }
   });
   await page.goto(`${origin}/#/${screen}`);

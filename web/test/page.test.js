@@ -5,6 +5,7 @@ import { after, afterEach, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { Cluster } from "./cluster.js";
 import { liveTests } from "./live.js";
+import { truthTests } from "./truth.js";
 
 const cluster = new Cluster();
 /** @type {import("playwright-core").Page} */
@@ -250,7 +251,7 @@ test("names stay text, and long numbers keep their digits", async () => {
   const body = JSON.stringify({ ...report, summary: markup, events, bindings: { s: "BIG" } });
   await showMadeUp("markup", body.replace('"BIG"', "9007199254740993"));
 
-  assert.equal(await page.locator(".lanes b").innerText(), markup);
+  assert.deepEqual(new Set(await page.locator(".lanes b").allInnerTexts()), new Set([markup]));
   assert.equal(await page.locator("main img").count(), 0);
   await page.getByText("s = 9007199254740993").waitFor();
 });
@@ -271,6 +272,34 @@ test("a report shows what it assumes, and its rule as it was", async () => {
 });
 
 liveTests(() => ({ page, origin, picture }));
+truthTests(() => ({ page, origin }));
+
+test("an election brings no advice to recover", async () => {
+  /** @returns {Promise<number>} */
+  async function leader() {
+    /** @type {Status} */
+    const { monitors } = JSON.parse(await cluster.run("status", "--json"));
+    return monitors.findIndex((it) => it.leader);
+  }
+  await page.goto(`${origin}/#/cluster`);
+  /** @type {Promise<string>[]} */
+  const told = [];
+  /** @param {import("playwright-core").Response} response */
+  const listen = (response) => told.push(response.text().catch(() => ""));
+  page.on("response", listen);
+  const old = await leader();
+  cluster.signal(old, "SIGSTOP");
+  try {
+    await page.getByText("1 monitor down").waitFor();
+    while ([old, -1].includes(await leader())) {}
+  } finally {
+    cluster.signal(old, "SIGCONT");
+  }
+  page.off("response", listen);
+
+  assert.doesNotMatch((await Promise.all(told)).join(), /monitors recover/);
+  await cluster.run("up");
+});
 
 test("a page that a monitor serves moves on when that monitor freezes", async () => {
   /** @type {Status} */
@@ -287,6 +316,20 @@ test("a page that a monitor serves moves on when that monitor freezes", async ()
   try {
     await direct.waitForURL((url) => url.origin !== origins[0] && url.hash === "#/cluster");
     await direct.getByText("1 monitor down").waitFor();
+
+    // Back loads the page from the browser's cache, with no monitor to ask for the others.
+    await direct.route(`${origins[0]}/**`, (route) => {
+      const url = new URL(route.request().url());
+      return /^\/(api|ready)/.test(url.pathname)
+        ? route.abort()
+        : route.fulfill({
+            path: fileURLToPath(
+              new URL(`../src${url.pathname.replace(/\/$/, "/index.html")}`, import.meta.url),
+            ),
+          });
+    });
+    await direct.goto(`${origins[0]}/#/catalog`, { waitUntil: "commit" });
+    await direct.waitForURL((url) => url.origin !== origins[0] && url.hash === "#/catalog");
   } finally {
     cluster.signal(0, "SIGKILL");
   }

@@ -10,9 +10,9 @@ const LONG_BEFORE_MS = 1000;
  * @typedef {{events: [ChainEvent] | [ChainEvent, ChainEvent], hidden: boolean}} Row
  */
 
-/** Threads of one name on two nodes are two lanes. @param {ChainEvent} event */
+/** A lane names one node, so an entity that moves has several. @param {ChainEvent} event */
 export function laneOf(event) {
-  return event.actor ?? `${who(event)} on ${event.node}`;
+  return `${who(event)} on ${event.node}`;
 }
 
 /** What a chain's links say, and the order in which to draw its events. */

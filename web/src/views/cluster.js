@@ -68,6 +68,10 @@ function drawRules({ rules, off, neverRules }) {
       rules.length > 0
         ? table(["Rule", "#Triggers", "#Held", "#Violated", "#Unchecked", ""], rows)
         : note("Install some with ", html("code", {}, "causeline rules apply FILE"), "."),
+      rules.some(({ counts }) => counts.violated > 0) &&
+        note(
+          "These count triggers, not reports. Two triggers that are concurrent with each other share one report, and deleting a report changes no count.",
+        ),
     ),
   ];
 }

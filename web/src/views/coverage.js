@@ -1,6 +1,6 @@
 import { badge, holder, html, note, part, patch, section, show, svg, table } from "../dom.js";
-import { clipped, count, duration, millis, plural, utc } from "../format.js";
-import { feed, incidents } from "../gaps.js";
+import { clipped, count, duration, idleness, millis, plural, utc } from "../format.js";
+import { allGaps, incidents } from "../gaps.js";
 
 const SPANS = {
   "5 min": 300_000,
@@ -46,25 +46,30 @@ export function coverageView(label = "10 min") {
       list.element,
     ),
     async refresh(status) {
-      try {
-        await feed.catchUp();
-      } catch (failure) {
+      const all = await allGaps(status).catch((failure) => {
         // Without the gaps, the chart would show as checked what may not be.
         show(chart, []);
         throw failure;
-      }
-      const sorted = feed
-        .all()
-        .sort((a, b) => Number(!b.to) - Number(!a.to) || millis(b.from) - millis(a.from));
+      });
+      const sorted = all.sort(
+        (a, b) => Number(!b.to) - Number(!a.to) || millis(b.from) - millis(a.from),
+      );
       const start = millis(status.now) - span;
-      const inSpan = sorted.filter((gap) => !gap.to || millis(gap.to) > start);
+      const isInSpan = (/** @type {Gap} */ gap) => !gap.to || millis(gap.to) > start;
       patch(chart, [
-        timeline(status, inSpan, Math.min(span, age(status, sorted)), chart.clientWidth),
+        timeline(
+          status,
+          sorted.filter(isInSpan),
+          Math.min(span, age(status, sorted)),
+          chart.clientWidth,
+        ),
+        idleness(status) === "Switched off" && note("Checking is switched off."),
         status.deletedThrough &&
           note(`Reports or gaps up to ${utc(status.deletedThrough)} UTC have been deleted.`),
       ]);
-      const shown = incidents(inSpan);
-      const rows = { shown, earlier: incidents(sorted).length - shown.length };
+      const whole = incidents(sorted);
+      const shown = whole.filter(isInSpan);
+      const rows = { shown, earlier: whole.length - shown.length, none: noGaps(status, start) };
       const latest = JSON.stringify(rows);
       held.offer(listed && listed !== latest ? "what has changed" : "", () => {
         list.update(rows);
@@ -72,6 +77,17 @@ export function coverageView(label = "10 min") {
       });
     },
   };
+}
+
+/** What it means that no gap is listed. @param {Status} status @param {number} start */
+function noGaps(status, start) {
+  const idle = idleness(status);
+  if (idle) {
+    return `${idle}, so nothing is being checked.`;
+  }
+  return status.deletedThrough && millis(status.deletedThrough) > start
+    ? "Nothing was left unchecked between the latest deletion and the line above."
+    : "Nothing in this time, up to the line above, was left unchecked.";
 }
 
 /** How far back there is anything to show. @param {Status} status @param {Gap[]} gaps */
@@ -117,6 +133,9 @@ function timeline(status, gaps, span, width) {
   const through = status.checkedThrough ? millis(status.checkedThrough) : 0;
   const deleted = status.deletedThrough ? millis(status.deletedThrough) : 0;
 
+  // With no node to tell of it, no gap says since when the fleet has been off.
+  const fleetOff = status.off.some(({ scope }) => scope === "fleet");
+
   const rows = status.rules.flatMap(({ name, since }, at) => {
     const y = (at + 1) * ROW_HEIGHT;
     const start = millis(since);
@@ -128,10 +147,14 @@ function timeline(status, gaps, span, width) {
         gap,
       );
     }
-    const gapBars = [...distinct.values()].map((gap) =>
+    const suspectedLast = [...distinct.values()].sort(
+      (a, b) => Number(!b.suspects) - Number(!a.suspects),
+    );
+    // The table has the same links for the keyboard.
+    const gapBars = suspectedLast.map((gap) =>
       svg(
         "a",
-        { href: `#/gaps/${gap.id}` },
+        { href: `#/gaps/${gap.id}`, tabindex: -1 },
         svg("title", {}, gap.reason),
         bar(gap.suspects ? "suspected" : "gap", millis(gap.from), gap.to ? millis(gap.to) : now, y),
       ),
@@ -140,7 +163,7 @@ function timeline(status, gaps, span, width) {
     return [
       label,
       bar("pending", start, now, y),
-      bar("checked", Math.max(start, deleted), through, y),
+      !fleetOff && bar("checked", Math.max(start, deleted), through, y),
       ...gapBars,
     ];
   });
@@ -167,17 +190,11 @@ function timeline(status, gaps, span, width) {
   return svg("svg", { width, height: bottom + 20 }, ...rows, ...ticks, ...(marker || []));
 }
 
-/** @param {{shown: Gap[], earlier: number}} list */
-function drawGaps({ shown: gaps, earlier }) {
+/** @param {{shown: Gap[], earlier: number, none: string}} list */
+function drawGaps({ shown: gaps, earlier, none }) {
   const others = earlier > 0 && note(`${plural(earlier, "gap")} ended before this time.`);
   if (gaps.length === 0) {
-    return [
-      section(
-        "No gaps",
-        note("Nothing in this time, up to the line above, was left unchecked."),
-        others,
-      ),
-    ];
+    return [section("No gaps", note(none), others)];
   }
   const rows = gaps
     .slice(0, GAPS_LISTED)

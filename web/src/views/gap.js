@@ -1,7 +1,7 @@
 import { get } from "../api.js";
 import { badge, facts, html, note, part, section, table } from "../dom.js";
-import { count, plural, utc, values } from "../format.js";
-import { feed } from "../gaps.js";
+import { count, duration, millis, plural, utc, values } from "../format.js";
+import { allGaps, incidents } from "../gaps.js";
 import { reportTable } from "./reports.js";
 
 const KEYS_LISTED = 100;
@@ -13,13 +13,14 @@ export function gapView(id) {
   return {
     title: "Gap",
     element: page.element,
-    async refresh() {
-      /** @type {[Gap, unknown]} */
-      const [gap, _] = await Promise.all([get(`gaps/${id}`, { chains: "false" }), feed.catchUp()]);
+    async refresh(status) {
+      /** @type {[Gap, Gap[]]} */
+      const [gap, all] = await Promise.all([
+        get(`gaps/${id}`, { chains: "false" }),
+        allGaps(status),
+      ]);
       const incident = gap.incident ?? gap.id;
-      const others = feed
-        .all()
-        .filter((it) => (it.incident ?? it.id) === incident && it.id !== gap.id);
+      const others = all.filter((it) => (it.incident ?? it.id) === incident && it.id !== gap.id);
       page.update({ gap, others });
     },
   };
@@ -32,32 +33,48 @@ function listed(keys) {
   return `${shown.join(", ")}${rest > 0 ? ` and ${count(rest)} more, which "causeline gaps ID --json" lists` : ""}`;
 }
 
+/** @param {Gap} gap */
+function length({ from, to }) {
+  return to ? duration(millis(to) - millis(from)) : "open";
+}
+
+/** @param {Gap} gap */
+function extent(gap) {
+  return {
+    Rules: gap.rules.join(", "),
+    From: gap.from,
+    To: gap.to ?? "still open",
+    Length: gap.to && length(gap),
+  };
+}
+
 /** @param {Gap[]} others */
 function drawOthers(others) {
   const rows = others
     .slice(0, PARTS_LISTED)
     .map((gap) => [
       html("time", {}, utc(gap.from)),
+      length(gap),
       gap.rules.join(", "),
       html("a", { href: `#/gaps/${gap.id}` }, gap.reason),
     ]);
   return section(
     `${plural(others.length, "more part")} of the same incident`,
-    table(["From (UTC)", "Rules", "Why"], rows),
+    table(["From (UTC)", "Length", "Rules", "Why"], rows),
   );
 }
 
 /** @param {{gap: Gap, others: Gap[]}} incident */
 function draw({ gap, others }) {
   const suspects = [gap, ...others].flatMap((it) => it.suspects ?? []);
+  const [whole = gap] = incidents([gap, ...others]);
   return [
-    html("h1", {}, badge(gap.to ? "Gap" : "Open gap", "doubt"), gap.reason),
+    html("h1", {}, badge(whole.to ? "Gap" : "Open gap", "doubt"), gap.reason),
+    others.length > 0 && section("The whole incident", facts(extent(whole))),
     section(
-      "Triggers left unchecked",
+      others.length > 0 ? "Triggers left unchecked by this part" : "Triggers left unchecked",
       facts({
-        Rules: gap.rules.join(", "),
-        From: gap.from,
-        To: gap.to ?? "still open",
+        ...extent(gap),
         Nodes: gap.nodes?.join(", ") ?? "all",
         Keys: gap.keys ? listed(gap.keys) : gap.keyRanges ? "" : "all",
         "Key ranges": gap.keyRanges?.join(", "),

@@ -18,11 +18,11 @@ export function reportView(id) {
   return chainView(async () => ({ report: await get(`reports/${id}`) }));
 }
 
-/** @param {string} gapPath where the API has the suspect's gap @param {string} id @returns {View} */
-export function suspectView(gapPath, id) {
+/** @param {string} id @returns {View} */
+export function suspectView(id) {
   return chainView(async () => {
     /** @type {Gap} */
-    const gap = await get(gapPath);
+    const gap = await get(`suspects/${id}`);
     const report = gap.suspects?.find((candidate) => candidate.id === id);
     if (!report) {
       throw new Error("This is no longer a suspect: it was cleared, or it became a report.");
@@ -36,7 +36,8 @@ export function suspectView(gapPath, id) {
 /** @param {() => Promise<Shown>} load */
 function chainView(load) {
   let settled = false;
-  const heading = part(drawHeading);
+  const exportTrouble = html("p", { class: "finding", role: "alert", hidden: "" });
+  const heading = part((/** @type {Shown} */ shown) => drawHeading(shown, exportTrouble));
   const rule = part((/** @type {Violation} */ report) => [drawRule(report)]);
   const details = part((/** @type {ChainEvent[]} */ events) => events.map(drawEvent));
   const chain = diagram(details.update);
@@ -49,7 +50,7 @@ function chainView(load) {
   /** @type {View} */
   const view = {
     title: "Report",
-    element: html("div", {}, heading.element, body),
+    element: html("div", {}, heading.element, exportTrouble, body),
     async refresh(status) {
       if (settled) {
         return;
@@ -67,14 +68,14 @@ function chainView(load) {
   return view;
 }
 
-/** @param {Shown} shown */
-function drawHeading({ report, gapId }) {
+/** @param {Shown} shown @param {HTMLElement} exportTrouble */
+function drawHeading({ report, gapId }, exportTrouble) {
   return [
     html(
       "div",
       { class: "heading" },
       html("h1", {}, gapId ? badge("Suspect", "doubt") : badge("Violation", "bad"), report.summary),
-      !gapId && html("div", { class: "actions" }, ...exportButtons(report.id)),
+      !gapId && html("div", { class: "actions" }, ...exportButtons(report.id, exportTrouble)),
     ),
     ...findings(report).map((text) => html("p", { class: "finding" }, text)),
     gapId &&
@@ -160,14 +161,20 @@ function drawEvent(event) {
   );
 }
 
-/** @param {string} id */
-function exportButtons(id) {
+/** @param {string} id @param {HTMLElement} trouble */
+function exportButtons(id, trouble) {
   const endings = { JSON: "json", Mermaid: "mmd", OTLP: "otlp.json" };
   return Object.entries(endings).map(([format, ending]) => {
     async function click() {
-      const href = URL.createObjectURL(new Blob([await getText(`reports/${id}`, { format })]));
-      html("a", { href, download: `${id}.${ending}` }).click();
-      URL.revokeObjectURL(href);
+      try {
+        const href = URL.createObjectURL(new Blob([await getText(`reports/${id}`, { format })]));
+        html("a", { href, download: `${id}.${ending}` }).click();
+        URL.revokeObjectURL(href);
+        trouble.hidden = true;
+      } catch (failure) {
+        trouble.textContent = `Nothing was downloaded: ${/** @type {Error} */ (failure).message}`;
+        trouble.hidden = false;
+      }
     }
     return html("button", { click, title: `Download the chain as ${format}` }, `↓ ${format}`);
   });

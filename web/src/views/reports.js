@@ -22,6 +22,7 @@ export function reportsView(search) {
   const searching = Object.keys(search).length > 0;
   const form = searchForm(search);
   const results = part((/** @type {Results} */ found) => [
+    search.group && oneGroup(search),
     html("div", {}, drawGroups(found.groups, search)),
     drawList(found, search),
     found.suspects.length > 0 && drawSuspects(found.suspects),
@@ -32,6 +33,7 @@ export function reportsView(search) {
   let shown = "";
   let storedBefore = "";
   let changedAt = 0;
+  let loaded = false;
   return {
     title: "Reports",
     element: html("div", {}, form.element, held.button, results.element),
@@ -40,10 +42,12 @@ export function reportsView(search) {
       const stored = `${status.reports} ${status.gaps} ${status.openGaps && status.now}`;
       if (stored !== storedBefore) {
         [storedBefore, changedAt] = [stored, performance.now()];
-      } else if (shownAt && performance.now() - changedAt > GROWS_MS) {
+      } else if (loaded && performance.now() - changedAt > GROWS_MS) {
         return;
       }
+      loaded = false;
       const found = await load(search, status);
+      loaded = true;
       const latest = JSON.stringify(found);
       const added = status.reports - (shownAt?.reports ?? 0);
       const news = added > 0 && !searching ? plural(added, "new report") : "what has changed";
@@ -126,7 +130,7 @@ function searchForm(search) {
   function submit(event) {
     event.preventDefault();
     /** @type {Record<string, string>} */
-    const next = search.group ? { group: search.group } : {};
+    const next = {};
     for (const input of element.querySelectorAll("input")) {
       if (input.value.trim()) {
         const isTime = input.type === time.type;
@@ -147,6 +151,14 @@ function searchForm(search) {
     }
   }
   return { element, offerRules };
+}
+
+/** The form has no field for it. @param {Record<string, string>} search */
+function oneGroup({ group: _group, page: _page, ...rest }) {
+  return note(
+    "Only one group is shown. ",
+    html("a", { href: reportsAddress(rest) }, "Show all groups"),
+  );
 }
 
 /** @param {Group[]} groups @param {Record<string, string>} search */

@@ -1,0 +1,178 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { event, report, staged } from "./live.js";
+
+/** @param {number} seconds */
+const ago = (seconds) => new Date(Date.now() - seconds * 1000).toISOString();
+
+/** @param {string} id @param {Partial<Gap>} more @returns {Gap} */
+function gap(id, more = {}) {
+  return { id, rules: ["paid-release"], from: ago(60), to: ago(50), reason: `gap ${id}`, ...more };
+}
+
+/** A feed that holds these gaps at the positions from 1. @param {string} lineage @param {Gap[]} gaps */
+function feed(lineage, ...gaps) {
+  return (/** @type {URLSearchParams} */ query) => {
+    const changes = gaps.slice(Number(query.get("after"))).map((gap) => ({ gap }));
+    return { changes, next: gaps.length, more: changes.length > 0, lineage };
+  };
+}
+
+/** What the page must not get wrong. @param {() => {page: import("playwright-core").Page, origin: string}} given */
+export function truthTests(given) {
+  /** @param {string} screen @param {Record<string, unknown>} answers */
+  const open = (screen, answers = {}) => staged(given().page, given().origin, screen, answers);
+
+  test("a search has no filter that its form does not show", async () => {
+    const { page } = await open("reports?group=g");
+    await page.getByRole("link", { name: "Show all groups" }).waitFor();
+    await page.getByLabel("Rule").fill("paid-release");
+    await page.getByRole("button", { name: "Search" }).click();
+
+    await page.getByRole("heading", { name: "Matching reports" }).waitFor();
+    await page.close();
+  });
+
+  test("Coverage forgets the gaps of another cluster, and those that were deleted", async () => {
+    const answers = { status: { gaps: 1 }, gaps: feed("old", gap("a")) };
+    const { page, refresh } = await open("coverage", answers);
+    const listed = page.getByRole("table").getByRole("link");
+    await listed.getByText("gap a").waitFor();
+
+    answers.status.gaps = 2;
+    answers.gaps = feed("new", gap("b"), gap("c"));
+    await refresh();
+    await listed.getByText("gap b").waitFor();
+    assert.deepEqual((await listed.allInnerTexts()).sort(), ["gap b", "gap c"]);
+
+    answers.status.gaps = 1;
+    answers.gaps = feed("new", gap("c"));
+    await refresh();
+    await listed.getByText("gap b").waitFor({ state: "detached" });
+    await page.close();
+  });
+
+  test("a screen starts again when the cluster is another", async () => {
+    const answers = { status: { lineage: "old" }, rules: { version: 1, text: "# the old file" } };
+    const { page, refresh } = await open("cluster", answers);
+    await page.getByText("the old file").waitFor();
+    answers.status.lineage = "new";
+    answers.rules.text = "# the new file";
+    await refresh();
+
+    await page.getByText("the new file").waitFor();
+    await page.close();
+  });
+
+  test("an incident has the same extent in its row and on its own screen", async () => {
+    const at = (/** @type {number} */ second) => new Date(start + second * 1000).toISOString();
+    const start = Date.now() - 700_000;
+    const first = gap("a", { from: at(0), to: at(1) });
+    const part = gap("b", { incident: "a", from: at(150), to: at(600) });
+    const { page } = await open("coverage", { gaps: feed("l", first, part), "gaps/a": first });
+    await page.getByRole("cell", { name: "10 min" }).waitFor();
+    await page.getByRole("table").getByRole("link").click();
+
+    await page.locator("section", { hasText: "The whole incident" }).getByText("10 min").waitFor();
+    await page.close();
+  });
+
+  test("nothing is green with the fleet off, or with no rule", async () => {
+    for (const [status, says] of /** @type {const} */ ([
+      [{ off: [{ scope: "fleet", name: "" }] }, "Switched off"],
+      [{ rules: [] }, "No rules"],
+    ])) {
+      const { page } = await open("coverage", {
+        status: { ...status, openGaps: 0 },
+        gaps: feed("l"),
+      });
+      await page.getByText(`${says}, so nothing is being checked`).waitFor();
+
+      assert.equal(await page.locator("#health").innerText(), says);
+      assert.equal(await page.locator("#health .good, rect.checked").count(), 0);
+      await page.close();
+    }
+  });
+
+  test("a list that could not be loaded has an error until it is right", async () => {
+    /** @type {{status: {reports: number, openGaps: number}, groups: [], reports: unknown}} */
+    const answers = {
+      status: { reports: 1, openGaps: 0 },
+      groups: [],
+      reports: { reports: [report(1)] },
+    };
+    const { page, refresh } = await open("reports", answers);
+    await page.getByRole("link", { name: "Dock 1 sent" }).waitFor();
+    answers.status.reports = 2;
+    answers.reports = 503;
+    await refresh();
+    await page.getByText("refused with 503").waitFor();
+    await page.clock.fastForward(20_000);
+    await refresh();
+    answers.reports = { reports: [report(2)] };
+    await refresh();
+
+    await page.getByRole("link", { name: "Dock 2 sent" }).waitFor();
+    await page.close();
+  });
+
+  test("a download that fails says so", async () => {
+    /** @type {Record<string, unknown>} */
+    const answers = { "reports/r1": report(1, { settledAt: ago(600) }) };
+    const { page } = await open("reports/r1", answers);
+    await page.locator("circle.trigger").waitFor();
+    answers["reports/r1"] = 404;
+    await page.getByRole("button", { name: "JSON" }).click();
+
+    await page.getByText("Nothing was downloaded: refused with 404").waitFor();
+    await page.close();
+  });
+
+  test("an entity that moved has each event under its own node", async () => {
+    const events = ["a", "a", "b"].map((node, at) => ({ ...event(at, "Dock/1"), node }));
+    const { page } = await open("reports/r1", { "reports/r1": report(1, { events }) });
+    await page.locator("circle.trigger").waitFor();
+
+    assert.deepEqual(await page.locator(".lanes span:last-child").allInnerTexts(), ["a", "b"]);
+    const [one, two, three] = await page
+      .locator(".row circle")
+      .evaluateAll((all) => all.map((it) => Number(it.getAttribute("cx"))));
+    assert.ok(one === two && Number(two) < Number(three));
+    await page.close();
+  });
+
+  test("the count of violated triggers says how it differs from that of reports", async () => {
+    const { page } = await open("cluster");
+    await page.getByText("concurrent with each other share one report").waitFor();
+    await page.close();
+  });
+
+  test("the chart hides no suspects and has no tab stops, and its span keeps the focus", async () => {
+    const gaps = feed("l", gap("a", { suspects: [report(1)] }), gap("b", { from: ago(90) }));
+    const { page } = await open("coverage", { status: { gaps: 2 }, gaps });
+    await page.locator("rect.suspected").waitFor();
+    assert.equal(await page.locator(".timeline a rect").last().getAttribute("class"), "suspected");
+
+    await page.getByLabel("Time shown").press("ArrowDown");
+    await page
+      .locator("select:focus option[selected]", { hasText: "1 h" })
+      .waitFor({ state: "attached" });
+    await page.locator("rect.suspected").waitFor();
+    await page.keyboard.press("Tab");
+    await page.locator("table a:focus").waitFor();
+    await page.close();
+  });
+
+  test("the button for news waits to be pressed, and an odd address shows the reports", async () => {
+    const answers = { groups: [], reports: { reports: [report(1)] } };
+    const { page, refresh } = await open("/", answers);
+    await page.getByRole("link", { name: "Dock 1 sent" }).focus();
+    answers.reports.reports.unshift(report(2));
+    await refresh();
+    await page.getByRole("button", { name: /^Show / }).focus();
+    await refresh();
+
+    assert.equal(await page.getByRole("link", { name: "Dock 2 sent" }).count(), 0);
+    await page.close();
+  });
+}
