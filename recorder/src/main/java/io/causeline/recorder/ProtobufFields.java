@@ -118,7 +118,9 @@ final class ProtobufFields {
 
   private static Member method(Class<?> type, String name) throws IllegalAccessException {
     for (Method method : type.getDeclaredMethods()) {
-      if (FieldNames.loosely(method.getName()).equals(FieldNames.loosely(name))) {
+      // Read loosely, hashCode() would say whether a field h_code is set.
+      if (FieldNames.loosely(method.getName()).equals(FieldNames.loosely(name))
+          && !method.getName().equals("hashCode")) {
         return Members.method(type, method.getName());
       }
     }
