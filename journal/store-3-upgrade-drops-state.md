@@ -13,4 +13,4 @@ checkpoint cannot know that an event is missing from its past.
 **What is still open.** Checkpoints are still dropped, under a gap, as working state may be. Format 5 lacks what the fixes to counts, removals and incarnations need, so
 a reader of it would have to guess. We did not try one. The changelog's upgrade steps state the effect.
 
-**Test.** `PieceStoreTest.aSegmentThatAnEarlierReleaseBeganIsKept`, and `lab/finds/run store-3` for what is open.
+**Test.** `PieceStoreTest.aSegmentThatAnEarlierReleaseBeganIsKept`, and `lab/finds/run store-3`. That has under a minute of history, which the log now replays.

@@ -1,0 +1,80 @@
+#!/usr/bin/env python3
+"""
+A cluster of release 0.2.0 with an archive is upgraded. A new JVM then breaks rules that look far back, with new keys.
+OLD may name a built checkout of f7636bf9. CONTROL=1 runs the present release from the start.
+"""
+
+import sys
+
+sys.dont_write_bytecode = True
+import os
+import pathlib
+import subprocess
+import time
+
+from rig import CONTROL, HERE, ROOT, Rig, say, until
+
+WINDOWS = {"an-hour": "within 1h", "any-time": ""}
+RULE = """rule %s {
+  when Dock sends Release(id: s)
+  must be preceded by Payment sends Ack(id: s) %s
+}
+"""
+
+
+def last_release(rig):
+    checkout = pathlib.Path(os.environ.get("OLD") or rig.work / "old")
+    if not checkout.exists():
+        subprocess.run(["git", "clone", "-q", ROOT, checkout], check=True)
+        subprocess.run(["git", "-C", checkout, "checkout", "-q", "f7636bf9"], check=True)
+        subprocess.run([checkout / "causeline", "--version"], check=True)
+    home = max(checkout.glob("build/[0-9]*"), key=os.path.getmtime)
+    return str(home / "causeline"), home
+
+
+def run_steps(rig, name, steps):
+    agent = f"-javaagent:{rig.home}/causeline-agent.jar=monitors={rig.addresses(separator='+')},name={name}"
+    process = subprocess.Popen(
+        ["java", "-Xmx128m", "-XX:TieredStopAtLevel=1", agent]
+        + ["-cp", f"{rig.work / 'classes'}:{rig.libraries}", "Steps"],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.DEVNULL,
+        text=True,
+        bufsize=1,
+    )
+    until(lambda: name in [node["name"] for node in rig.status()["nodes"]], 60)
+    time.sleep(5)
+    for step in steps:
+        process.stdin.write(step + "\n")
+        time.sleep(0.2)
+    process.stdin.close()
+    process.wait()
+    time.sleep(12)
+
+
+with Rig() as rig:
+    subprocess.run(
+        ["javac", "-cp", rig.libraries, "-d", rig.work / "classes", HERE / "Steps.java"], check=True
+    )
+    present = rig.program, rig.home
+    if not CONTROL:
+        rig.program, rig.home = last_release(rig)
+    rig.start()
+    rig.require_ready()
+    rig.apply("".join(RULE % each for each in WINDOWS.items()))
+    run_steps(rig, "before", ["pay 1", "release 1", "release 2"])
+    before = len(rig.listed("reports"))
+    rig.stop()
+    rig.program, rig.home = present
+    rig.start()
+    rig.require_ready()
+    say("the present release runs")
+    time.sleep(10)
+    run_steps(rig, "after", [f"release {key}" for key in range(10, 20)])
+    rig.run("status")
+    rig.run("gaps")
+    after = len(rig.listed("reports")) - before
+if before != len(WINDOWS):
+    sys.exit(print(f"{before} reports before the upgrade, so the run shows nothing") or 2)
+print(f"{after} of {10 * len(WINDOWS)} violations after the upgrade are reported")
+sys.exit(0 if after == 10 * len(WINDOWS) else 1)
