@@ -20,5 +20,6 @@ With several candidates the early records have no kind. It is checked when the s
 
 **Cost.** A set-up that acts before it makes its behavior has its class file read once. Chains show no names for streams and other actors of the framework while any kind is hashed.
 
-**Left.** Where a set-up returns what a function value or an injector made, its early records have no kind, and a rule that needs them gets a gap. If the forecast finds nothing, or the set-up makes
-its one `AbstractBehavior` only on some paths, an early record can have a wrong kind. It then lies under a gap, but a rule that names that kind can report it. A typed behavior that throws on `PreRestart` under its own supervisor is not a second failure.
+**Left.** Where a set-up returns what a function value or an injector made, or makes its `AbstractBehavior` only on some paths, its early records have no kind, and a rule that needs them gets a gap.
+The first forecast took the one class that it found in the latter case, and a script then got 10 false reports of 10. If the code hides its behavior in yet another way, as by reflection, an early record
+has the factory's kind. It then lies under a gap, but a rule that names the factory can report it. A typed behavior that throws on `PreRestart` under its own supervisor is not a second failure.

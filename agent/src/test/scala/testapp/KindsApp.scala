@@ -35,10 +35,11 @@ object KindsApp {
     for (behavior <- Seq(greetsFirst(system), greetsInNestedSetUp(system), hidesItsBehavior(system))) {
       system.spawnAnonymous(behavior) ! "step"
     }
+    system.spawnAnonymous(buysOnlyIf(false, system))
     system.actorOf(Props(new Unmade(throwOnce())), "unmade")
     system.actorOf(Props[Actor](new Unmade(throwOnce())), "unknown")
     system.stop(system.actorOf(Props(new Dying), "dying"))
-    require(done.tryAcquire(typed.size + classic.size + 8, 60, SECONDS))
+    require(done.tryAcquire(typed.size + classic.size + 9, 60, SECONDS))
     Await.ready(system.terminate(), 60.seconds)
   }
 
@@ -68,7 +69,14 @@ object KindsApp {
     }
   }
 
+  def buysOnlyIf(open: Boolean, system: ActorSystem): Behavior[String] = Behaviors.setup { context =>
+    system.eventStream.publish(Greeting.Goodbye())
+    done.release()
+    if (open) new Typed.Buyer(context) else Behaviors.ignore
+  }
+
   object Greeting {
+    case class Goodbye()
     case class Hello()
     case class Welcome()
   }

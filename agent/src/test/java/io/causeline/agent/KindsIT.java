@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An actor has the kind that its source gives it, however it is made. */
 class KindsIT {
@@ -50,13 +52,14 @@ class KindsIT {
         .containsExactlyInAnyOrder("Unmade", "Dying", "Actor");
   }
 
-  @Test
-  void whatARuleMissedBeforeTheKindCouldBeKnownIsALoss() throws Exception {
-    Records missed = play("KindsApp", "Welcome");
-    assertThat(missed.of(RecordKind.SEND)).as("it is not the factory's send").isEmpty();
+  @ParameterizedTest
+  @CsvSource({"Welcome, Buyer", "Goodbye, KindsApp"})
+  void whatARuleMissedBeforeTheKindCouldBeKnownIsALoss(String sent, String kind) throws Exception {
+    Records missed = play("KindsApp", sent);
+    assertThat(missed.of(RecordKind.SEND)).as("it has no guessed kind").isEmpty();
     assertThat(missed.notices())
         .singleElement()
-        .matches(it -> it instanceof Notice.Loss loss && loss.reason().contains("Buyer"));
+        .matches(it -> it instanceof Notice.Loss loss && loss.reason().contains(kind));
   }
 
   @Test

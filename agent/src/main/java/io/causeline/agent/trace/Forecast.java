@@ -17,6 +17,7 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -28,6 +29,7 @@ final class Forecast {
   private static final int METHODS_MAX = 64;
   private static final List<String> NESTING = List.of("setup", "withTimers", "withStash");
 
+  private static final List<String> WRAPPING = List.of("onFailure", "onAnyFailure", "narrow");
   private static final List<String> OPAQUE_MAKERS =
       List.of("apply", "get", "getInstance", "getBean");
 
@@ -37,6 +39,7 @@ final class Forecast {
   private final @Nullable ClassLoader loader;
   private final Set<String> methodsRead = new HashSet<>();
   private final Set<Class<?>> made = new HashSet<>();
+  private boolean mayMakeNone;
 
   private Forecast(@Nullable ClassLoader loader) {
     this.loader = loader;
@@ -67,7 +70,7 @@ final class Forecast {
       } else {
         follow(Type.getInternalName(function.getClass()), "apply", "");
       }
-      return made;
+      return mayMakeNone && !made.isEmpty() ? Set.of(Object.class) : made;
     } catch (ReflectiveOperationException
         | IOException
         | RuntimeException
@@ -107,6 +110,8 @@ final class Forecast {
         follow(call.owner, call.name, call.desc);
       } else if (returnsWhatAFunctionMade(step)) {
         made.add(Object.class);
+      } else if (returnsAnotherBehavior(step)) {
+        mayMakeNone = true;
       } else if (step instanceof InvokeDynamicInsnNode lambda
           && isNestedSetUp(lambda)
           && lambda.bsmArgs[1] instanceof Handle body) {
@@ -118,6 +123,17 @@ final class Forecast {
   /** A behavior cannot be made without the actor's own context. */
   private static boolean takesContext(MethodInsnNode call) {
     return call.desc.substring(0, call.desc.indexOf(')')).contains("dsl/ActorContext;");
+  }
+
+  /** Whether some path ends in a behavior that is neither made with the context nor a wrapper. */
+  private static boolean returnsAnotherBehavior(AbstractInsnNode step) {
+    return step instanceof MethodInsnNode call
+        && call.desc.matches("(?!\\(.*Behavior;.*\\)).*(Behavior|Receive);")
+        && !NESTING.contains(call.name)
+        && !WRAPPING.contains(call.name)
+        && (call.getNext().getOpcode() == Opcodes.ARETURN
+            || call.getNext().getOpcode() == Opcodes.GOTO
+            || call.getNext() instanceof LabelNode);
   }
 
   /** Such a result is cast, since the function's or the injector's method is generic. */
