@@ -1,6 +1,7 @@
 package io.causeline.engine.loss;
 
 import io.causeline.engine.protocol.Messages;
+import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * so this notices ever less, and never takes a monitored write for another's.
  */
 public final class JournalUse {
-  private static final int PRINTS = 1 << 16;
 
   /** Null once it has every print. */
   private @Nullable BitSet reached = new BitSet(0);
@@ -23,10 +23,6 @@ public final class JournalUse {
   private long firstReachedAt = Long.MAX_VALUE;
   private long lastUsedAt;
   private long unmonitoredUntil;
-
-  public static long print(long state) {
-    return state & (PRINTS - 1);
-  }
 
   void addReached(Remark remark) {
     firstReachedAt = Math.min(firstReachedAt, remark.from());
@@ -36,7 +32,8 @@ public final class JournalUse {
       for (int at = 0; at < remark.key().size(); at++) {
         prints.set((int) number(remark.key(), at));
       }
-      boolean full = remark.number() > remark.key().size() || prints.nextClearBit(0) >= PRINTS;
+      boolean full =
+          remark.number() > remark.key().size() || prints.nextClearBit(0) >= Outline.STATE_PRINTS;
       reached = full ? null : prints;
     }
   }

@@ -1,12 +1,12 @@
 package io.causeline.engine.slice;
 
-import io.causeline.engine.loss.JournalUse;
+import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers what one slice tells every partition's {@link JournalUse}. */
+/** Gathers what one slice tells every partition's {@code JournalUse}. */
 final class JournalRemarks {
   private static final int VALUES_MAX = 1_024;
 
@@ -36,13 +36,13 @@ final class JournalRemarks {
 
   void reached(long state, long clock) {
     if (reached.add(clock)) {
-      reached.values.add(JournalUse.print(state));
+      reached.values.add(Outline.statePrint(state));
     }
   }
 
   void recovered(long state, long clock, long writtenBy) {
     if (recovered.add(clock)) {
-      recovered.values.add(JournalUse.print(state));
+      recovered.values.add(Outline.statePrint(state));
       recovered.values.add(writtenBy);
     }
   }
