@@ -9,7 +9,8 @@ Found by the tester of the agent. Each gave false reports, because a hand-over h
 | agent-18 | A scatter-gather router's time-out was not caused by the request | The router's timer ran as the framework's own work, which has no past | What such a timer completes, and the failure that is piped on, carry the request's stamp | `scatterGatherTimeOut`, `scatterGatherToNobody`, `tailChoppingTimeOut` |
 
 A thread is the application's if application code calls `start`. Its class and its task cannot tell: a pool's thread factory often wraps both, and that thread would then belong to whichever
-actor first needed it (`poolThread`). A subclass overrides `run`, so the task begins when the thread first needs a frame, and its second is counted from `start`.
+actor first needed it (`poolThread`). Kotlin's coroutines, cats-effect and ZIO start their own workers, and are
+left out by name, which no test covers. Another library's worker counts as a task of whoever first needed it. A subclass overrides `run`, so the task begins when the thread first needs a frame, and its second is counted from `start`.
 
 ## The tester's leads
 

@@ -32,9 +32,15 @@ time and the fields of that later moment.
 The ticks' thread wakes 100 times a second in place of 20. A step of an actor with a stash takes one more compare-and-set, and allocates a copy of the fields that rules read. A `name()` in a rule now
 also runs for a message that is then stashed. None of this was timed. No format changed.
 
+**A gap that this fix added (hooks-6, found by the tester of the fixes).** A handler that waits for over about 20 ms and then stashes a message whose receive a rule names now gives a gap, where 0.2.0 had none.
+It is kept, since the wrong verdicts were worse. The tester also saw that loss once with no wait, on a crowded core. The likely cause, which was not reproduced, is that a thread parked while the ticks' thread looked
+at its debt, and so seemed to wait. It now yields instead.
+
 ## Designs that lost
 
+- Claim the step's slot in the ring as it begins, and publish it, or a blank, when it is known whether the message was stashed. The time would be exact, and the patience could be long enough to cure hooks-6. But every
+  slow handler would then hold up all of its node's records, and a slot that is never published stops the ring for good. It was thought of too late to be tested under load.
 - Write the record with the time of its start, and let the sender lag so that it still fits its slice. That would be exact up to the lag. But a batch ends at the last record of its slice, so it would also hold up to a
-  whole slice of later records, and there was no time to show that the engine copes with that. It is the next thing to try.
+  whole slice of later records, and there was no time to show that the engine copes with that.
 - One short patience for every thread. A handler that loads classes or loses its core before it stashes would give a gap in a healthy run.
 - A loss for every slow step. Any application with a slow handler would be under gaps.

@@ -77,6 +77,7 @@ public final class Debt {
   }
 
   /** Keeps the ticks' thread away from now on, and says whether it has written the record. */
+  @SuppressWarnings("ThreadPriorityCheck") // A thread that parked here would look stuck.
   boolean recall() {
     while (true) {
       int found = state.get();
@@ -84,7 +85,7 @@ public final class Debt {
         state.setRelease(NONE);
         return true;
       } else if (found == LENT) {
-        LockSupport.parkNanos(1);
+        Thread.yield();
       } else if (found != OPEN || state.compareAndSet(OPEN, KEPT)) {
         return false;
       }

@@ -3,6 +3,7 @@ package io.causeline.agent.trace;
 import io.causeline.recorder.BuiltIn;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
+import java.util.List;
 import java.util.Set;
 
 /** A thread that the application starts is a task, and joining a thread is a wait. */
@@ -10,6 +11,10 @@ public final class Threads {
   /** A method reference, as in {@code threads.forEach(Thread::start)}, has only a hidden frame. */
   private static final StackWalker CALLERS =
       StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
+
+  /** Libraries that start their workers themselves, when somebody first needs one. */
+  private static final List<String> OWN_WORKERS =
+      List.of("kotlinx.coroutines.", "cats.effect.", "zio.");
 
   /** A thread begins its task only when it first needs a frame, but its time runs from here. */
   private record Started(SetUp setUp, int tick) {}
@@ -49,7 +54,10 @@ public final class Threads {
             frames
                 .filter(frame -> !isPartOfStarting(frame))
                 .findFirst()
-                .map(frame -> Tasks.isApplicationsCode(frame.getDeclaringClass()))
+                .map(
+                    frame ->
+                        Tasks.isApplicationsCode(frame.getDeclaringClass())
+                            && !Framework.startsWithAny(frame.getClassName(), OWN_WORKERS))
                 .orElse(false));
   }
 
