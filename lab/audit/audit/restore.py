@@ -1,6 +1,7 @@
 """A restore from a backup, under load."""
 
 import shutil
+from pathlib import Path
 
 from .abuse import REFERENCE_RULES
 from .application import start_bystander
@@ -16,7 +17,7 @@ def restored(trial: Trial) -> None:
     cluster = trial.cluster
     voters = list(cluster.members)
     # What was read before the restore is rightly lost, so the record begins after it.
-    trial.load(130, *LIGHT, recorded=False)
+    trial.load(150, *LIGHT, recorded=False)
     trial.at(10)
     cluster.kill(4)
     backup = shutil.copytree(cluster.data(4) / "ledger", cluster.folder / "backup")
@@ -30,25 +31,26 @@ def restored(trial: Trial) -> None:
     newcomer = start_bystander(trial)
     trial.at(45)
     cluster.kill(*voters)
-    with trial.outage():
-        cluster.wipe(*voters)
-        shutil.copytree(backup, cluster.data(4) / "ledger")
-        cluster.members.remove(5)
-        cluster.start(*voters)
-        wait_until(
-            lambda: all(cluster.client(i).call("status")[0] == 200 for i in voters), "five are up"
-        )
+    cluster.wipe(*voters)
+    shutil.copytree(backup, cluster.data(4) / "ledger")
+    cluster.members.remove(5)
+    cluster.start(*voters)
+    wait_until(lambda: all(cluster.client(i).call("status")[0] == 200 for i in voters), "5 are up")
     cluster.run("monitors", "recover")
-    cluster.await_members()
+    wait_until(lambda: bool(cluster.status()), "the cluster serves")
+    trial.outages.append((trial.began, trial.recorder.now()))
+    trial.recorder.start()
+    wait_until(lambda: live_nodes(cluster) == NODES + 1, "every JVM has joined anew")
+    trial.fault(0, trial.recorder.now() - trial.began)
     cluster.run("monitors", "add", cluster.addresses[5])
     cluster.members.append(5)
     cluster.await_members()
-    wait_until(lambda: live_nodes(cluster) == NODES + 1, "every JVM has joined anew")
-    trial.recorder.start()
-    trial.fault(0, trial.recorder.now() - trial.began)
     trial.await_simulator()
     newcomer.terminate()
     newcomer.wait()
+    # The simulator's watcher, too, has seen the reports that were lost.
+    for log in Path(trial.truth).glob("seen-*.jsonl"):
+        log.unlink()
     trial.judge()
     installed = cluster.client(0).call("rules")[1]["text"]
     trial.expect("rules-are-restored", LOST_RULE not in installed, "the lost rule is installed")
