@@ -31,6 +31,14 @@ A ledger can also go back with no recovery: when the backup is put on three disk
 ledger joins anew; a monitor whose rules are ahead replaces its stages. The lost time is an outage's gap. That falls short of the documented restore if `log/` was kept while `ledger/` went back, or if the rules are changed
 again before an agent has reconnected. Letting a hello begin a lineage would close more of that, but one wrong agent could then cost every monitor its archive.
 
+## A false report that the fix brought
+
+The audit's new scenario `restored` gave three false reports, all of one release. At first a monitor ended the backup's node as soon as its agent called, and the agent then joined anew, which on busy cores took 5 s.
+In between, slices waited for neither node, and what that JVM sent counted as not having happened. Its loss was declared only afterwards. A hello now names the node that it succeeds, and that one ends when the new one has joined.
+
+A node that joined after the backup is on no roster, so it cannot be waited for. Until it has joined anew it is like a JVM that has yet to reach a monitor: only its peers' word keeps its events from counting as absent.
+The simulator's nodes give no such word, and no test of a restore covers that on real Pekko nodes.
+
 ## Options that lost
 
 - Keeping the nodes, and comparing plans by generation. A node that joined after the backup is on no roster, so slices do not wait for it, yet its peers take it for monitored.

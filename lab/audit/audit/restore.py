@@ -39,6 +39,8 @@ def restored(trial: Trial) -> None:
     cluster.run("monitors", "recover")
     wait_until(lambda: bool(cluster.status()), "the cluster serves")
     trial.outages.append((trial.began, trial.recorder.now()))
+    # Until it is admitted again, the sixth may still show the lost checkedThrough.
+    trial.recorder.monitors = cluster.addresses[: len(voters)]
     trial.recorder.start()
     wait_until(lambda: live_nodes(cluster) == NODES + 1, "every JVM has joined anew")
     trial.fault(0, trial.recorder.now() - trial.began)

@@ -134,7 +134,7 @@ class MonitorTest extends WithMonitors {
   void aConnectedAgentHearsOfANewMonitor() throws IOException {
     ApiClient client = start(1);
     try (Socket agent = connect(addresses.get(0).agentPort(), Access.AGENT)) {
-      Frame frame = ask(agent, Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0, 0, 0)));
+      Frame frame = ask(agent, Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0)));
       client.addMonitor(unusedAddress().toString());
       while (!(frame instanceof Frame.Members)) {
         frame = ask(agent, new byte[0]);
@@ -148,7 +148,7 @@ class MonitorTest extends WithMonitors {
     ApiClient client = start(1);
     MonitorAddress address = addresses.get(0);
     byte[] garbage = "GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8);
-    byte[] hello = Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0, 0, 0));
+    byte[] hello = Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0));
 
     assertThatIOException().isThrownBy(() -> ask(address.agentPort(), Access.READER, hello));
     assertThatIOException().isThrownBy(() -> ask(address.peerPort(), Access.AGENT, hello));

@@ -3,6 +3,7 @@ package io.causeline.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.ApiClient;
+import io.causeline.api.Status;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
@@ -67,6 +68,11 @@ class RestoreTest extends WithMonitors {
                   assertThat(client.status().nodes())
                       .extracting(node -> node.name() + " " + node.state())
                       .containsExactlyInAnyOrder("older gone", "older live", "newer live"));
+      List<Status.Node> runs =
+          client.status().nodes().stream().filter(node -> node.name().equals("older")).toList();
+      assertThat(runs.get(0).since())
+          .as("the old node's end, which must leave no time in which neither is waited for")
+          .isAfterOrEqualTo(runs.get(1).since());
       assertThat(client.gaps())
           .anyMatch(
               gap ->
@@ -118,8 +124,9 @@ class RestoreTest extends WithMonitors {
     int port = addresses.get(0).agentPort();
     var welcome =
         (Frame.Welcome)
-            ask(port, Access.AGENT, Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0, 0, 0)));
-    var forgotten = new Frame.Hello("other", 2, welcome.cluster(), welcome.node() + 1, 0, 0, 0, 0);
+            ask(port, Access.AGENT, Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0)));
+    var forgotten =
+        new Frame.Hello("other", 2, welcome.cluster(), welcome.node() + 1, 0, 0, 0, 0, 0);
 
     assertThat(ask(port, Access.AGENT, Frames.encode(forgotten)))
         .isInstanceOfSatisfying(

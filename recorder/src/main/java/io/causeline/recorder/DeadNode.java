@@ -88,6 +88,11 @@ final class DeadNode implements Uplink.Source {
   }
 
   @Override
+  public long earlierToken() {
+    return 0;
+  }
+
+  @Override
   public void welcomed(Frame.Welcome welcome) {}
 
   @Override

@@ -9,8 +9,16 @@ import io.causeline.wire.protocol.Frame;
  * @param keyPrint the fingerprint of its hash key
  */
 record Identity(String name, long token, long cluster, int node, long keyPrint) {
-  Frame.Hello hello(long oldestBatch, long unheardMicros, int planVersion) {
+  Frame.Hello hello(long oldestBatch, long unheardMicros, int planVersion, long earlierToken) {
     return new Frame.Hello(
-        name, token, cluster, node, oldestBatch, keyPrint, unheardMicros, planVersion);
+        name,
+        token,
+        cluster,
+        node,
+        oldestBatch,
+        keyPrint,
+        unheardMicros,
+        planVersion,
+        earlierToken);
   }
 }

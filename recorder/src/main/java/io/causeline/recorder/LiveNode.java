@@ -67,6 +67,7 @@ final class LiveNode implements Uplink.Source {
   private boolean earlierBeganInTime;
 
   private long lostThrough;
+  private long earlierToken;
 
   /** The node of an earlier sender of this segment, until this one can say that it has ended. */
   private @Nullable Identity predecessor;
@@ -312,6 +313,11 @@ final class LiveNode implements Uplink.Source {
   }
 
   @Override
+  public long earlierToken() {
+    return earlierToken;
+  }
+
+  @Override
   public void welcomed(Frame.Welcome welcome) {
     if (clock == null) {
       identity =
@@ -384,6 +390,7 @@ final class LiveNode implements Uplink.Source {
     spool.clear();
     lastBatchAboutPeer = -1;
     awaitedBatch = -1;
+    earlierToken = identity.node() == 0 ? earlierToken : identity.token();
     identity = unregistered(identity.name());
     encoder = null;
     clock = null;

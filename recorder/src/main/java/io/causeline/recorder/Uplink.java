@@ -34,6 +34,9 @@ final class Uplink {
     /** The latest that it has recorded under; 0 if there is none. */
     int planVersion();
 
+    /** That of the node that the monitors last disowned; 0 if there is none. */
+    long earlierToken();
+
     void welcomed(Frame.Welcome welcome);
 
     void planned(Frame.Plan plan);
@@ -162,7 +165,9 @@ final class Uplink {
   }
 
   private Frame.Hello hello() {
-    return source.identity().hello(spool.oldest(), source.unheardMicros(), source.planVersion());
+    return source
+        .identity()
+        .hello(spool.oldest(), source.unheardMicros(), source.planVersion(), source.earlierToken());
   }
 
   private void handle(Call from, Frame frame, long now) throws IOException {

@@ -36,7 +36,7 @@ class DecoderFuzzTest {
           new Capture(EventKind.SEND, "Gate", "Order", List.of("id", "name", "price", "absent")));
   private static final List<Frame> FRAMES =
       List.of(
-          new Frame.Hello("dock-1", 1, 2, 3, 4, 5, 0, 0),
+          new Frame.Hello("dock-1", 1, 2, 3, 4, 5, 0, 0, 0),
           new Frame.Welcome(1, 2, 3, 4, 5, List.of("a:1", "b:2")),
           new Frame.Refused(Frame.Reason.REJECTED, "no"),
           new Frame.Plan(PLAN.encode(), true, 5),

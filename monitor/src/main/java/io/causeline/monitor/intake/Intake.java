@@ -245,7 +245,7 @@ public final class Intake implements FetchServer.Spools {
       whenStored(
           session,
           ledger.registerNode(run(hello), hello.name(), hello.keyPrint(), begunAt(hello)),
-          node -> welcome(session, hello, node));
+          node -> succeed(session, hello, node));
     } else if (isOfThisHistory(hello, view) && view.node(hello.node()) != null) {
       resume(session, hello);
     } else {
@@ -258,18 +258,27 @@ public final class Intake implements FetchServer.Spools {
     View view = around.ledger().view();
     Integer id = view.nodeByRun().get(run(hello));
     NodeState node = id == null || id != hello.node() ? null : view.node(id);
-    Runnable disown =
-        () -> refuse(session.link, Reason.UNKNOWN_NODE, "these monitors do not know the node");
-    if (node == null) {
-      disown.run();
-    } else if (isOfThisHistory(hello, view)) {
+    if (node == null || !isOfThisHistory(hello, view)) {
+      refuse(session.link, Reason.UNKNOWN_NODE, "these monitors do not know the node");
+    } else {
+      welcome(session, hello, node);
+    }
+  }
+
+  /**
+   * A JVM that ran through a recovery ends its old node only once the new one has joined. So slices
+   * wait for one or the other, and no verdict is given as if that JVM had done nothing between.
+   */
+  private void succeed(Session session, Frame.Hello hello, NodeState node) {
+    View view = around.ledger().view();
+    Integer earlier = view.nodeByRun().get(Long.toHexString(hello.earlierToken()));
+    if (hello.earlierToken() == 0 || earlier == null || NodeMarks.hasEnded(view.node(earlier))) {
       welcome(session, hello, node);
     } else {
-      // It ran through a recovery. The node that takes its place owns up to what it has missed.
       whenStored(
           session,
-          around.ledger().setNodeStatus(node.id(), Status.GONE, around.clock().now()),
-          done -> disown.run());
+          around.ledger().setNodeStatus(earlier, Status.GONE, node.joinedAt()),
+          done -> welcome(session, hello, node));
     }
   }
 

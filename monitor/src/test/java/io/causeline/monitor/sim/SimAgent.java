@@ -106,7 +106,8 @@ final class SimAgent {
     SimMonitor.Jvm process = world.monitors.get(monitorIndex).process;
     connection = process == null ? null : new Connection(process);
     if (connection != null) {
-      connection.toMonitor(new Frame.Hello(name, token, node == 0 ? 0 : 1, node, oldest, 0, 0, 0));
+      connection.toMonitor(
+          new Frame.Hello(name, token, node == 0 ? 0 : 1, node, oldest, 0, 0, 0, 0));
     }
   }
 

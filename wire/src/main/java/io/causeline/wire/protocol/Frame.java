@@ -23,6 +23,7 @@ public sealed interface Frame {
    * @param keyPrint the fingerprint of the agent's hash key; 0 if it has none
    * @param unheardMicros for how long a new node's events may have gone unrecorded
    * @param planVersion the latest that the node has recorded under; 0 if there is none
+   * @param earlierToken that of the node whose place a new one takes; 0 if there is none
    */
   record Hello(
       String name,
@@ -32,7 +33,8 @@ public sealed interface Frame {
       long oldestBatch,
       long keyPrint,
       long unheardMicros,
-      int planVersion)
+      int planVersion,
+      long earlierToken)
       implements Frame {}
 
   /**

@@ -169,6 +169,7 @@ public final class Frames {
       out.writeLong(hello.keyPrint());
       out.writeLong(hello.unheardMicros());
       out.writeInt(hello.planVersion());
+      out.writeLong(hello.earlierToken());
     } else if (frame instanceof Frame.Welcome welcome) {
       out.writeByte(WELCOME);
       out.writeLong(welcome.cluster());
@@ -279,7 +280,8 @@ public final class Frames {
         in.readLong(),
         in.readLong(),
         in.readLong(),
-        in.readInt());
+        in.readInt(),
+        in.readLong());
   }
 
   private static Frame.Reason readReason(DataInputStream in) throws IOException {
