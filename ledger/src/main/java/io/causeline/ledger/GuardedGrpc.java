@@ -8,6 +8,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcServices;
@@ -25,11 +26,9 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.ProtoUtils;
 
 /**
- * Ratis's gRPC transport, except that a follower refuses entries which overlap some that it is
- * still writing. The leader then sends them again.
- *
- * <p>Ratis takes an entry that it is still writing for one that it has, and so would acknowledge a
- * repeat of it before it is synced.
+ * Ratis's gRPC transport, except that a follower holds back entries which overlap some that it is
+ * still writing. Ratis takes an entry that it is still writing for one that it has, and so would
+ * acknowledge a repeat of it before it is synced.
  *
  * <p>It also passes requests for votes through {@link Ballots}, and notes the {@link Senders}.
  */
@@ -61,9 +60,12 @@ public final class GuardedGrpc implements RpcType {
     };
   }
 
-  private record Append(long lastIndex, CompletableFuture<?> reply) {}
+  private record Append(long lastIndex, AtomicBoolean begun, CompletableFuture<?> reply) {}
 
   private static final class Guard implements InvocationHandler {
+    /** Bounds what waits for a disk that hangs. */
+    private static final int UNANSWERED_MAX = 8;
+
     private final RaftServer server;
     private final List<Append> unanswered = new ArrayList<>();
     private final Ballots ballots = new Ballots();
@@ -76,12 +78,13 @@ public final class GuardedGrpc implements RpcType {
     public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
       if (method.getName().equals("appendEntriesAsync")
           && arguments[0] instanceof AppendEntriesRequestProto request) {
+        ballots.onCallFromLeader();
         finishCopy(request);
         return request.getEntriesCount() > 0 ? append(request) : server.appendEntriesAsync(request);
       }
       if (method.getName().equals("requestVote")
           && arguments[0] instanceof RequestVoteRequestProto request) {
-        return server.requestVote(ballots.admit(request, groupOf(request.getServerRequest())));
+        return ballots.answer(request, groupOf(request.getServerRequest()));
       }
       try {
         return method.invoke(server, arguments);
@@ -112,16 +115,35 @@ public final class GuardedGrpc implements RpcType {
       return server.getDivision(ProtoUtils.toRaftGroupId(request.getRaftGroupId()));
     }
 
+    /** A refusal ends the stream, and with it the answer that the leader is waiting for. */
     private synchronized CompletableFuture<?> append(AppendEntriesRequestProto request)
         throws IOException {
       long first = request.getEntries(0).getIndex();
       unanswered.removeIf(earlier -> earlier.reply().isDone());
-      if (unanswered.stream().anyMatch(earlier -> earlier.lastIndex() >= first)) {
+      boolean held =
+          unanswered.stream()
+              .anyMatch(earlier -> !earlier.begun().get() || earlier.lastIndex() >= first);
+      if (held && unanswered.size() >= UNANSWERED_MAX) {
         throw new IOException("entry " + first + " is still being written");
       }
-      CompletableFuture<?> reply = server.appendEntriesAsync(request);
-      unanswered.add(new Append(first + request.getEntriesCount() - 1, reply));
+      AtomicBoolean begun = new AtomicBoolean();
+      List<Append> awaited = held ? unanswered : List.of();
+      CompletableFuture<?> reply =
+          CompletableFuture.allOf(
+                  awaited.stream().map(Append::reply).toArray(CompletableFuture<?>[]::new))
+              .thenCompose(written -> begin(request, begun));
+      unanswered.add(new Append(first + request.getEntriesCount() - 1, begun, reply));
       return reply;
+    }
+
+    private CompletableFuture<?> begin(AppendEntriesRequestProto request, AtomicBoolean begun) {
+      try {
+        return server.appendEntriesAsync(request);
+      } catch (IOException e) {
+        return CompletableFuture.failedFuture(e);
+      } finally {
+        begun.set(true);
+      }
     }
   }
 }

@@ -17,6 +17,7 @@ import org.apache.ratis.util.TimeDuration;
 /** Where the ledger departs from Ratis's defaults. */
 final class RaftSettings {
   static final SizeInBytes ENTRY_MAX = SizeInBytes.valueOf("6MB");
+  static final long ELECTION_MILLIS_MIN = 1_000;
 
   private RaftSettings() {}
 
@@ -32,7 +33,7 @@ final class RaftSettings {
     RaftServerConfigKeys.setStorageDir(p, List.of(logDir.toFile()));
 
     // The leader sends a heartbeat after half of the least timeout.
-    Rpc.setTimeoutMin(p, millis(1000));
+    Rpc.setTimeoutMin(p, millis(ELECTION_MILLIS_MIN));
     Rpc.setTimeoutMax(p, millis(1400));
     Rpc.setFirstElectionTimeoutMin(p, millis(300));
     Rpc.setFirstElectionTimeoutMax(p, millis(900));

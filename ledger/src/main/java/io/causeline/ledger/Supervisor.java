@@ -141,6 +141,8 @@ final class Supervisor implements AutoCloseable {
     if (outage() != givenIn) {
       throw new RefusedException("the request was made in an earlier outage");
     }
+    // The first call to a monitor that has just started may only make the connection.
+    survey.take(standing());
     List<Standing> answers = survey.take(standing());
     if (leaderAmong(answers).isPresent() || Recovery.best(answers).clusterId() == 0) {
       throw new RefusedException("there is nothing to recover: " + problem);

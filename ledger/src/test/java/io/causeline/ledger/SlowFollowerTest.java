@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.MetadataProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
@@ -58,10 +59,12 @@ class SlowFollowerTest {
       }
       // The leader has reconnected, and sends the same entry again with two later ones.
       CompletableFuture<Long> again = append(channel, life.self(), 3);
-      again.copy().completeOnTimeout(0L, 2, TimeUnit.SECONDS).get();
+      assertThat(again.copy().completeOnTimeout(Long.MIN_VALUE, 2, TimeUnit.SECONDS).get())
+          .as("it is neither acknowledged nor refused meanwhile")
+          .isEqualTo(Long.MIN_VALUE);
       diskWakes.complete(true);
       assertThat(first.get()).isZero();
-      long acknowledged = again.get() >= 0 ? again.get() : append(channel, life.self(), 3).get();
+      long acknowledged = again.get();
 
       Path segments = folder.logOf(life.self()).resolve(GROUP + "/current");
       Position onDisk = LogTail.read(segments, new Position(0, 0, -1), entry -> {});
@@ -119,6 +122,51 @@ class SlowFollowerTest {
     } finally {
       channel.shutdownNow();
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void aPreVoteThatItGrantsIsNoSignOfItsOldLeader(@TempDir Path dir) throws Exception {
+    Member self = TestCluster.member(0, TestCluster.freePort());
+    LedgerConfig config = new LedgerConfig(dir, self, List.of(self), null, () -> 0);
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(config.listenAddress()).usePlaintext().build();
+    try (DataFolder folder = new DataFolder(dir);
+        Replica replica = new Replica(folder, stored -> {});
+        Life life = new Life(config, folder, null, Peers.service(Map.of()), 4096)) {
+      new Store(Files.createDirectories(folder.store()), true).close();
+      replica.reopen();
+      String nowhere = TestCluster.member(1, TestCluster.freePort()).ledgerAddress();
+      Voter first = new Voter("first", "life", nowhere);
+      Voter second = new Voter("second", "life", nowhere);
+      List<Voter> voters =
+          List.of(life.self(), new Voter("leader", "its-life", nowhere), first, second);
+      life.enter(GROUP, voters, new RaftMachine(replica, from -> new CompletableFuture<>()));
+      assertThat(append(channel, life.self(), 1).get()).isZero();
+
+      while (!grantsPreVote(channel, life.self(), first, 0)) {
+        Thread.sleep(5);
+      }
+
+      assertThat(grantsPreVote(channel, life.self(), second, 0)).isTrue();
+      assertThat(grantsPreVote(channel, life.self(), second, -1)).as("a shorter log").isFalse();
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  private static boolean grantsPreVote(
+      ManagedChannel channel, Voter to, Voter from, long lastIndex) {
+    var request =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(fromLeaderTo(to).setRequestorId(from.id().toByteString()))
+            .setPreVote(true)
+            .setCandidateTerm(1);
+    request.getCandidateLastEntryBuilder().setTerm(1).setIndex(lastIndex);
+    return RaftServerProtocolServiceGrpc.newBlockingStub(channel)
+        .requestVote(request.build())
+        .getServerReply()
+        .getSuccess();
   }
 
   private void stallDiskOf(Voter voter) {
