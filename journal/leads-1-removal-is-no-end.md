@@ -33,7 +33,11 @@
 quarantined the dead member keeps order unchecked too. Agents of 0.2.0 say no partings, so with them every verdict that a dead member touches waits for the operator.
 Formats: a new notice in batch format 3, a new remark, and more in a checkpoint.
 
-**Left.** A removed member can still write to a shared journal, or read from it. What it does on reading what a live member persisted after the removal is not counted for a forward clause.
+**The journal was missed at first** (order-3, from the tester of these fixes). A cut-off member persisted a payment, a live one recovered it, and 20 correct releases of 20 were reported. The fix had relied on the
+check for writers with no agent, which a busy system saturates. Now `preceded by` needs that check's proof, that all which the trigger's past recovered has a known writer, whenever a cut-off node could have written in the window
+(`RemovedNodeTest.whatItMayHaveWrittenToTheJournalSinceCounts`). Those proofs are rationed, so on a busy persistent cluster some such triggers stay unchecked until `nodes gone`.
+
+**Left.** A removed member can also read from a shared journal. What it does on reading what a live member persisted after the removal is not counted for a forward clause.
 
 **`node-killed` still fails.** At its own load it was run only on four crowded cores, which were overloaded before the kill. At 20,000 messages a second and a bug rate of 1% it had no wrong verdict, and kept two of its four limits:
 218 of 270,913 other triggers were unchecked, and 362 of 395 violations were reports. Only 156 of 166 planted violations after the removal were reports, and 2 of 5 in flight.

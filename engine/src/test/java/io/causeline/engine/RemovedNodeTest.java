@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import io.causeline.engine.Scene.Node;
 import io.causeline.report.NodeState.Status;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +47,26 @@ class RemovedNodeTest {
     Entity payment = scene.east.start("Payment", 1);
     payment.wakes().sends(new Ack(1));
     assertReported(scene);
+  }
+
+  @Test
+  void whatItMayHaveWrittenToTheJournalSinceCounts() throws RuleException {
+    Scene scene = cluster(PAID);
+    scene.west.canPersist();
+    scene.west.start("Dock", 8).wakes();
+    // So many writes that the monitors no longer remember which states were reached.
+    Entity busy = scene.east.start("Truck", 1).wakes();
+    LongStream.range(100, 2_100).forEach(state -> busy.writes(state, 1));
+    remove(scene);
+
+    scene.east.start("Dock", 7).recoversEventOfAge(7, ofMillis(500)).wakes().sends(new Release(1));
+    Instant at = scene.now();
+    scene.pass(ofSeconds(1));
+    scene.east.start("Dock", 6).wakes().sends(new Release(2));
+    scene.pass(ofSeconds(6));
+
+    assertThat(scene.isUnderGap("r", 1, at)).isTrue();
+    assertThat(scene.reports()).singleElement().matches(it -> it.bindings().containsValue(2L));
   }
 
   @Test

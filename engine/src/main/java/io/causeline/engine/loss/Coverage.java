@@ -198,9 +198,15 @@ public final class Coverage {
         && areTied(seer, Groups.HOSTS);
   }
 
-  /** Whether something with no agent may have written to the viewer's journals since a time. */
+  /**
+   * Whether something with no agent may have written to the viewer's journals since a time. So may
+   * a node that is cut off, since a removal does not keep it from the journal.
+   */
   public boolean mayLackWritesSince(int seer, long from) {
-    return known.journals.mayHaveUnmonitoredWriteSince(from)
+    IntPredicate cutOff = node -> wasCutOffBefore(node, from) && known.ableToPersist.contains(node);
+    return (known.journals.mayHaveUnmonitoredWriteSince(from)
+            || (known.journals.wasUsedSince(from)
+                && known.lostEvents.overlaps(from, Long.MAX_VALUE, cutOff)))
         && !(known.ties.hasSpoken(seer) && !areTied(seer, Groups.HOSTS));
   }
 
