@@ -10,6 +10,6 @@ Found as history-3 by the tester who checked a record of clients' requests.
 of which showed that a new vote could be had, does the life end. Voters with no leader also make a new connection to each other voter that begins to answer, since
 gRPC and TCP back off for up to two minutes after a cut.
 
-**Test.** `ElectionTest.votersThatCannotBeCalledKeepTheirVotes`.
+**Test.** `MajorityTest.votersThatCannotBeCalledKeepTheirVotes`.
 
 **Cost.** A sender that is stuck for another cause than its connection is now cured after 15 s, and not 4 s.

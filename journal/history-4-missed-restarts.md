@@ -12,4 +12,4 @@ the logs and stores the vote, so there is one vote in each term, and no old or e
 
 **Not chosen.** Keeping an id across restarts breaks the rule in [ledger-rejoin.md](ledger-rejoin.md). Catching up from a monitor that does not lead would need a second way to write Ratis's log.
 
-**Test.** `ElectionTest.aVoterThatMissedTwoRestartsVotesForThoseWhoRestarted`. **Cost.** None.
+**Test.** `MajorityTest.aVoterThatMissedTwoRestartsVotesForThoseWhoRestarted`. **Cost.** None.

@@ -9,4 +9,4 @@ Found as operator-8 by the tester of the operator's tools.
 **Fix.** The monitor that takes the request asks each voter, and refuses unless the others that run are a majority. A monitor can die just after that, so the leader also starts no change
 of voters whose result has no live majority. It waits, with the old voters, until there is one.
 
-**Test.** `ElectionTest.aRemovalThatWouldLeaveNoMajorityIsRefused`. **Cost.** A removal takes up to 0.7 s longer if a voter is cut off.
+**Test.** `MajorityTest.aRemovalThatWouldLeaveNoMajorityIsRefused`. **Cost.** A removal takes up to 0.7 s longer if a voter is cut off.

@@ -16,6 +16,6 @@ log sends none at all. The follower now gives the notice to itself at the next h
 
 **Lead 6, threads that die unnoticed.** Also real: an `Error` ended the supervisor's loop with no word. A task's failure now goes to the process's handler, which halts the monitor if it is fatal.
 
-**Tests.** `ElectionTest.aMonitorThatDiesWhileItRejoinsKeepsNoOneOut`, `SlowFollowerTest.takesEntriesAfterACopyThoughNoLeaderAsksAboutItAgain` and `LedgerThreadTest`.
+**Tests.** `MajorityTest.aMonitorThatDiesWhileItRejoinsKeepsNoOneOut`, `SlowFollowerTest.takesEntriesAfterACopyThoughNoLeaderAsksAboutItAgain` and `LedgerThreadTest`.
 
 **Cost.** A death during a rejoin holds the next one up for 4 s, and a slow newcomer for 9 s.

@@ -9,7 +9,7 @@ Found as upkeep-1 by a second tester of the operator's tools.
 **Fix.** A leader asks each voter that does not answer its entries. If one is in a later generation of the same cluster, the leader ends its life, and its followers then find the new
 group as they would after any outage. What they acknowledged meanwhile is [kept aside](operator-3-old-consent.md). A restore at wholly new addresses is not noticed, on purpose: it may be a drill.
 
-**Test.** `ElectionTest.aMajorityThatARecoveryGaveUpDoesNotGoOnAsASecondCluster`. **Cost.** One call every 0.4 s to each voter that is down.
+**Test.** `MajorityTest.aMajorityThatARecoveryGaveUpDoesNotGoOnAsASecondCluster`. **Cost.** One call every 0.4 s to each voter that is down.
 
 ## Found on the way
 
