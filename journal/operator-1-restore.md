@@ -36,6 +36,10 @@ again before an agent has reconnected. Letting a hello begin a lineage would clo
 The audit's new scenario `restored` gave three false reports, all of one release. At first a monitor ended the backup's node as soon as its agent called, and the agent then joined anew, which on busy cores took 5 s.
 In between, slices waited for neither node, and what that JVM sent counted as not having happened. Its loss was declared only afterwards. A hello now names the node that it succeeds, and that one ends when the new one has joined.
 
+That was a real hole, but the next run had eight false reports. Three nodes had joined, and began to record only 3 s later, once their clocks had settled. Such a node's first batch spans the slices since it joined, so they were
+sealed as whole, and the loss that the batch declares was read only in its own slice. That hole is older than the restore: it was open for any JVM that ran before it had a monitor. `Sealer` now gives each slice the losses
+that a spanning piece declares for it (`SealerTest.aFirstPieceThatComesLateTellsItsLossInTheSlicesThatItSpans`).
+
 A node that joined after the backup is on no roster, so it cannot be waited for. Until it has joined anew it is like a JVM that has yet to reach a monitor: only its peers' word keeps its events from counting as absent.
 The simulator's nodes give no such word, and no test of a restore covers that on real Pekko nodes.
 

@@ -93,7 +93,7 @@ public interface Ledger extends Changes, AutoCloseable {
   /** Adds to the catalog whichever of these it lacks. */
   CompletableFuture<Void> addToCatalog(List<Sighting> sightings);
 
-  /** If this monitor leads, it hands the lead to the voter that is best placed, if there is one. */
+  /** If this monitor leads, it hands the lead to the next voter by name that it hears. */
   void resign();
 
   /** Names the present loss of a majority, as this monitor sees it. Refused if there is none. */

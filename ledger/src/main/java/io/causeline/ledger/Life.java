@@ -177,9 +177,10 @@ final class Life implements AutoCloseable {
     }
   }
 
-  /** If this life leads, and another voter could, that one takes over. */
+  /** If this life leads, and another voter could, the next by name takes over. */
   void resign() throws IOException {
-    RaftPeerId successor = leading() ? senders.best(voters()).orElse(null) : null;
+    RaftPeerId successor =
+        leading() ? senders.nextAfter(self().name(), voters()).orElse(null) : null;
     if (successor != null) {
       handLeadTo(successor);
     }

@@ -1,6 +1,5 @@
 package io.causeline.ledger;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,12 +42,12 @@ final class Senders {
     return backers + 1 > voters.size() / 2;
   }
 
-  /** Of these voters, the one that answers and has most of the log. */
-  Optional<RaftPeerId> best(List<Voter> voters) {
-    return heard().stream()
-        .filter(one -> voters.contains(Voter.of(one.getPeer())))
-        .max(Comparator.comparingLong(FollowerInfo::getMatchIndex))
-        .map(FollowerInfo::getId);
+  /**
+   * Of these voters, the next that answers, in a ring of their names. So a lead that is handed on
+   * again and again reaches each of them, and does not go to and fro between two that are unfit.
+   */
+  Optional<RaftPeerId> nextAfter(String name, List<Voter> voters) {
+    return Voter.nextAfter(name, voters.stream().filter(this::hears).toList()).map(Voter::id);
   }
 
   /**

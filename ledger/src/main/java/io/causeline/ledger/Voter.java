@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftPeer;
@@ -45,5 +47,13 @@ record Voter(String name, String life, String address) {
 
   RaftPeer peer() {
     return RaftPeer.newBuilder().setId(id()).setAddress(address).build();
+  }
+
+  /** The one that follows a name, in a ring of their names. */
+  static Optional<Voter> nextAfter(String name, List<Voter> voters) {
+    return voters.stream()
+        .min(
+            Comparator.<Voter, Boolean>comparing(one -> one.name().compareTo(name) <= 0)
+                .thenComparing(Voter::name));
   }
 }

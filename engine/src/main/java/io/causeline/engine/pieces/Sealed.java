@@ -9,6 +9,8 @@ import java.util.List;
  *
  * @param pieces by node and number
  * @param holes the times of the nodes whose pieces are not all here
+ * @param foretold the losses in its time that a piece of a later slice declares
  * @param changes what {@link PieceIndex#changes} said before the pieces were gathered
  */
-public record Sealed(Extent extent, List<Piece> pieces, List<Remark> holes, long changes) {}
+public record Sealed(
+    Extent extent, List<Piece> pieces, List<Remark> holes, List<Remark> foretold, long changes) {}

@@ -47,6 +47,7 @@ public final class Sealer {
     long lastSlice = pieces.isEmpty() ? Slices.endedBy(situation.rosterTime()) : slice;
     long latestEarlier = 0;
     List<NodeState> missing = new ArrayList<>();
+    List<BatchHeader> later = new ArrayList<>();
     for (NodeState node : situation.roster()) {
       if (node.joinedAt() > Slices.lastMicro(slice)) {
         lastSlice = Math.min(lastSlice, Slices.of(node.joinedAt()) - 1);
@@ -54,6 +55,7 @@ public final class Sealer {
         Piece span = index.spanning(node.id(), slice);
         if (span != null && span.header().slice() > slice) {
           lastSlice = Math.min(lastSlice, span.header().slice() - 1);
+          later.add(span.header());
         } else if (span != null) {
           lastSlice = Math.min(lastSlice, span.header().lastSliceCovered());
           latestEarlier = Math.max(latestEarlier, latestOfNode(span.header()));
@@ -84,7 +86,29 @@ public final class Sealer {
     }
     IntList lacking = IntImmutableList.toList(holes.stream().mapToInt(Remark::node));
     return new Sealed(
-        extent(slice, lastSlice, lacking, latestEarlier, pieces), pieces, holes, changes);
+        extent(slice, lastSlice, lacking, latestEarlier, pieces),
+        pieces,
+        holes,
+        lossesIn(slice, lastSlice, later),
+        changes);
+  }
+
+  /**
+   * A later piece shows that its node has no record in these slices, and it may say why: as that
+   * the node had joined, and was not yet recording. In its own slice that would come too late.
+   */
+  private static List<Remark> lossesIn(long slice, long lastSlice, List<BatchHeader> later) {
+    List<Remark> losses = new ArrayList<>();
+    for (BatchHeader header : later) {
+      for (Notice notice : header.notices()) {
+        if (notice instanceof Notice.Loss loss
+            && loss.from() <= Slices.lastMicro(lastSlice)
+            && loss.to() >= Slices.firstMicro(slice)) {
+          losses.add(Remark.of(header.node(), loss));
+        }
+      }
+    }
+    return losses;
   }
 
   /** The ledger may know of a later piece than is here, and one before the silence may be lost. */

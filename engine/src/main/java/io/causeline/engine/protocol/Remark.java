@@ -2,6 +2,7 @@ package io.causeline.engine.protocol;
 
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Notice;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +83,18 @@ public record Remark(
 
   public static Remark of(Kind kind, int node, long from, long to, String reason) {
     return new Remark(kind, node, from, to, "", reason, 0, List.of());
+  }
+
+  /** A loss that a node has declared. */
+  public static Remark of(int node, Notice.Loss loss) {
+    Kind kind =
+        switch (loss.scope()) {
+          case STEPS -> Kind.LOST_STEPS;
+          case ALL -> Kind.LOST_EVENTS;
+          case PEER -> Kind.UNMONITORED_PEER;
+        };
+    long from = Math.max(1, loss.from());
+    return of(kind, node, from, Math.max(from, loss.to()), loss.reason());
   }
 
   void write(ByteWriter out) {

@@ -86,7 +86,7 @@ final class ArchivedSlice implements RecordFinder {
     // The asker works out from the archives' holdings whether anything is missing.
     long number = stored.head().slice();
     var extent = new Extent(number, number, IntList.of(), 0, 0, new long[0]);
-    slice = new KeptSlice(new Sealed(extent, pieces, List.of(), 0));
+    slice = new KeptSlice(new Sealed(extent, pieces, List.of(), List.of(), 0));
   }
 
   /** Null if the monitor no longer has all the pieces. */

@@ -98,6 +98,7 @@ final class Linker {
     latestWitness = Slices.lastMicro(sealed.extent().slice()) + Cell.FIRST_RECEIVE_WITHIN / 2;
     IntList lacking = new IntArrayList(sealed.extent().lacking());
     sealed.holes().forEach(remarks::add);
+    sealed.foretold().forEach(remarks::add);
     sealed.pieces().forEach(piece -> remarks.addHeader(piece.header(), plan.edition().version()));
     for (int piece = 0; piece < table.pieces.length; piece++) {
       BatchHeader header = table.pieces[piece].header();

@@ -104,14 +104,7 @@ final class Remarks {
     }
     for (Notice notice : header.notices()) {
       if (notice instanceof Notice.Loss loss) {
-        Remark.Kind kind =
-            switch (loss.scope()) {
-              case STEPS -> Remark.Kind.LOST_STEPS;
-              case ALL -> Remark.Kind.LOST_EVENTS;
-              case PEER -> Remark.Kind.UNMONITORED_PEER;
-            };
-        long from = Math.max(1, loss.from());
-        add(Remark.of(kind, node, from, Math.max(from, loss.to()), loss.reason()));
+        add(Remark.of(node, loss));
       } else if (notice instanceof Notice.Ties ties) {
         tiedAt = Math.min(tiedAt, header.since());
         long inTouch = addPartings(header, ties) ? 1 : 0;

@@ -13,6 +13,7 @@ import io.causeline.report.NodeState.Status;
 import io.causeline.report.OpenSince;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
+import io.causeline.wire.Notice;
 import io.causeline.wire.Slices;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,19 @@ class SealerTest implements PieceSource {
   @Override
   public long retentionMicros() {
     return Long.MAX_VALUE;
+  }
+
+  @Test
+  void aFirstPieceThatComesLateTellsItsLossInTheSlicesThatItSpans() {
+    arrives(east, END);
+    westState = new NodeState(3, "west", START, Status.LIVE, START);
+    BatchWriter joiner = new BatchWriter(3);
+    long begun = END + 30 * Slices.MICROS;
+    var loss = new Notice.Loss(1, begun, Notice.Scope.ALL, "it ran before it reached a monitor");
+    joiner.notice(loss);
+    arrives(joiner, begun);
+
+    assertThat(sealedAt(begun).foretold()).containsExactly(Remark.of(3, loss));
   }
 
   private BatchWriter started(int node) {
