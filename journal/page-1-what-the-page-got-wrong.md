@@ -20,6 +20,8 @@ and grey is the safe side.
 
 For page-6, a browser that has dropped the page from its cache shows its own error, which no page can mend.
 
+The test of page-5 was first written over an existing `ElectionTest`, which dropped six tests of the ledger until a tester noticed. They are now `MajorityTest`.
+
 **Cost.** With the fleet off, the chart shows no green at all, since nothing says since when it has been off.
 A true loss of the majority is named 3.5 s later than before.
 

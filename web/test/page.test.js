@@ -320,7 +320,7 @@ test("a page that a monitor serves moves on when that monitor freezes", async ()
     // Back loads the page from the browser's cache, with no monitor to ask for the others.
     await direct.route(`${origins[0]}/**`, (route) => {
       const url = new URL(route.request().url());
-      return /^\/(api|ready)/.test(url.pathname)
+      return /^\/(api\/|ready\.svg)/.test(url.pathname)
         ? route.abort()
         : route.fulfill({
             path: fileURLToPath(
