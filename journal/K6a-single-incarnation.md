@@ -9,3 +9,5 @@ are reported. Each report named its assumption, but a report must be true.
 assumption still open, and so do archived batches that name shards.
 
 **Tests.** Three cases of `AbsenceTest` now ask for a suspect with a whole chain, as does `Owed` in the property test. The verifier no longer excuses any report for this assumption. The two mutants now put it back.
+
+**Cost.** In K6a's script, 20 false reports became none. The true reports that it costs were not counted by themselves. [leads-1](leads-1-removal-is-no-end.md) has what `node-killed` gives with this and the new meaning of a removal together.

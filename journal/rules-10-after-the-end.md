@@ -15,8 +15,11 @@ A partition keeps at most one code for each 512 bytes of the heap for slices. Pa
 ## rules-11: a trigger after the end stayed open for ever
 
 Only an end after the trigger closed its window. Now a trigger whose history has ended, with no start since, is unchecked after 2 s unless its event has come. One with no known start may belong to a flow that is older than
-the rule, so it waits as long as an end is remembered. Flagging it at once would have put every flow in flight under a gap when a rule is added.
+the rule, so it gets a gap only after as long as an end is remembered, and stays open. Flagging it at once would have put every flow in flight under a gap when a rule is added.
 
 The first try also counted an end that was in the row but not yet old enough to be judged, and so gave up on triggers before their end. Four of the property test's cases showed that.
 
-`HistoryEndTest` shows both.
+The fix at first also dropped that trigger then (order-4, from the tester of these fixes). So a new rule reported no flow in flight that lasted over 10 minutes, where 0.2.0 had. Such a flow is now decided again, and gets no gap if the rule came to a running system.
+There, a trigger that comes after its end has been forgotten still stays open for ever. It cannot be told from one of an old flow.
+
+`HistoryEndTest` shows all of this.

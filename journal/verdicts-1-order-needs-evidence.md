@@ -44,11 +44,15 @@ this start" was read as "no predecessor". The doubt came up only if the two side
 ## What it costs
 
 - Batch format 3, which only adds to format 2. Archives are read as they are. Checkpoints change.
-- A record for each persisted event, and two for each incarnation. An index entry and a catalog entry for each entity in each piece. None of this was measured.
+- A record for each persisted event, and two for each incarnation. An index entry and a catalog entry for each entity in each piece.
 - A search that ends in no takes one more round if it met an entity.
 - Plain entities have an unknown order across a restart of the whole cluster, where they used to be joined. So have persistent actors that move with nothing persisted,
   and namesakes on two local journals, although those could be told to be different actors.
 - After such a restart, or when an unsharded persistent actor has moved, an old order is read from the archives. So it is after the first deploy of nodes that ran entities before the first rules.
+
+Three runs each of 0.2.0 and of the code with these and many other fixes ran `lab/check pekko-moving`, `pekko-rolling` and `pekko-reference` side by side on 32 quiet cores. All passed, with 0, 0 and 10 triggers unchecked on both.
+Together they took 2,585 to 2,637 s of CPU, where 0.2.0 took 2,440 to 2,603. The p99 delay of reports was 1.4 to 1.6 s in `pekko-moving`, where it had been 1.2 to 1.4, and 0.9 to 1.0 s in `pekko-rolling`, where it had been 0.7 to 1.1.
+On four crowded cores `pekko-moving` is overload for both: 14% were unchecked with 0.2.0, and 31% and 55% with the first version of this fix. A search therefore now asks about writes only once its sides have passed.
 
 ## What was weighed and dropped
 

@@ -91,16 +91,50 @@ class HistoryEndTest {
     assertThat(scene.gaps()).isEmpty();
   }
 
+  @Test
+  void aFlowWithNoKnownStartIsStillReportedHoursLater() throws RuleException {
+    Scene scene = scene("must be followed by Yard sends Ack(shipment: s)");
+    Scene.Entity yard = scene.east.start("Yard", 1);
+    send(yard, new Release(1));
+    scene.pass(ofMinutes(170));
+    send(yard, new Delivered(1));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.reports()).hasSize(1);
+  }
+
+  @Test
+  void aFlowThatIsOlderThanItsRuleIsDecidedHoursLater() throws RuleException {
+    Scene scene = new Scene(Freight.PAID);
+    Scene.Entity yard = scene.east.start("Yard", 1);
+    send(yard, new Book(1));
+    scene.pass(ofSeconds(1));
+    scene.apply(rule("must be followed by Yard sends Ack(shipment: s)"));
+    scene.east.takePlan();
+    scene.west.takePlan();
+    scene.pass(ofSeconds(5));
+    send(yard, new Release(1));
+    scene.pass(ofMinutes(170));
+    send(yard, new Ack(1), new Delivered(1));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.counts("r").held()).isEqualTo(1);
+    assertThat(scene.counts("r").unchecked()).isZero();
+  }
+
   private static Scene scene(String clause) throws RuleException {
-    return new Scene(
-        """
+    return new Scene(rule(clause));
+  }
+
+  private static String rule(String clause) {
+    return """
         rule r {
           history from Yard sends Book(shipment: s) until Yard sends Delivered(shipment: s)
           when Yard sends Release(shipment: s)
           %s
         }
         """
-            .formatted(clause));
+        .formatted(clause);
   }
 
   private static void send(Scene.Entity yard, Object... messages) {

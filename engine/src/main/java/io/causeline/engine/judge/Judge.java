@@ -100,6 +100,12 @@ final class Judge {
       // Steps that went uncounted would stretch the window over an event that is allowed.
       ruling.doubt(closing);
     }
+    long doubtsEndAt = key.doubtsEndAt(check, trial.clock);
+    if (doubtsEndAt > key.moment.frontier()) {
+      ruling.closesAt = Math.min(ruling.closesAt, doubtsEndAt);
+    } else if (trial.closingCell == Row.NO_CELL) {
+      ruling.doubt(Doubt.HISTORY);
+    }
     ruling.verdict = ruling.doubt == null ? Ruling.Verdict.OPEN : Ruling.Verdict.IN_DOUBT;
   }
 

@@ -218,21 +218,33 @@ final class Key {
     return longest;
   }
 
-  /**
-   * When to give up on a trigger that waits for its history's end, since none is left or none is
-   * known to be. {@link Rows#NEVER} if an end is still to come.
-   */
+  /** When to give up on a trigger that waits for its history's end, if none is left. */
   long givesUpAt(Check check, long clock) {
-    Slot from = check.historyFrom;
-    if (!check.closesWithHistory || from == null || check.historyUntil == null) {
+    Slot from = historyThatCloses(check);
+    if (from == null) {
       return Rows.NEVER;
     }
     Lifetime history = lifetime(from);
-    if ((history.lastEndedAt > history.lastStartedAt && history.lastEndedAt < clock)
-        || (history.starts == 0 && scope.ended.has(historyCode(from)))) {
-      return clock + EVENT_AWAITED_AFTER_END;
-    }
-    return history.starts == 0 ? clock + endKeptFor(from) : Rows.NEVER;
+    boolean hasEnded =
+        (history.lastEndedAt > history.lastStartedAt && history.lastEndedAt < clock)
+            || (history.starts == 0 && scope.ended.has(historyCode(from)));
+    return hasEnded ? clock + EVENT_AWAITED_AFTER_END : Rows.NEVER;
+  }
+
+  /**
+   * When to put such a trigger under a gap, if its history has no known start and so may be past a
+   * forgotten end. It stays open. Where the rule came to a running system, its flow is more likely
+   * older than the rule, and no violation is settled until an end is seen.
+   */
+  long doubtsEndAt(Check check, long clock) {
+    Slot from = historyThatCloses(check);
+    return from != null && lifetime(from).starts == 0 && !coverage.wasBlind(check, 0)
+        ? clock + endKeptFor(from)
+        : Rows.NEVER;
+  }
+
+  private static @Nullable Slot historyThatCloses(Check check) {
+    return check.closesWithHistory && check.historyUntil != null ? check.historyFrom : null;
   }
 
   /** The end of history that closes the window of a trigger at this time. */

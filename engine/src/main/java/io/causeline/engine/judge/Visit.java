@@ -280,6 +280,9 @@ public final class Visit {
             && (check.historyFrom == null || !key.lifetime(check.historyFrom).hasNews)
             && (!check.hasSteps || (row.useIs(use, Use.WATCHING) && !woken));
     long due = unchanged ? lifecycle.judge.closesAt(check, clock) : 0;
+    if (state == TriggerState.OPEN) {
+      due = Math.min(due, key.doubtsEndAt(check, clock));
+    }
     if (due <= frontier) {
       due = lifecycle.advance(check, use, woken);
     }
