@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,14 +58,20 @@ final class Leadership {
     this.timers = timers;
   }
 
-  Map<Call, Peers.Handler> handlers() {
+  Map<Call, Peers.Handler> handlers(Runnable onCall) {
+    Function<Urgency, Peers.Handler> handler =
+        urgency ->
+            batch -> {
+              onCall.run();
+              return write(batch, urgency);
+            };
     return Map.of(
         Call.WRITE,
-        batch -> write(batch, Urgency.NOW),
+        handler.apply(Urgency.NOW),
         Call.GATHER,
-        batch -> write(batch, Urgency.SOON),
+        handler.apply(Urgency.SOON),
         Call.PROGRESS,
-        batch -> write(batch, Urgency.ROUTINE));
+        handler.apply(Urgency.ROUTINE));
   }
 
   /** Takes a batch. Its sender learns of success by applying it, and otherwise sends it again. */

@@ -47,6 +47,8 @@ final class Peers implements AutoCloseable {
     JOIN(1_000),
     /** Tells the leader that a {@link Voter} hears nothing; see {@link Contact}. */
     UNHEARD(1_500),
+    /** Asks a voter whether its writes are going unanswered; see {@link Callers}. */
+    STALLED(700),
     /** Hands the leader a {@link Command.Batch}. */
     WRITE(2_000),
     /** The same, for a batch that may wait to share an entry with others. */

@@ -108,7 +108,9 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     replica = new Replica(folder, this::onStored);
     peers = new Peers(tls, Format.CURRENT);
     observer = new Observer(config.self().name(), peers, outbox.session, this::onStored, events);
-    supervisor = new Supervisor(config, folder, replica, peers, tls, limits, observer, events);
+    supervisor =
+        new Supervisor(
+            config, folder, replica, peers, tls, limits, observer, outbox::stalledMillis, events);
   }
 
   @Override

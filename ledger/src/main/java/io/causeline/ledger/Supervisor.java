@@ -13,6 +13,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +48,8 @@ final class Supervisor implements AutoCloseable {
   private final StoreTransfer transfer;
   private final Leadership leadership;
   private final Seats seats;
+  private final Callers callers;
+  private final LongSupplier stalledMillis;
   private final Observer observer;
   private final @Nullable GrpcTlsConfig tls;
   private final Limits limits;
@@ -78,7 +81,10 @@ final class Supervisor implements AutoCloseable {
       @Nullable GrpcTlsConfig tls,
       Limits limits,
       Observer observer,
+      LongSupplier stalledMillis,
       Timers timers) {
+    this.stalledMillis = stalledMillis;
+    callers = new Callers(peers);
     this.observer = observer;
     this.config = config;
     this.folder = folder;
@@ -210,7 +216,9 @@ final class Supervisor implements AutoCloseable {
     if (fresh.reach().position().compareTo(folder.applied().position()) < 0) {
       LOG.warn("{} is damaged: its logs no longer hold all that it had stored", config.dir());
     }
-    Map<Call, Peers.Handler> handlers = new EnumMap<>(leadership.handlers());
+    Map<Call, Peers.Handler> handlers = new EnumMap<>(leadership.handlers(callers::onWrite));
+    handlers.put(
+        Call.STALLED, nothing -> Codec.write(stalledMillis.getAsLong() > Callers.STALLED_MILLIS));
     handlers.putAll(transfer.handlers());
     handlers.putAll(seats.handlers());
     handlers.put(
@@ -306,6 +314,9 @@ final class Supervisor implements AutoCloseable {
       throw new IOException(ending);
     }
 
+    if (!current.leading()) {
+      callers.onFollowing();
+    }
     current.resignIfStalled();
     replica.reclaim();
     boolean votes = replica.membership().voters().contains(current.self());
@@ -321,6 +332,10 @@ final class Supervisor implements AutoCloseable {
           throw new IOException("the cluster was recovered without this monitor");
         }
         seats.reconcile(current);
+        if (callers.areShutOut(current)) {
+          LOG.warn("the other monitors cannot call this one, so it gives up the lead");
+          current.resign();
+        }
       }
       problem = null;
       contact().onLed();

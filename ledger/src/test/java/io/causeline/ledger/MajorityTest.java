@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
@@ -156,6 +157,20 @@ class MajorityTest {
           });
       cluster.get(leader).submit(Samples.reports(0, 1)).get();
       cluster.assertAllServe(1);
+    }
+  }
+
+  @Test
+  void aLeaderThatCannotBeCalledGivesUpTheLead() throws Exception {
+    try (TestCluster cluster = gated(3)) {
+      int leader = cluster.leader();
+      cluster.gate(leader).shut();
+
+      var first = cluster.get((leader + 1) % 3).submit(Samples.reports(0, 1));
+      var second = cluster.get((leader + 2) % 3).submit(Samples.reports(1, 2));
+
+      cluster.await("both are stored", () -> first.isDone() && second.isDone());
+      assertThat(cluster.get((leader + 1) % 3).archive().report(Samples.id(1))).isPresent();
     }
   }
 

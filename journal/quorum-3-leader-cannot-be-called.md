@@ -1,0 +1,13 @@
+# A leader that could not be called stopped the cluster
+
+Found as quorum-3 by a tester of the cluster's fixes.
+
+**How it showed.** Only the calls to the leader's ledger port were blocked. It led for ever, and the other four refused all reads and stored no report.
+
+**Cause.** The leader calls its followers, so its own entries committed and Raft saw no fault. But the others forward their writes by calling it.
+
+**Fix.** A leader that has had no write from another monitor for 2 s asks the voters, once a second, whether one of theirs is waiting. If most of those that answer say so, it hands the lead on (`Callers`).
+
+**What remains.** If only one or two of four cannot call it, those say so in `status`, and the leader stays.
+
+**Test.** `MajorityTest.aLeaderThatCannotBeCalledGivesUpTheLead`. **Cost.** In a cluster that writes nothing, one call a second to each voter.
