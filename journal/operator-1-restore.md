@@ -40,6 +40,9 @@ That was a real hole, but the next run had eight false reports. Three nodes had 
 sealed as whole, and the loss that the batch declares was read only in its own slice. That hole is older than the restore: it was open for any JVM that ran before it had a monitor. `Sealer` now gives each slice the losses
 that a spanning piece declares for it (`SealerTest.aFirstPieceThatComesLateTellsItsLossInTheSlicesThatItSpans`).
 
+The one run since had no false report and no miss. It broke `gaps-are-prompt` and `new-keys-are-checked`: six monitors and the simulator shared four cores of a busy machine, and were overloaded after the restore.
+The scenario has not been run on the eight free cores that the audit asks for.
+
 A node that joined after the backup is on no roster, so it cannot be waited for. Until it has joined anew it is like a JVM that has yet to reach a monitor: only its peers' word keeps its events from counting as absent.
 The simulator's nodes give no such word, and no test of a restore covers that on real Pekko nodes.
 
