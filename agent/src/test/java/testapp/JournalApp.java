@@ -1,5 +1,7 @@
 package testapp;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -9,6 +11,7 @@ import org.apache.pekko.actor.Props;
 import org.apache.pekko.actor.typed.javadsl.Adapter;
 import org.apache.pekko.pattern.Patterns;
 import org.apache.pekko.persistence.AbstractPersistentActor;
+import org.apache.pekko.persistence.SaveSnapshotSuccess;
 import org.apache.pekko.persistence.typed.PersistenceId;
 import org.apache.pekko.persistence.typed.javadsl.CommandHandler;
 import org.apache.pekko.persistence.typed.javadsl.EventHandler;
@@ -19,13 +22,23 @@ import org.apache.pekko.persistence.typed.state.javadsl.DurableStateBehavior;
 public final class JournalApp {
   private static final Semaphore WRITTEN = new Semaphore(0);
 
+  /** A journal and a store of durable state both have it. */
+  private static final String SHARED_ID = "order";
+
   private JournalApp() {}
 
   public static void main(String[] arguments) {
     Scene.main(
         () -> {
-          ActorSystem system = ActorSystem.create("journals", Scene.config(""));
-          for (String style : List.of("classic", "events", "state")) {
+          Path snapshots = Files.createTempDirectory(Path.of("target"), "snapshots");
+          String settings =
+              """
+              pekko.persistence.snapshot-store.plugin = pekko.persistence.snapshot-store.local
+              pekko.persistence.snapshot-store.local.dir = "%s"
+              """;
+          ActorSystem system =
+              ActorSystem.create("journals", Scene.config(settings.formatted(snapshots)));
+          for (String style : List.of("classic", "events", "state", "snapshot")) {
             ActorRef writer = spawn(system, style, style + "-writer");
             for (int write = 0; write < 2; write++) {
               writer.tell("write", ActorRef.noSender());
@@ -40,6 +53,7 @@ public final class JournalApp {
   private static ActorRef spawn(ActorSystem system, String style, String name) {
     return switch (style) {
       case "classic" -> system.actorOf(Props.create(Classic.class), name);
+      case "snapshot" -> system.actorOf(Props.create(Cache.class), name);
       case "events" -> Adapter.toClassic(Adapter.spawn(system, new Events(), name));
       default -> Adapter.toClassic(Adapter.spawn(system, new State(), name));
     };
@@ -74,9 +88,31 @@ public final class JournalApp {
     }
   }
 
+  /** It saves snapshots, and never an event. */
+  static final class Cache extends AbstractPersistentActor {
+    @Override
+    public String persistenceId() {
+      return "cache";
+    }
+
+    @Override
+    public Receive createReceiveRecover() {
+      return receiveBuilder().matchAny(any -> {}).build();
+    }
+
+    @Override
+    public Receive createReceive() {
+      return receiveBuilder()
+          .matchEquals("write", this::saveSnapshot)
+          .match(SaveSnapshotSuccess.class, saved -> WRITTEN.release())
+          .matchEquals("stop", stop -> getContext().stop(getSelf()))
+          .build();
+    }
+  }
+
   static final class Events extends EventSourcedBehavior<String, String, String> {
     Events() {
-      super(PersistenceId.ofUniqueId("events"));
+      super(PersistenceId.ofUniqueId(SHARED_ID));
     }
 
     @Override
@@ -100,7 +136,7 @@ public final class JournalApp {
 
   static final class State extends DurableStateBehavior<String, String> {
     State() {
-      super(PersistenceId.ofUniqueId("state"));
+      super(PersistenceId.ofUniqueId(SHARED_ID));
     }
 
     @Override

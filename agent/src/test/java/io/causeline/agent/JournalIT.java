@@ -43,6 +43,17 @@ class JournalIT {
   }
 
   @Test
+  void eventsAndDurableStateShareNoStateThoughTheyShareAnId() {
+    assertThat(marks("state-writer", JournalMark.WRITING).get(0).get(0))
+        .isNotEqualTo(marks("events-writer", JournalMark.WRITING).get(0).get(0));
+  }
+
+  @Test
+  void onlyWhatASnapshotAloneCarriesHasAnUnknownPast() {
+    assertThat(records.withUnknownPast()).singleElement().asString().startsWith("snapshot-reader ");
+  }
+
+  @Test
   void whatIsSentWhileRecoveringFollowsWhatHasBeenRead() {
     assertThat(marks("classic-reader", JournalMark.RECOVERED))
         .startsWith(marks("classic-writer", JournalMark.WRITING).get(0));

@@ -320,7 +320,9 @@ public final class Activation {
     enterForMessage();
     LateWrites.arrive(message);
     JournalPlace journal = cell().journal;
-    if (journal != null && owed == Owed.NOTHING && journal.read(message)) {
+    if (journal != null && journal.isBareSnapshot(message)) {
+      follow(new Slot());
+    } else if (journal != null && owed == Owed.NOTHING && journal.read(message)) {
       owed = Owed.RECOVERY;
       if (!journal.isRecovering()) {
         open();

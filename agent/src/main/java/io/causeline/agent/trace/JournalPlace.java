@@ -12,12 +12,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class JournalPlace {
   /** Some of the writes that this JVM has had confirmed, for recoveries that name no writer. */
-  private static final @Nullable JournalState[] WRITTEN = new JournalState[1 << 14];
+  private static final @Nullable Written[] WRITTEN = new Written[1 << 14];
+
+  private record Written(long store, JournalState state) {}
+
+  private static final String SNAPSHOT_LOADED = "persistence.SnapshotProtocol$LoadSnapshotResult";
 
   /** A journal that gives an earlier timestamp does not count milliseconds since 1970. */
   private static final long DATES_BEGIN = 1_000_000_000_000L;
 
   private final long id;
+  private final long store;
 
   /** Durable state has no writers of its own. */
   private final long ownWriter = ThreadLocalRandom.current().nextLong() | 1;
@@ -30,8 +35,25 @@ final class JournalPlace {
 
   private boolean recovering = true;
 
-  JournalPlace(String persistenceId) {
-    id = Keys.code(persistenceId);
+  /**
+   * Events and durable state never share a store. Two plugins may, so the marks leave the plugin
+   * out, and it only says whose writer a recovery may borrow.
+   */
+  JournalPlace(String persistenceId, boolean ofState, long store) {
+    id = Keys.combine(Keys.code(ofState ? "state" : "events"), Keys.code(persistenceId));
+    this.store = store;
+  }
+
+  /** Whether this reply brings a snapshot of no event, whose writer no mark can name. */
+  boolean isBareSnapshot(Object reply) {
+    Object snapshot = recovering ? snapshotIn(reply) : null;
+    return snapshot != null && numberOf(Reflect.call(snapshot, "metadata")) == 0;
+  }
+
+  private static @Nullable Object snapshotIn(Object reply) {
+    return Framework.nameOf(reply.getClass()).equals(SNAPSHOT_LOADED)
+        ? Reflect.orNull(Reflect.call(reply, "snapshot"))
+        : null;
   }
 
   /** Takes a journal's or snapshot store's reply. Returns whether it has recovered more by it. */
@@ -46,8 +68,8 @@ final class JournalPlace {
         Object event = Reflect.call(reply, "persistent");
         yield recover(event, writerOf(event));
       }
-      case "persistence.SnapshotProtocol$LoadSnapshotResult" -> {
-        Object snapshot = Reflect.orNull(Reflect.call(reply, "snapshot"));
+      case SNAPSHOT_LOADED -> {
+        Object snapshot = snapshotIn(reply);
         yield snapshot != null && recover(Reflect.call(snapshot, "metadata"), 0);
       }
       case "persistence.JournalProtocol$RecoverySuccess" -> {
@@ -93,7 +115,7 @@ final class JournalPlace {
 
   void confirm() {
     JournalState state = state();
-    WRITTEN[slotOf(state.state())] = state;
+    WRITTEN[slotOf(state.state())] = new Written(store, state);
   }
 
   /** Records a mark of where it is, unless the journal has nothing of it. */
@@ -108,13 +130,14 @@ final class JournalPlace {
 
   private JournalState state() {
     long state = Keys.combine(id, Keys.code(number));
-    JournalState written = WRITTEN[slotOf(state)];
-    boolean isOwn = writer == 0 && written != null && written.state() == state;
-    return written != null && isOwn ? written : new JournalState(state, writer);
+    Written known = writer == 0 ? WRITTEN[slotOf(state)] : null;
+    return known != null && known.store == store && known.state.state() == state
+        ? known.state
+        : new JournalState(state, writer);
   }
 
-  private static int slotOf(long state) {
-    return (int) state & (WRITTEN.length - 1);
+  private int slotOf(long state) {
+    return (int) Keys.combine(store, state) & (WRITTEN.length - 1);
   }
 
   private static long numberOf(Object eventOrSnapshot) {

@@ -26,12 +26,12 @@ public final class Journals {
   /** Notes that the running actor is about to recover from this journal, which is an actor. */
   public static void recoverEvents(Object system, Object journal, String persistenceId) {
     Class<?> type = (Class<?>) Reflect.call(journal, "props", "actorClass");
-    recover(system, Reflect.call(journal, "path", "name"), type, journal, persistenceId);
+    recover(system, Reflect.call(journal, "path", "name"), type, journal, persistenceId, false);
   }
 
   /** Notes that the running actor is about to recover from this store of durable state. */
   public static void recoverState(Object system, Object plugin, Object store, String id) {
-    recover(system, plugin, store.getClass(), store, id);
+    recover(system, plugin, store.getClass(), store, id, true);
   }
 
   /** Notes that the running actor is about to write these events, a Scala sequence. */
@@ -76,22 +76,27 @@ public final class Journals {
   }
 
   private static void recover(
-      Object system, Object plugin, Class<?> type, Object store, String persistenceId) {
+      Object system,
+      Object plugin,
+      Class<?> type,
+      Object store,
+      String persistenceId,
+      boolean ofState) {
     Frame frame = Frames.current().top();
     Activation activation = frame.activation();
     Cell cell = frame.cell;
     if (activation == null || cell == null || cell.role != Cell.Role.APPLICATION) {
       return;
     }
-    cell.journal = new JournalPlace(persistenceId);
-    if (cell.isEntity()) {
-      return;
-    }
-    cell.findHome();
     long journal = Keys.code(Reflect.call(system, "name") + "/" + plugin + "/" + type.getName());
     if (isInMemory(type)) {
       journal = Keys.combine(THIS_JVM, System.identityHashCode(store));
     }
+    cell.journal = new JournalPlace(persistenceId, ofState, journal);
+    if (cell.isEntity()) {
+      return;
+    }
+    cell.findHome();
     long identity = Keys.combine(journal, Keys.code(persistenceId)) | 1;
     int slot = (int) (identity >>> 48);
     // Steps are counted, and incarnations ordered, only if each has the identity for all its life.
