@@ -1,0 +1,28 @@
+"""Starts programs/Stores.java as harness.Run.start does Fleet."""
+
+from harness import Program
+
+
+def start(run, name, number, seeds=(0,), system="shop", options=()):
+    (run.work / "journal").mkdir(exist_ok=True)
+    command = [
+        "java",
+        run.causeline("agent-flag", "--name", name).strip(),
+        "-Xmx200m",
+        "-XX:TieredStopAtLevel=1",
+        "-XX:+UseSerialGC",
+        f"-Djournal={run.work / 'journal'}",
+        *options,
+        "-cp",
+        run.class_path,
+        "Stores",
+        name,
+        system,
+        run.address(number),
+        ",".join(map(run.address, seeds)),
+    ]
+    program = Program(name, command, run.work / f"{name}-{len(run.programs)}.log")
+    run.programs.append(program)
+    program.wait_for("stores")
+    program.wait_for("up")
+    return program
