@@ -9,7 +9,4 @@ take a while to hear each other. If none is in touch, the lead goes round.
 The tester of the cluster's fixes then found quorum-1: with two such monitors, they handed the lead to each other 32 times in 40 s. The successor was the follower with most of the log, and ties always fell the same way.
 It is now the next by name, so the lead reaches every voter (`ResignationTest`).
 
-The same tester found quorum-3: with calls to the leader's ledger port blocked, it still sent its entries, but no other monitor could store anything. A leader that is able and not starved now also resigns when every live peer
-follows its entries and yet is unable (`SingleFaultsTest.aLeaderThatGetsNoOtherMonitorsWritesGivesUpTheLead`). If even one peer can still call it, it stays.
-
 `SingleFaultsTest.aLeaderThatCannotExchangeRecordsGivesUpTheLeadAndItsShare` shows it, with no gap, and the script passes.

@@ -11,3 +11,6 @@ Found as quorum-3 by a tester of the cluster's fixes.
 **What remains.** If only one or two of four cannot call it, those say so in `status`, and the leader stays.
 
 **Test.** `MajorityTest.aLeaderThatCannotBeCalledGivesUpTheLead`. **Cost.** In a cluster that writes nothing, one call a second to each voter.
+
+A second fix was written at the same time, in the monitor: resign when every peer's heartbeat says that it cannot work. It was smaller, but it infers the cause, and only the
+simulation's model of the ledger tested it. We kept the one in the ledger, which asks the voters and has a test on real Raft.

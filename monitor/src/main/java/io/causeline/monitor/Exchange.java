@@ -117,7 +117,7 @@ public final class Exchange {
     // A monitor that has lost its disk learns from the others where the agents should go on.
     stages.intake.tick(view, storing && majorityStores(live));
     lead(view, live, leads && view.health().ready() && clock.known());
-    resignation.tick(view, peers, standing.able() && !isStarved(), machine.monotonic());
+    resignation.tick(leads, peers.inTouchFor(0), peers.justPaused(), machine.monotonic());
     sendHeartbeats(view);
     protectFromStarving();
   }

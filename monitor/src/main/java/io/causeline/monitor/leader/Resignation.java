@@ -2,13 +2,10 @@ package io.causeline.monitor.leader;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
-import io.causeline.ledger.View;
-import io.causeline.monitor.peer.Peers;
-import java.util.List;
 
 /**
- * Gives up the lead if the other monitors cannot call this one. With no records it would keep its
- * own share and check none of it, and with no call to its ledger the others could store nothing.
+ * Gives up the lead if this monitor cannot exchange records with a majority. Only the leader shares
+ * out the work, so it would keep its own share, and check none of it.
  */
 public final class Resignation {
   private static final long PATIENCE_MICROS = Timing.RETRY;
@@ -28,32 +25,15 @@ public final class Resignation {
     dueAt = monotonic + PATIENCE_AT_START_MICROS;
   }
 
-  /**
-   * Call it often.
-   *
-   * @param fit whether this monitor is able itself, and has the processor time to serve the others
-   */
-  public void tick(View view, Peers peers, boolean fit, long monotonic) {
-    boolean leads = peers.self().equals(view.health().leader());
-    boolean inTouch = peers.inTouchFor(0);
+  /** Call it often. {@code justPaused} says that the peers have had no time to answer. */
+  public void tick(boolean leads, boolean inTouch, boolean justPaused, long monotonic) {
     wasEverInTouch |= inTouch;
-    if (!leads || peers.justPaused() || (inTouch && !(fit && holdsAllUp(view, peers)))) {
+    if (!leads || inTouch || justPaused) {
       long patience = wasEverInTouch ? PATIENCE_MICROS : PATIENCE_AT_START_MICROS;
       dueAt = monotonic + patience;
     } else if (monotonic >= dueAt) {
       dueAt = monotonic + AGAIN_MICROS;
       ledger.resign();
     }
-  }
-
-  /** Whether the others get this leader's entries, and yet none of them can do its work. */
-  private static boolean holdsAllUp(View view, Peers peers) {
-    List<Peers.Peer> live = peers.live();
-    return !live.isEmpty()
-        && live.stream()
-            .allMatch(
-                peer ->
-                    !peer.standing().able()
-                        && view.rosterTime() - peer.latest().rosterTime() < Timing.AGENT_RESENDS);
   }
 }

@@ -187,7 +187,6 @@ final class SimLedger implements AutoCloseable {
     private final ArrayDeque<Write> writes = new ArrayDeque<>();
     private final long caughtUpAt = timeline.now() + world.dice.between(200 * MILLI, 2 * SECOND);
     private long contactAt;
-    private long writtenAt;
     private long changesSeen;
     private View view = SimStore.beforeCatchingUp(members);
 
@@ -268,13 +267,6 @@ final class SimLedger implements AutoCloseable {
       if (stored.clusterId() == 0) {
         found(leading.process);
       }
-      if (leading.deafToWrites && !leading.equals(monitor)) {
-        boolean stalled = timeline.now() - writtenAt > 3 * SECOND;
-        var health = new View.Health(leading.name, List.of(), stalled ? "not stored" : null, null);
-        view = SimStore.withHealth(stored, health);
-        return;
-      }
-      writtenAt = timeline.now();
       List<Write> done = List.copyOf(writes);
       writes.clear();
       for (Write write : done) {

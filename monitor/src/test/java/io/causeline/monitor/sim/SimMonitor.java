@@ -53,9 +53,6 @@ final class SimMonitor {
   /** Nothing reaches its port for records, though the ledger's works. */
   boolean deafToPeers;
 
-  /** While it leads, it sends its entries but gets no other monitor's writes. */
-  boolean deafToWrites;
-
   /** The thread that judges keys takes no turn. */
   boolean keysStandStill;
 

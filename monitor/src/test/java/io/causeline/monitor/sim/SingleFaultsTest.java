@@ -158,16 +158,6 @@ class SingleFaultsTest {
   }
 
   @Test
-  void aLeaderThatGetsNoOtherMonitorsWritesGivesUpTheLead() {
-    SimMonitor leader = Objects.requireNonNull(world.ledger.leader());
-    leader.deafToWrites = true;
-    pass(20 * SECOND);
-
-    assertThat(world.ledger.leader()).isNotEqualTo(leader);
-    assertThat(world.ledger.gaps).isEmpty();
-  }
-
-  @Test
   void agentsLeaveAMonitorThatHasLeftTheLedger() {
     SimAgent agent = world.agents.get(0);
     SimMonitor intake = world.monitors.stream().filter(agent::isAt).findAny().orElseThrow();
