@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+from datetime import datetime, timezone
 
 from . import bystander
 from .cable import Cable
@@ -21,8 +22,9 @@ def node_killed(trial: Trial) -> None:
     trial.at(30)
     wait_until(lambda: is_silent(trial, "sim-7"), "the dead node is silent")
     trial.cluster.run("nodes", "gone", "sim-7")
+    gone_at = datetime.now(timezone.utc).isoformat()
     trial.fault(30, trial.recorder.now() - trial.began)
-    trial.judge("--killed", "sim-7")
+    trial.judge("--killed", "sim-7", "--gone-at", gone_at)
     lines = (trial.cluster.folder / "verify.log").read_text().splitlines()
     limits = [line for line in lines if line.startswith(("Kept: ", "BROKEN: "))]
     kept = [line.startswith("Kept: ") for line in limits] == [True] * DEAD_NODE_LIMITS

@@ -22,7 +22,6 @@ import java.util.function.DoublePredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -56,6 +55,12 @@ final class VerifyLostNode {
       description = "With --killed: as given to sim. Default: 1.")
   double removalSeconds = 1;
 
+  @Option(
+      names = "--gone-at",
+      paramLabel = "TIME",
+      description = "With --killed: when 'nodes gone' was run. Default: at the node's removal.")
+  @Nullable Instant declaredGone;
+
   private final Map<Long, Flow> flows = new HashMap<>();
   private long killedAt;
 
@@ -75,11 +80,10 @@ final class VerifyLostNode {
       throw Refusal.badInput("the log or the cluster has no node " + name);
     }
     // The monitors soon forget a dead node's watermark. It is at most one batch before its death.
-    long clusterAhead = Sighting.medianClusterAhead(claims.sightings());
-    long heardAt = Times.micros(lastHeard) - clusterAhead;
-    long goneAt = Times.micros(endOfSilence(claims)) - clusterAhead;
+    long heardAt = Times.micros(lastHeard) - Sighting.medianClusterAhead(claims.sightings());
     long watermark = heardAt <= killedAt ? heardAt : killedAt - BATCH_MICROS;
     long removedAt = killedAt + Math.round(removalSeconds * 1e6);
+    long goneAt = declaredGone == null ? removedAt : Times.micros(declaredGone);
     long exempt = verdicts.stream().filter(verdict -> isExempt(verdict, watermark, goneAt)).count();
     List<Verdict.Violated> planted = planted(verdicts);
     List<Verdict.Violated> decidable =
@@ -114,17 +118,6 @@ final class VerifyLostNode {
                 "more than 268 of 422",
                 share -> share > REPORTED_SHARE_TO_BEAT));
     return !kept.contains(false);
-  }
-
-  private Instant endOfSilence(Claims claims) {
-    return claims.gaps().stream()
-        .filter(gap -> gap.isOfDeclaredLoss() && List.of(name).equals(gap.nodes()))
-        .flatMap(gap -> Stream.ofNullable(gap.to()))
-        .max(Instant::compareTo)
-        .orElseThrow(
-            () ->
-                Refusal.badInput(
-                    "the gap of " + name + " is open; run: causeline nodes gone " + name));
   }
 
   private void note(TruthEvent event) {
