@@ -163,6 +163,17 @@ export function truthTests(given) {
     await page.close();
   });
 
+  test("deleting one report leaves some rule's time checked", { todo: "page-11" }, async () => {
+    const counts = { triggers: 1, held: 1, violated: 0, unchecked: 0, matched: [], errors: [] };
+    const rules = ["a", "b"].map((name) => ({ name, since: ago(100), counts, neverMatched: [] }));
+    const { page } = await open("coverage", { status: { rules, deletedThrough: ago(20) } });
+    const start = await page.locator(".timeline rect.pending").first().getAttribute("x");
+    const whole = await page.locator(`.timeline rect.checked[x="${start}"]`).count();
+    await page.close();
+
+    assert.ok(whole > 0);
+  });
+
   test("the button for news waits to be pressed, and an odd address shows the reports", async () => {
     const answers = { groups: [], reports: { reports: [report(1)] } };
     const { page, refresh } = await open("/", answers);

@@ -1,0 +1,15 @@
+# K6b: a report that assumes `history` or `no outside order` can be false (open)
+
+**Found in** the project's own records. The tester of the leads showed both on real processes.
+
+**Why no monitor can do better.** Each case is a pair of runs that give the monitors the same records, and differ in the truth.
+
+| Assumption | One run | The other |
+|---|---|---|
+| `history` | A key's history begins after a loss, and the wanted event never happened | The application broke the rule's own premise: the event came before the history's start, and was lost |
+| `no outside order` | Two events race | The first wrote to a database, and a thread that read it caused the second |
+
+A monitor must give both runs of a pair the same answer. If that is "unchecked", `history` no longer cures a loss, which is its whole purpose, and no race that begins at a
+thread is ever reported. So it reports, and the report names the assumption. The third assumption, a single incarnation, had no such excuse and is [gone](K6a-single-incarnation.md).
+
+**Test.** `lab/finds/run K6b`, expected to fail.
