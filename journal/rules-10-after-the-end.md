@@ -19,7 +19,7 @@ the rule, so it gets a gap only after as long as an end is remembered, and stays
 
 The first try also counted an end that was in the row but not yet old enough to be judged, and so gave up on triggers before their end. Four of the property test's cases showed that.
 
-The fix at first also dropped that trigger then (order-4, from the tester of these fixes). So a new rule reported no flow in flight that lasted over 10 minutes, where 0.2.0 had. Such a flow is now decided again, and gets no gap if the rule came to a running system.
-There, a trigger that comes after its end has been forgotten still stays open for ever. It cannot be told from one of an old flow.
+The fix at first also dropped that trigger then (order-4, from the tester of these fixes). So a new rule reported no flow in flight that lasted over 10 minutes, where 0.2.0 had. Such a flow is now decided again, and gets no gap if its partition has forgotten no end, or if the rule came to a running system.
+In that last case, a trigger that comes after its end has been forgotten still stays open for ever. It cannot be told from one of an old flow.
 
 `HistoryEndTest` shows all of this.

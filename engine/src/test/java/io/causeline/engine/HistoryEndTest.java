@@ -8,6 +8,7 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,7 +67,8 @@ class HistoryEndTest {
     Scene.Entity yard = scene.east.start("Yard", 1);
     send(yard, new Book(1), new Delivered(1));
     scene.pass(ofSeconds(after).plusMillis(300));
-    send(yard, new Book(2), new Delivered(2));
+    // An end is forgotten only when another comes to its partition.
+    LongStream.range(2, 500).forEach(other -> send(yard, new Book(other), new Delivered(other)));
     scene.pass(ofSeconds(after));
     send(yard, new Release(1));
     scene.pass(ofSeconds(awaited));
@@ -101,6 +103,7 @@ class HistoryEndTest {
     scene.pass(ofSeconds(5));
 
     assertThat(scene.reports()).hasSize(1);
+    assertThat(scene.gaps()).isEmpty();
   }
 
   @Test

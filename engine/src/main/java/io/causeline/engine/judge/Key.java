@@ -238,7 +238,10 @@ final class Key {
    */
   long doubtsEndAt(Check check, long clock) {
     Slot from = historyThatCloses(check);
-    return from != null && lifetime(from).starts == 0 && !coverage.wasBlind(check, 0)
+    return from != null
+            && lifetime(from).starts == 0
+            && scope.ended.hasForgotten()
+            && !coverage.wasBlind(check, 0)
         ? clock + endKeptFor(from)
         : Rows.NEVER;
   }

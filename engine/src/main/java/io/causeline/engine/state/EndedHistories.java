@@ -26,6 +26,8 @@ public final class EndedHistories {
   /** Some that should be kept until this time were dropped for lack of room. */
   private long droppedUntil;
 
+  private boolean hasForgotten;
+
   /** Keeps a history for at least so long, unless there are then more than {@code room}. */
   public void add(long history, long now, long keptFor, int room) {
     long part = keptFor / PARTS;
@@ -55,6 +57,11 @@ public final class EndedHistories {
     return clock <= droppedUntil || has(history);
   }
 
+  /** Whether any that it once had is gone, by age or for lack of room. */
+  public boolean hasForgotten() {
+    return hasForgotten;
+  }
+
   private void expire(long now) {
     while (!byExpiry.isEmpty() && byExpiry.firstKey() < now) {
       drop(byExpiry.firstKey());
@@ -62,6 +69,7 @@ public final class EndedHistories {
   }
 
   private void drop(long expiry) {
+    hasForgotten = true;
     byExpiry.remove(expiry);
     unsaved.remove(expiry);
   }
@@ -69,6 +77,7 @@ public final class EndedHistories {
   /** As {@link Rows#write}. */
   public void write(ByteWriter out, boolean whole, boolean saves) {
     Map<Long, ? extends LongCollection> written = whole ? byExpiry : unsaved;
+    out.int8(hasForgotten ? 1 : 0);
     out.varint(droppedUntil).varint(byExpiry.isEmpty() ? 0 : byExpiry.firstKey());
     out.varint(written.size());
     for (Map.Entry<Long, ? extends LongCollection> some : written.entrySet()) {
@@ -82,6 +91,7 @@ public final class EndedHistories {
   }
 
   public void read(ByteReader in) {
+    hasForgotten = in.int8() != 0;
     droppedUntil = in.varint();
     expire(in.varint());
     for (int left = in.count(); left > 0; left--) {
