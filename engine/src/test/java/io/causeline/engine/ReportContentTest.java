@@ -10,6 +10,7 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.recorder.BuiltIn;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
@@ -90,6 +91,19 @@ class ReportContentTest {
       hop = relay.receives(hop).sends("hop");
     }
     scene.east.start("Dock", 1).receives(hop).sends(new Release(7));
+
+    assertThat(onlyReport(scene).assumptions()).containsExactly("no outside order");
+  }
+
+  @Test
+  void aTaskWhoseRootSharesAnEarlierRecordStillAssumesNoOutsideOrder() throws RuleException {
+    Scene scene = new Scene(PAID);
+    var main = scene.east.task(scene.fromOutside("start")).overruns();
+    Sent first = main.sends(BuiltIn.TASK);
+    scene.east.start("Payment", 7).wakes().sends(new Ack(7));
+    Sent second = main.sends(BuiltIn.TASK);
+    assertThat(second.id()).isEqualTo(first.id());
+    scene.east.start("Dock", 1).receives(scene.east.task(second).sends("go")).sends(new Release(7));
 
     assertThat(onlyReport(scene).assumptions()).containsExactly("no outside order");
   }

@@ -35,6 +35,9 @@ public final class Chain {
   /** The most causes that are shown for one event. */
   public static final int EVENTS_MAX = 1_000;
 
+  /** The agent means a millisecond, but goes by a clock that lags when its cores are busy. */
+  private static final long SHARED_MICROS_MAX = 1_000_000;
+
   private final Graph graph;
   private final long clock;
   private final Map<String, Placed> events = new HashMap<>();
@@ -193,6 +196,7 @@ public final class Chain {
       } else {
         Event send = plainSend(at);
         link(send, effect, Link.Kind.MESSAGE);
+        noteIfSharedRoot(at);
         addHead(at, at.cause, send, queue, false);
       }
     }
@@ -201,6 +205,19 @@ public final class Chain {
   private void noteIfRoot(Vertex cause) {
     if (cause.kind() == RecordKind.ROOT) {
       latestRoot = Math.max(latestRoot, cause.clock);
+    }
+  }
+
+  /**
+   * A thread's built-in sends share a record for a moment, so such a root is later than it shows.
+   */
+  private void noteIfSharedRoot(Vertex receive) {
+    Vertex shared = find(receive.cause);
+    if (shared != null
+        && shared.type.role.nature() == Role.Nature.THREAD
+        && shared.kind() != RecordKind.STRAND
+        && (shared.kind() == RecordKind.ROOT || receive.kind() == RecordKind.STRAND)) {
+      latestRoot = Math.max(latestRoot, Math.min(receive.clock, shared.clock + SHARED_MICROS_MAX));
     }
   }
 
