@@ -37,6 +37,7 @@ final class VerifyLostNode {
       Set.of("one-yard-per-bay", "picked-up", "billed-as-debited");
 
   private static final long BATCH_MICROS = 100_000;
+  private static final long GONE_MICROS_MAX = 10_000_000;
   private static final double UNCHECKED_SHARE_MAX = 0.001;
   private static final double IN_FLIGHT_SHARE_MIN = 0.9;
 
@@ -84,6 +85,9 @@ final class VerifyLostNode {
     long watermark = heardAt <= killedAt ? heardAt : killedAt - BATCH_MICROS;
     long removedAt = killedAt + Math.round(removalSeconds * 1e6);
     long goneAt = declaredGone == null ? removedAt : Times.micros(declaredGone);
+    if (goneAt - killedAt > Math.max(GONE_MICROS_MAX, removedAt - killedAt)) {
+      throw Refusal.badInput("'nodes gone' came over 10 s after the death, which excuses too much");
+    }
     long exempt = verdicts.stream().filter(verdict -> isExempt(verdict, watermark, goneAt)).count();
     List<Verdict.Violated> planted = planted(verdicts);
     List<Verdict.Violated> decidable =

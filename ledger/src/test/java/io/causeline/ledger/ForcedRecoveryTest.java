@@ -119,9 +119,21 @@ class ForcedRecoveryTest {
       rescue.founders = List.of(3, 4);
       rescue.start(3, 4);
       rescue.awaitProblem(4, "no majority");
-      rescue.recover(3, "no majority", List.of("m0", "m1", "m2"));
+      rescue.awaitProblem(3, "no majority");
+      rescue.await("monitor 3 has reached monitor 4", () -> acceptsRecovery(rescue));
       rescue.awaitReady();
       rescue.assertAllServe(5);
+    }
+  }
+
+  /** A first call to a monitor that was not yet listening is followed by a pause. */
+  private static boolean acceptsRecovery(TestCluster rescue) {
+    try {
+      rescue.recover(3, List.of("m0", "m1", "m2"));
+      return true;
+    } catch (Exception e) {
+      assertThat(e).hasMessageContaining("a report must reach 2 disks, and 1 are left");
+      return false;
     }
   }
 
