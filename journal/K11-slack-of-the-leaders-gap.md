@@ -22,3 +22,5 @@ With the first and third fixes alone, on cores that a build was using too, the s
 `SingleFaultsTest.theLeadersDeathUnderOverloadMakesNoAnswerLate` and the ledger's `OutboxTest.theLeadersGapOvertakesAFloodOfReports` show the first two fixes. The third has no test of its own.
 
 The slack is 4 s at most, and 1.5 s when checking is late with no sign of overload. An election that takes longer still makes answers late.
+
+A later run, beside other clusters but on cores of its own, told 3 violations late, with `checkedThrough` at most 8.5 s old. So K11 is open.

@@ -13,3 +13,5 @@ A node that joined anew after a restore had the same fault: it declared its whol
 
 - A JVM that did run unheard gets its gap when it is heard, however late that is. No monitor could know sooner. So does one that returns after `nodes gone`, for its whole run.
 - A gap can still wait in its monitor's outbox while the leader's gap moves `checkedThrough` on, which the tester saw for up to 8 s. The leader's gap covers the same violations, so none is missed.
+- The script passed once after the fix, and failed in a later run: 47 gaps began up to 22 s too far back, among them those of nodes that joined in skipped time, which were stored 40 s late.
+  So K4 is open, and so is the audit's scenario `restored`, which breaks the same check under overload.

@@ -13,4 +13,7 @@ it once did. A slot keeps eight such spans, and the oldest run together.
 
 **Cost.** A partition whose state has shrunk to a third moves its rows together once. Doubt about one slot can cover the time between two old shortages.
 
-**Test.** In `RoomTest`, `theRoomThatOnePartitionOnceFilledServesAnother` and `eventsThatFoundNoRoomLeaveOnlyASmallTrace`, both seen failing, and `lab/finds/run stress-1`.
+**What is still open.** The script still fails. In its one run after the fix, the state came and went as it should, but one monitor of 256m ran out of heap before the kill, with three or four
+partitions in late checking on each. No heap dump was taken. The copies that late passes start from, and the restores of several at once, are the next place to look.
+
+**Test.** In `RoomTest`, `theRoomThatOnePartitionOnceFilledServesAnother` and `eventsThatFoundNoRoomLeaveOnlyASmallTrace`, both seen failing. `lab/finds/run stress-1` is expected to fail.
