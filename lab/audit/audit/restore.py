@@ -17,7 +17,10 @@ def restored(trial: Trial) -> None:
     cluster = trial.cluster
     voters = list(cluster.members)
     # What was read before the restore is rightly lost, so the record begins after it.
-    trial.load(150, *LIGHT, recorded=False)
+    trial.load(130, *LIGHT, recorded=False)
+    trial.at(9)
+    (watched,) = Path(trial.truth).glob("seen-*.jsonl")
+    kept = sightings(watched)
     trial.at(10)
     cluster.kill(4)
     backup = shutil.copytree(cluster.data(4) / "ledger", cluster.folder / "backup")
@@ -36,11 +39,11 @@ def restored(trial: Trial) -> None:
     cluster.members.remove(5)
     cluster.start(*voters)
     wait_until(lambda: all(cluster.client(i).call("status")[0] == 200 for i in voters), "5 are up")
+    lost = sightings(watched)
     cluster.run("monitors", "recover")
     wait_until(lambda: bool(cluster.status()), "the cluster serves")
-    trial.outages.append((trial.began, trial.recorder.now()))
-    # Until it is admitted again, the sixth may still show the lost checkedThrough.
-    trial.recorder.monitors = cluster.addresses[: len(voters)]
+    # All since the backup is lost, so it can only be told again now.
+    trial.outages.append((trial.began + 10, trial.recorder.now()))
     trial.recorder.start()
     wait_until(lambda: live_nodes(cluster) == NODES + 1, "every JVM has joined anew")
     trial.fault(0, trial.recorder.now() - trial.began)
@@ -51,10 +54,14 @@ def restored(trial: Trial) -> None:
     newcomer.terminate()
     newcomer.wait()
     # The simulator's watcher, too, has seen the reports that were lost.
-    for log in Path(trial.truth).glob("seen-*.jsonl"):
-        log.unlink()
+    lines = watched.read_text().splitlines(keepends=True)
+    watched.write_text("".join(lines[:kept] + lines[lost:]))
     trial.judge()
     installed = cluster.client(0).call("rules")[1]["text"]
     trial.expect("rules-are-restored", LOST_RULE not in installed, "the lost rule is installed")
     told = any("recovered" in gap["reason"] for gap in trial.history.last_gaps())
     trial.expect("lost-time-is-told", told, "no gap names the recovery")
+
+
+def sightings(log: Path) -> int:
+    return log.read_bytes().count(b"\n")
