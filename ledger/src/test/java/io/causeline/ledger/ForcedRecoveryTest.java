@@ -120,7 +120,7 @@ class ForcedRecoveryTest {
       rescue.start(3, 4);
       rescue.awaitProblem(4, "no majority");
       rescue.awaitProblem(3, "no majority");
-      rescue.await("monitor 3 has reached monitor 4", () -> acceptsRecovery(rescue));
+      rescue.await("monitor 3 has reached monitor 4", 5, () -> acceptsRecovery(rescue));
       rescue.awaitReady();
       rescue.assertAllServe(5);
     }
