@@ -119,6 +119,11 @@ final class Backlog {
     }
   }
 
+  /** Makes the oldest thing that was set aside the next to post, so that it can be given up. */
+  void takeBackAside() {
+    waiting.add(0, aside.remove());
+  }
+
   void storeCursors() throws InterruptedException, ExecutionException, TimeoutException {
     long reports = before(waiting.stream().mapToLong(News::position), read);
     advance(reportCursor + ASIDE, before(aside.stream().mapToLong(News::position), reports));

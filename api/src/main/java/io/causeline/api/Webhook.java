@@ -135,6 +135,11 @@ final class Webhook implements Runnable {
     }
     asideDueAt = nanos.getAsLong() + PAUSE_LONGEST.toNanos();
     Receiver.Answer answer = receiver.post(Notification.of(List.of(item), receiver.takesValues()));
+    if (answer.mayBlameTheBody() && !answer.isOwnFault()) {
+      from.takeBackAside();
+      startAfresh();
+      return;
+    }
     from.triedAside(answer.accepted());
     if (answer.accepted()) {
       asideDueAt = nanos.getAsLong();

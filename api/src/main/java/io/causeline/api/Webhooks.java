@@ -1,6 +1,9 @@
 package io.causeline.api;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.net.URI;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -16,11 +19,18 @@ final class Webhooks implements AutoCloseable {
 
   Webhooks(List<URI> receivers, Backend backend) {
     webhooks =
-        receivers.stream()
-            .distinct()
-            .map(url -> new Webhook(new Receiver(url), backend, System::nanoTime))
+        distinct(receivers).stream()
+            .map(receiver -> new Webhook(receiver, backend, System::nanoTime))
             .toList();
     threads = Executors.newScheduledThreadPool(webhooks.size());
+  }
+
+  /** Two webhooks on one cursor would each move it past what the other has yet to post. */
+  static Collection<Receiver> distinct(List<URI> urls) {
+    return urls.stream()
+        .map(Receiver::new)
+        .collect(toMap(Receiver::cursor, it -> it, (one, other) -> one.takesValues() ? one : other))
+        .values();
   }
 
   void start() {

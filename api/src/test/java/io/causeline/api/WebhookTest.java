@@ -156,6 +156,43 @@ class WebhookTest {
   }
 
   @Test
+  void aReportThatWasSetAsideIsGivenUpOnceTheReceiverBlamesIt() {
+    status = body -> body.contains(Samples.id(54_000)) ? 500 : 204;
+    monitor.store(Samples.reports(54_000, 4, "blamed"));
+    run(120);
+    status = body -> body.contains(Samples.id(54_000)) ? 400 : 204;
+    run(120);
+
+    assertThat(ids()).hasSize(3);
+    assertThat(webhook.givenUp()).isEqualTo(1);
+    assertThat(webhook.isFailing()).isFalse();
+  }
+
+  @Test
+  void aReportThatWasSetAsideOutlastsAReceiverThatRefusesEverything() {
+    status = body -> body.contains(Samples.id(55_000)) ? 500 : 204;
+    monitor.store(Samples.reports(55_000, 4, "outlasting"));
+    run(120);
+    status = body -> 400;
+    run(300);
+    status = body -> 204;
+    webhook = newLeader("");
+    run(60);
+
+    assertThat(ids()).contains(Samples.id(55_000));
+  }
+
+  @Test
+  void aReceiverThatIsNamedWithAndWithoutValuesIsOne() {
+    URI plain = URI.create("http://127.0.0.1:1/hook");
+    URI other = URI.create("http://127.0.0.1:1/other");
+
+    assertThat(Webhooks.distinct(List.of(plain, URI.create(plain + "#values"), other, plain)))
+        .extracting(Receiver::takesValues)
+        .containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
   void aGapThatWasSetAsideIsNotPostedAfterItsLaterVersion() {
     status = body -> body.contains("overtaken") ? 500 : 204;
     monitor.store(List.of(), Samples.gap("overtaken", true, List.of("r")));
