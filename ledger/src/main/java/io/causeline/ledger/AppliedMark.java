@@ -11,8 +11,9 @@ import java.util.zip.CRC32C;
  * The furthest position that this disk is known to have held, in a file of its own.
  *
  * <p>RocksDB and Ratis both end a log at its first bad record, and neither can tell damage from a
- * write that a power loss tore. An entry is synced before it is applied, and marked after that. So
- * a disk that no longer reaches its mark is damaged, and a torn write always lies beyond the mark.
+ * write that a power loss tore. An entry is marked once it is synced, and before any client sees
+ * it. So a disk that no longer reaches its mark is damaged, and a torn write always lies beyond the
+ * mark.
  */
 final class AppliedMark implements AutoCloseable {
   private static final int POSITION_BYTES = 3 * Long.BYTES;
@@ -23,9 +24,13 @@ final class AppliedMark implements AutoCloseable {
 
   private volatile Position position = Position.NONE;
 
-  /** A file that is missing or unreadable proves nothing. */
-  AppliedMark(Path path) throws IOException {
-    file = new RandomAccessFile(path.toFile(), "rw");
+  /**
+   * A file that is missing or unreadable proves nothing.
+   *
+   * @param synced whether each step must outlast a power loss
+   */
+  AppliedMark(Path path, boolean synced) throws IOException {
+    file = new RandomAccessFile(path.toFile(), synced ? "rwd" : "rw");
     ByteBuffer stored = ByteBuffer.allocate(BYTES);
     if (file.read(stored.array()) == BYTES
         && stored.getLong(POSITION_BYTES) == checksum(stored.array())) {
@@ -37,7 +42,6 @@ final class AppliedMark implements AutoCloseable {
     return position;
   }
 
-  /** Until {@link #sync}, a power loss may leave an earlier mark. */
   synchronized void advanceTo(Position reached) {
     if (reached.compareTo(position) <= 0) {
       return;
@@ -51,14 +55,6 @@ final class AppliedMark implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     position = reached;
-  }
-
-  void sync() {
-    try {
-      file.getFD().sync();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   @Override

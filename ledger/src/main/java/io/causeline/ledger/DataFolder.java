@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * spare             given up when the disk is full
  * promised-N        the highest generation accepted
  * applied           how far this disk has reached; see {@link AppliedMark}
+ * paired            says that a copy of that mark was kept beside this folder
+ * set-back          says that this folder is older than its disk, until the monitor has caught up
  * store-N/          the database; the highest N counts, and appears whole or not at all
  * damaged/          a store that failed its checks, kept until the monitor has caught up
  * replaced-N/       a ledger's folder with what a forced recovery gave up of generation N
@@ -35,9 +37,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class DataFolder implements AutoCloseable {
 
+  private static final String PAIRED = "paired";
+  private static final String SET_BACK = "set-back";
+
   private final Path dir;
   private final FileChannel lock;
   private final AppliedMark applied;
+  private volatile @Nullable AppliedMark outside;
 
   DataFolder(Path dir) throws IOException {
     this(dir, Limits.DEFAULT);
@@ -65,13 +71,44 @@ final class DataFolder implements AutoCloseable {
     Files.createDirectories(dir.resolve("scratch"));
     Files.createDirectories(dir.resolve("logs"));
     NativeLibraries.loadFrom(this.dir.resolve("scratch"));
-    applied = new AppliedMark(dir.resolve("applied"));
+    applied = new AppliedMark(dir.resolve("applied"), true);
     sync(this.dir);
     sync(this.dir.resolve(".."));
   }
 
-  AppliedMark applied() {
-    return applied;
+  /**
+   * Keeps a copy of the mark in a file that a backup of this folder does not hold. If that copy is
+   * gone or reaches further, the folder was put back, and may lack what its monitor acknowledged.
+   */
+  void pairWith(Path file) throws IOException {
+    if (outside != null) {
+      return;
+    }
+    if (Files.exists(file) ? isBehind(file) : Files.exists(dir.resolve(PAIRED))) {
+      if (Files.exists(store())) {
+        Files.write(dir.resolve(SET_BACK), new byte[0]);
+        sync(dir);
+      }
+      Files.write(file, new byte[0]);
+    }
+    outside = new AppliedMark(file, false);
+    mark(applied.position());
+    sync(file);
+    sync(file.resolveSibling("."));
+    Files.write(dir.resolve(PAIRED), new byte[0]);
+  }
+
+  Position marked() {
+    return applied.position();
+  }
+
+  /** Notes that the store and the logs are synced up to here. */
+  void mark(Position reached) {
+    applied.advanceTo(reached);
+    AppliedMark copy = outside;
+    if (copy != null) {
+      copy.advanceTo(reached);
+    }
   }
 
   long promised() throws IOException {
@@ -95,6 +132,7 @@ final class DataFolder implements AutoCloseable {
   Path promote(Path copy) throws IOException {
     Path store = Files.move(copy, dir.resolve("store-" + (highest("store-") + 1)), ATOMIC_MOVE);
     sync(dir);
+    forgetHarm();
     return store;
   }
 
@@ -125,6 +163,7 @@ final class DataFolder implements AutoCloseable {
         return null;
       }
       Files.writeString(draft.resolve("format-" + Format.CURRENT), Release.NAME);
+      Files.createFile(draft.resolve(PAIRED));
       for (Path log : logsOf(group)) {
         Path segments = Files.createDirectories(draft.resolve(dir.relativize(log)));
         for (Path file : list(log)) {
@@ -140,8 +179,9 @@ final class DataFolder implements AutoCloseable {
     }
   }
 
+  /** Whether it has lost its store or was set back, and has not caught up since. */
   boolean damaged() {
-    return Files.exists(dir.resolve("damaged"));
+    return Files.exists(dir.resolve("damaged")) || Files.exists(dir.resolve(SET_BACK));
   }
 
   Path logOf(Voter life) {
@@ -167,7 +207,7 @@ final class DataFolder implements AutoCloseable {
   /** Deletes what only mattered until this life had caught up. */
   void forgetAllBut(Voter life) throws IOException {
     deleteAllBut(dir.resolve("logs"), "", life.life());
-    FileUtils.deleteFully(dir.resolve("damaged"));
+    forgetHarm();
   }
 
   /** A path that does not exist yet. */
@@ -177,7 +217,9 @@ final class DataFolder implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (lock) {
+    AppliedMark copy = outside;
+    try (lock;
+        copy) {
       applied.close();
     }
   }
@@ -193,6 +235,20 @@ final class DataFolder implements AutoCloseable {
       for (Path path : all.toList()) {
         sync(path);
       }
+    }
+  }
+
+  private boolean isBehind(Path otherMark) throws IOException {
+    try (AppliedMark other = new AppliedMark(otherMark, false)) {
+      return marked().compareTo(other.position()) < 0;
+    }
+  }
+
+  private void forgetHarm() throws IOException {
+    if (damaged()) {
+      FileUtils.deleteFully(dir.resolve("damaged"));
+      Files.deleteIfExists(dir.resolve(SET_BACK));
+      sync(dir);
     }
   }
 

@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -11,6 +12,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
@@ -31,6 +33,8 @@ final class RaftMachine extends BaseStateMachine {
   private volatile @Nullable Throwable failure;
   private volatile @Nullable LogEntryProto configuration;
   private volatile @Nullable TermIndex copiedFor;
+  private volatile RaftServer.@Nullable Division division;
+  private long markedIndex = -1;
 
   /** {@code copyFrom} brings the replica up to the store at an address. */
   RaftMachine(Replica replica, Function<String, CompletableFuture<?>> copyFrom) {
@@ -53,6 +57,7 @@ final class RaftMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
       throws IOException {
     super.initialize(server, group, storage);
+    division = server.getDivision(group);
     state = LifeCycle.State.RUNNING;
   }
 
@@ -144,8 +149,21 @@ final class RaftMachine extends BaseStateMachine {
     }
   }
 
+  /** One sync serves all entries that wait, so a slow disk does not fall ever further behind. */
+  private void markCommitted(LogEntryProto next) {
+    RaftLog log = Objects.requireNonNull(division).getRaftLog();
+    TermIndex last =
+        Objects.requireNonNullElse(
+            log.getTermIndex(log.getLastCommittedIndex()), TermIndex.valueOf(next));
+    replica.mark(last);
+    markedIndex = last.getIndex();
+  }
+
   private void apply(LogEntryProto entry) {
     try {
+      if (entry.getIndex() > markedIndex) {
+        markCommitted(entry);
+      }
       replica.apply(entry);
     } catch (RuntimeException e) {
       failure = e;

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
@@ -196,6 +197,11 @@ final class Replica implements AutoCloseable {
         });
   }
 
+  /** Notes that the log is committed and synced up to this entry. Call it before applying that. */
+  void mark(TermIndex committed) {
+    folder.mark(new Position(applied().generation(), committed.getTerm(), committed.getIndex()));
+  }
+
   void apply(LogEntryProto entry) {
     onChange.accept(
         use(
@@ -207,7 +213,6 @@ final class Replica implements AutoCloseable {
               current.apply(entry);
               Store.Summary after = current.summary();
               summary = after;
-              folder.applied().advanceTo(after.applied());
               return after;
             }));
     synchronized (applying) {
@@ -247,7 +252,6 @@ final class Replica implements AutoCloseable {
         current -> {
           Position before = applied();
           current.sync();
-          folder.applied().sync();
           return before;
         });
   }
@@ -280,7 +284,7 @@ final class Replica implements AutoCloseable {
 
   private void promote(Path copy) throws IOException, RocksDBException {
     exchange(new Store(folder.promote(copy), false));
-    folder.applied().advanceTo(applied());
+    folder.mark(applied());
     folder.deleteOlderStores();
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param voters as of that position; with no data, the founders that it was started with
  * @param admitted the names of the members, by its store
  * @param promised the highest generation that this disk has accepted; 0 for a blank disk
- * @param damaged whether its database had to be set aside
+ * @param damaged whether its database was set aside or put back, and has yet to catch up
  * @param held how far this disk is known to have reached, now or earlier
  * @param accepted the proposal that this life has bound itself to
  * @param outage random, and new each time that this process has found a leader or a group
@@ -50,7 +50,7 @@ record Standing(
 
   /** Whether its disk may lack entries that it has acknowledged. */
   boolean lostData() {
-    return position.compareTo(held) < 0 || clusterId == 0;
+    return damaged || position.compareTo(held) < 0 || clusterId == 0;
   }
 
   /** Whether it has only yet to take a starting state, to which nothing has been added. */

@@ -4,6 +4,7 @@ import io.causeline.ledger.Peers.Call;
 import io.causeline.ledger.Standing.Phase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -209,12 +210,15 @@ final class Supervisor implements AutoCloseable {
     committed = false;
     voted = false;
     calmAtNanos = System.nanoTime();
+    folder.pairWith(markOutside());
     replica.reopen();
     Founding fresh = new Founding(config, folder, replica, peers, transfer);
     founding = fresh;
     promised = folder.promised();
-    if (fresh.reach().position().compareTo(folder.applied().position()) < 0) {
+    if (fresh.reach().position().compareTo(folder.marked()) < 0) {
       LOG.warn("{} is damaged: its logs no longer hold all that it had stored", config.dir());
+    } else if (folder.damaged() && replica.clusterId() != 0) {
+      LOG.warn("{} is a backup or a copy, and may lack what was acknowledged", config.dir());
     }
     Map<Call, Peers.Handler> handlers = new EnumMap<>(leadership.handlers(callers::onWrite));
     handlers.put(
@@ -390,6 +394,12 @@ final class Supervisor implements AutoCloseable {
     }
   }
 
+  /** It bears the monitor's name, so a copy of another monitor's whole data folder lacks it. */
+  private Path markOutside() {
+    String name = config.self().name().replaceAll("[^\\w.-]", "-");
+    return config.dir().toAbsolutePath().resolveSibling("applied-by-" + name);
+  }
+
   private Contact contact() {
     return Objects.requireNonNull(contact);
   }
@@ -447,7 +457,7 @@ final class Supervisor implements AutoCloseable {
       throw new UnavailableException(Objects.requireNonNullElse(problem, "between two lives"));
     }
     // Read first, since it follows what is applied.
-    Position held = folder.applied().position();
+    Position held = folder.marked();
     Replica.Reach still = own.reach();
     Phase phase = Phase.IDLE;
     if (current.entered()) {

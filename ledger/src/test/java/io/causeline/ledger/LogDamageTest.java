@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Timeout(90)
 @Execution(ExecutionMode.CONCURRENT)
 class LogDamageTest {
+  private static final int O_DSYNC = 1 << 12;
+
   @TempDir Path dir;
 
   enum Harm {
@@ -81,6 +83,41 @@ class LogDamageTest {
           });
 
       cluster.startAll().assertAllServe(6);
+    }
+  }
+
+  /** Only a real device can lose power, so this asks the kernel what it has promised. */
+  @Test
+  void theMarkIsOnDiskOnceItIsWritten() throws Exception {
+    Path path = dir.toRealPath().resolve("applied");
+    try (DataFolder folder = new DataFolder(dir)) {
+      folder.mark(new Position(1, 1, 1));
+      Path open =
+          DataFolder.list(Path.of("/proc/self/fd")).stream()
+              .filter(link -> path.equals(targetOf(link)))
+              .findAny()
+              .orElseThrow();
+      String flags = Files.readAllLines(Path.of("/proc/self/fdinfo/" + open.getFileName())).get(1);
+      assertThat(Integer.parseInt(flags.replaceAll("[^0-9]", ""), 8) & O_DSYNC).isNotZero();
+    }
+  }
+
+  @Test
+  void aDiskThatLostItsMarkWithItsLogsIsDamagedToo() throws Exception {
+    try (TestCluster cluster = stoppedWithReports(1)) {
+      change(cluster.dir(0), "glob:**/{store-*/*.log,log_*,applied}", Harm.OVERWRITTEN::to);
+
+      cluster.start(0);
+
+      cluster.awaitProblem(0, "may have been lost");
+    }
+  }
+
+  private static Path targetOf(Path link) {
+    try {
+      return Files.readSymbolicLink(link);
+    } catch (IOException closedMeanwhile) {
+      return link;
     }
   }
 
