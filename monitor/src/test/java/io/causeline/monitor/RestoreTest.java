@@ -96,7 +96,7 @@ class RestoreTest extends WithMonitors {
     try (Sender sender = Sender.start()) {
       Recorder recorder = open(sender, "app");
       monitors.get(0).close();
-      copy(ledgerOf(0), folder.resolve("backup"));
+      copy(config(0).dir(), folder.resolve("backup"));
       monitors.set(0, Monitor.start(config(0)));
       eventually()
           .until(
@@ -110,7 +110,7 @@ class RestoreTest extends WithMonitors {
 
       monitors.get(0).close();
       Files.move(config(0).dir(), folder.resolve("lost"));
-      copy(folder.resolve("backup"), ledgerOf(0));
+      copy(folder.resolve("backup"), config(0).dir());
       monitors.set(0, Monitor.start(config(0)));
 
       awaitReportOf(recorder, client);
