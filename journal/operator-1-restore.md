@@ -27,8 +27,8 @@ a monitor deletes batches, checkpoints and archives with another mark. Three thi
 
 For an unknown id, `Intake` now makes one write, and looks again. If the node is still unknown, the agent is told to join anew. A dead node's spool file is then deleted, which answers the lead, since found on real processes as upkeep-9.
 
-A ledger can also go back with no recovery: when the backup is put on three disks, or the cluster has one monitor. No lineage begins then. An agent's hello names its plan's version, and one that is ahead of the
-ledger joins anew; a monitor whose rules are ahead replaces its stages. The lost time is an outage's gap. That falls short of the documented restore if `log/` was kept while `ledger/` went back, or if the rules are changed
+A ledger can also go back with no recovery: when [whole data folders](kept-2-backup-on-many-disks.md) are rolled back together. No lineage begins then. An agent's hello names its plan's version, and one that is ahead of the
+ledger joins anew; a monitor whose rules are ahead replaces its stages. The lost time is an outage's gap. That falls short of the documented restore if the rules are changed
 again before an agent has reconnected. Letting a hello begin a lineage would close more of that, but one wrong agent could then cost every monitor its archive.
 
 ## A false report that the fix brought
