@@ -38,11 +38,13 @@ public final class JournalApp {
               """;
           ActorSystem system =
               ActorSystem.create("journals", Scene.config(settings.formatted(snapshots)));
-          for (String style : List.of("classic", "events", "state", "snapshot")) {
+          for (String style : List.of("classic", "events", "state", "snapshot", "retained")) {
             ActorRef writer = spawn(system, style, style + "-writer");
             for (int write = 0; write < 2; write++) {
               writer.tell("write", ActorRef.noSender());
               WRITTEN.acquire();
+              // Stores tell snapshots apart by their milliseconds.
+              Thread.sleep(2);
             }
             stop(writer);
             stop(spawn(system, style, style + "-reader"));
@@ -54,7 +56,8 @@ public final class JournalApp {
     return switch (style) {
       case "classic" -> system.actorOf(Props.create(Classic.class), name);
       case "snapshot" -> system.actorOf(Props.create(Cache.class), name);
-      case "events" -> Adapter.toClassic(Adapter.spawn(system, new Events(), name));
+      case "events" -> Adapter.toClassic(Adapter.spawn(system, new Events(SHARED_ID), name));
+      case "retained" -> Adapter.toClassic(Adapter.spawn(system, new Retained(), name));
       default -> Adapter.toClassic(Adapter.spawn(system, new State(), name));
     };
   }
@@ -110,9 +113,21 @@ public final class JournalApp {
     }
   }
 
-  static final class Events extends EventSourcedBehavior<String, String, String> {
-    Events() {
-      super(PersistenceId.ofUniqueId(SHARED_ID));
+  /** It saves a snapshot after each event. */
+  static final class Retained extends Events {
+    Retained() {
+      super("retained");
+    }
+
+    @Override
+    public boolean shouldSnapshot(String state, String event, long sequenceNr) {
+      return true;
+    }
+  }
+
+  static class Events extends EventSourcedBehavior<String, String, String> {
+    Events(String id) {
+      super(PersistenceId.ofUniqueId(id));
     }
 
     @Override

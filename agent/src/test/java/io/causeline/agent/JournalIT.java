@@ -49,8 +49,21 @@ class JournalIT {
   }
 
   @Test
-  void onlyWhatASnapshotAloneCarriesHasAnUnknownPast() {
-    assertThat(records.withUnknownPast()).singleElement().asString().startsWith("snapshot-reader ");
+  void nothingThatIsRecoveredHasAnUnknownPast() {
+    assertThat(records.withUnknownPast()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot", "retained"})
+  void aRecoveryNamesTheSaveOfTheSnapshotThatItRead(String style) {
+    var written = marks(style + "-writer", JournalMark.WRITING);
+    var saved = written.get(written.size() - 1);
+
+    assertThat(written).hasSize(style.equals("snapshot") ? 2 : 4).doesNotHaveDuplicates();
+    assertThat(saved.get(1)).isNotEqualTo(0L);
+    assertThat(marks(style + "-writer", JournalMark.LEAVING)).contains(saved);
+    assertThat(marks(style + "-reader", JournalMark.RECOVERED)).containsExactly(saved);
+    assertThat(marks(style + "-reader", JournalMark.LEAVING)).containsExactly(saved);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Node;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.Scene.Strand;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.report.RuleCounts;
@@ -115,7 +116,7 @@ class IncarnationsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Order, 5, 1", "Wallet, 5, 1", "Wallet, 0, 1", "Wallet, 5, 300"})
+  @CsvSource({"Order, 5, 1", "Wallet, 5, 1", "Wallet, 5, 300"})
   void aRecoveryFollowsTheWriteThatItReadWhileTheWriterLivesOn(
       String kind, long writer, int seconds) {
     paid(scene.east.start("Order", 7, SHOP)).writes(71, 5);
@@ -123,6 +124,34 @@ class IncarnationsTest {
 
     assertThat(release(scene.west.start(kind, 7, SHOP).recovers(71, writer)))
         .isEqualTo(Verdict.HELD);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Order, true, HELD", "Order, false, UNCHECKED", "Wallet, true, UNCHECKED"})
+  void aRecoveryThatNamesNoWriterMayBeFromAnotherStore(
+      String kind, boolean oneCluster, Verdict expected) {
+    scene.east.seesMember(SHOP, 1);
+    scene.west.seesMember(SHOP, oneCluster ? 1 : 2);
+    paid(scene.east.start("Order", 7, SHOP)).writes(71, 5);
+    scene.pass(ofSeconds(1));
+
+    assertThat(release(scene.west.start(kind, 7, SHOP).recovers(71, UNNAMED))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"before, HELD", "after, VIOLATED", "in two stores at once, UNCHECKED"})
+  void aRecoveryFollowsWhatWasDoneBeforeItsSnapshotWasAskedFor(String paid, Verdict expected) {
+    Entity order = scene.east.start("Order", 7, SHOP);
+    Strand store = scene.east.task(paid.equals("after") ? order.wakes() : paid(order));
+    if (paid.equals("after")) {
+      paid(order);
+    } else if (paid.contains("two")) {
+      scene.west.task(scene.west.start("Order", 7, DEPOT).wakes()).writes(71, 5);
+    }
+    store.writes(71, 5);
+    scene.pass(ofSeconds(1));
+
+    assertThat(release(scene.west.start("Wallet", 7, SHOP).recovers(71, 5))).isEqualTo(expected);
   }
 
   @Test
@@ -171,19 +200,22 @@ class IncarnationsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "71, 1, HELD",
-    "71, 300, HELD",
-    "0, 1, UNCHECKED",
-    "0, 300, UNCHECKED",
-    "72, 1, UNCHECKED"
+    "71, 5, 1, HELD",
+    "71, 5, 300, HELD",
+    "81, 5, 1, HELD",
+    "71, 0, 1, UNCHECKED",
+    "71, 0, 300, UNCHECKED",
+    "0, 0, 1, UNCHECKED",
+    "0, 0, 300, UNCHECKED",
+    "72, 5, 1, UNCHECKED"
   })
   void aPersistentActorGoesOnElsewhereOnlyWithTheStateThatItLeft(
-      long state, int seconds, Verdict expected) {
-    paid(account(scene.east).wakes().writes(71, 5)).leaves(71, 5).stops();
+      long state, long writer, int seconds, Verdict expected) {
+    paid(account(scene.east).wakes().writes(71, 5)).leaves(81, 5).leaves(71, 5).stops();
     scene.pass(ofSeconds(seconds));
     Entity next = account(scene.west);
 
-    assertThat(release(state == 0 ? next : next.recovers(state, UNNAMED))).isEqualTo(expected);
+    assertThat(release(state == 0 ? next : next.recovers(state, writer))).isEqualTo(expected);
   }
 
   @ParameterizedTest

@@ -494,6 +494,11 @@ final class Scene {
       return this;
     }
 
+    void writes(long state, long writer) {
+      now++;
+      recorder.journal(own, JournalMark.WRITING, new JournalState(state, writer));
+    }
+
     Strand overruns() {
       now++;
       recorder.overrun(own, "pool");
