@@ -7,12 +7,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * An aside that ties an actor to a state of a journal. Its first field is a code of the persistence
  * id and the sequence number. Its second is a code of that event's writer, or 0 if that is unknown.
- * Its third is the event's age in milliseconds, or 0 if the journal does not say.
+ * Its third is the event's age in milliseconds, or 0 if the journal does not say. A snapshot is a
+ * state of its own, whose codes include its timestamp.
  */
 public enum JournalMark {
   /** The actor is about to hand the journal this event. */
   WRITING,
-  /** The actor's next record is its stop, and this is the state that it had reached. */
+  /** The actor is about to stop with this state. It may have both an event and a snapshot. */
   LEAVING,
   /** The actor has read the journal up to this event. */
   RECOVERED;

@@ -3,6 +3,7 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.Activation;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Journals;
 import io.causeline.agent.trace.LateWrites;
 import io.causeline.agent.trace.Notes;
@@ -73,6 +74,22 @@ public final class PersistenceHooks {
     @OnMethodExit
     public static void exit(@Argument(0) Object events) {
       Journals.writing(events);
+    }
+  }
+
+  @Hook(in = "persistence.SnapshotProtocol$SaveSnapshot", method = Hook.CONSTRUCTOR)
+  public static final class AskToSave {
+    @OnMethodExit
+    public static void exit(@This Holder request) {
+      Journals.askToSave(request);
+    }
+  }
+
+  @Hook(in = "persistence.SnapshotMetadata", method = Hook.CONSTRUCTOR)
+  public static final class SnapshotDated {
+    @OnMethodExit
+    public static void exit(@This Object metadata) {
+      Journals.dated(metadata);
     }
   }
 

@@ -320,11 +320,9 @@ public final class Activation {
     enterForMessage();
     LateWrites.arrive(message);
     JournalPlace journal = cell().journal;
-    if (journal != null && journal.isBareSnapshot(message)) {
-      follow(new Slot());
-    } else if (journal != null && owed == Owed.NOTHING && journal.read(message)) {
+    if (journal != null && owed == Owed.NOTHING && journal.read(message)) {
       owed = Owed.RECOVERY;
-      if (!journal.isRecovering()) {
+      if (!journal.readsOn()) {
         open();
       }
     } else if (!cell().typed && Messages.isFailedWrite(message)) {

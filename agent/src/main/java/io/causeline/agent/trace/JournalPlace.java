@@ -16,6 +16,9 @@ final class JournalPlace {
 
   private record Written(long store, JournalState state) {}
 
+  /** A snapshot names no writer, so the time that its store gave it stands for one. */
+  private record Snapshot(long number, JournalState state, long savedAt) {}
+
   private static final String SNAPSHOT_LOADED = "persistence.SnapshotProtocol$LoadSnapshotResult";
 
   /** A journal that gives an earlier timestamp does not count milliseconds since 1970. */
@@ -35,6 +38,12 @@ final class JournalPlace {
 
   private boolean recovering = true;
 
+  /** The last that it loaded or saved. The store's thread sets it too. */
+  private volatile @Nullable Snapshot snapshot;
+
+  /** Whether it has come to its number by that snapshot, and has read or written no event since. */
+  private boolean isAtSnapshot;
+
   /**
    * Events and durable state never share a store. Two plugins may, so the marks leave the plugin
    * out, and it only says whose writer a recovery may borrow.
@@ -42,18 +51,6 @@ final class JournalPlace {
   JournalPlace(String persistenceId, boolean ofState, long store) {
     id = Keys.combine(Keys.code(ofState ? "state" : "events"), Keys.code(persistenceId));
     this.store = store;
-  }
-
-  /** Whether this reply brings a snapshot of no event, whose writer no mark can name. */
-  boolean isBareSnapshot(Object reply) {
-    Object snapshot = recovering ? snapshotIn(reply) : null;
-    return snapshot != null && numberOf(Reflect.call(snapshot, "metadata")) == 0;
-  }
-
-  private static @Nullable Object snapshotIn(Object reply) {
-    return Framework.nameOf(reply.getClass()).equals(SNAPSHOT_LOADED)
-        ? Reflect.orNull(Reflect.call(reply, "snapshot"))
-        : null;
   }
 
   /** Takes a journal's or snapshot store's reply. Returns whether it has recovered more by it. */
@@ -64,25 +61,29 @@ final class JournalPlace {
     return switch (Framework.nameOf(reply.getClass())) {
       case "persistence.JournalProtocol$ReplayBatchResponse" ->
           read(Reflect.call(reply, "response"));
-      case "persistence.JournalProtocol$ReplayedMessage" -> {
-        Object event = Reflect.call(reply, "persistent");
-        yield recover(event, writerOf(event));
-      }
+      case "persistence.JournalProtocol$ReplayedMessage" ->
+          recover(Reflect.call(reply, "persistent"));
       case SNAPSHOT_LOADED -> {
-        Object snapshot = snapshotIn(reply);
-        yield snapshot != null && recover(Reflect.call(snapshot, "metadata"), 0);
+        Object selected = Reflect.orNull(Reflect.call(reply, "snapshot"));
+        if (selected != null) {
+          snapshot = snapshotOf(Reflect.call(selected, "metadata"));
+          number = numberOf(Reflect.call(selected, "metadata"));
+          isAtSnapshot = true;
+        }
+        yield selected != null;
       }
       case "persistence.JournalProtocol$RecoverySuccess" -> {
         recovering = false;
         moveTo((Long) Reflect.call(reply, "highestSequenceNr"), 0);
-        yield number > 0;
+        yield number > 0 && !isAtSnapshot;
       }
       default -> false;
     };
   }
 
-  boolean isRecovering() {
-    return recovering;
+  /** Whether a later mark will stand for what it has read so far. None does for a snapshot. */
+  boolean readsOn() {
+    return recovering && !isAtSnapshot;
   }
 
   /** Returns false if it had come so far already. */
@@ -92,13 +93,14 @@ final class JournalPlace {
       number = sequenceNumber;
       writer = by;
       writtenAt = 0;
+      isAtSnapshot = false;
     }
     return moves;
   }
 
-  private boolean recover(Object eventOrSnapshot, long by) {
-    boolean moves = moveTo(numberOf(eventOrSnapshot), by);
-    writtenAt = moves ? (Long) Reflect.call(eventOrSnapshot, "timestamp") : writtenAt;
+  private boolean recover(Object event) {
+    boolean moves = moveTo(numberOf(event), writerOf(event));
+    writtenAt = moves ? (Long) Reflect.call(event, "timestamp") : writtenAt;
     return moves;
   }
 
@@ -111,6 +113,23 @@ final class JournalPlace {
   void write(Object event) {
     number = numberOf(event);
     writer = writerOf(event);
+    isAtSnapshot = false;
+  }
+
+  /** Notes, on the store's thread, that it is about to save a snapshot. Returns that state. */
+  JournalState save(Object metadata) {
+    Snapshot before = snapshot;
+    Snapshot saved = snapshotOf(metadata);
+    snapshot = saved;
+    // Of two in one millisecond, a recovery may have read only the first.
+    return saved.equals(before) ? new JournalState(saved.state.state(), 0) : saved.state;
+  }
+
+  private Snapshot snapshotOf(Object metadata) {
+    long at = numberOf(metadata);
+    long savedAt = (Long) Reflect.call(metadata, "timestamp");
+    long state = Keys.combine(stateAt(at), Keys.code(savedAt));
+    return new Snapshot(at, new JournalState(state, state | 1), savedAt);
   }
 
   void confirm() {
@@ -120,16 +139,27 @@ final class JournalPlace {
 
   /** Records a mark of where it is, unless the journal has nothing of it. */
   void mark(Frame frame, JournalMark mark) {
-    if (number > 0) {
-      JournalState at = state();
-      boolean isDated = mark == JournalMark.RECOVERED && writtenAt > DATES_BEGIN;
-      long age = isDated ? Math.max(0, System.currentTimeMillis() - writtenAt) : 0;
-      Node.recorder().journal(frame.context, mark, new JournalState(at.state(), at.writer(), age));
+    Snapshot last = snapshot;
+    if (last != null && (mark == JournalMark.LEAVING ? last.number == number : isAtSnapshot)) {
+      mark(frame, mark, last.state, last.savedAt);
+    }
+    if (number > 0 && !isAtSnapshot) {
+      mark(frame, mark, state(), writtenAt);
     }
   }
 
+  private static void mark(Frame frame, JournalMark mark, JournalState at, long writtenAt) {
+    boolean isDated = mark == JournalMark.RECOVERED && writtenAt > DATES_BEGIN;
+    long age = isDated ? Math.max(1, System.currentTimeMillis() - writtenAt) : 0;
+    Node.recorder().journal(frame.context, mark, new JournalState(at.state(), at.writer(), age));
+  }
+
+  private long stateAt(long sequenceNumber) {
+    return Keys.combine(id, Keys.code(sequenceNumber));
+  }
+
   private JournalState state() {
-    long state = Keys.combine(id, Keys.code(number));
+    long state = stateAt(number);
     Written known = writer == 0 ? WRITTEN[slotOf(state)] : null;
     return known != null && known.store == store && known.state.state() == state
         ? known.state

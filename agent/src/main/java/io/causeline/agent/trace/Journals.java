@@ -1,5 +1,8 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
 import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
 import java.util.Locale;
@@ -20,6 +23,9 @@ public final class Journals {
 
   /** By a hash, the identities under which two actors have run at once. A clash costs a gap. */
   private static final boolean[] DOUBLED = new boolean[1 << 16];
+
+  /** A request to save a snapshot, with the stamp of the step that made it. */
+  private record Save(Cell cell, JournalPlace place, Slot asked) {}
 
   private Journals() {}
 
@@ -43,6 +49,32 @@ public final class Journals {
         place.write(event);
         frame.activation.markJournal(JournalMark.WRITING);
       }
+    }
+  }
+
+  /** Notes that the running actor makes this request to save a snapshot. */
+  public static void askToSave(Holder request) {
+    Frame frame = Frames.current().top();
+    JournalPlace place = placeOf(frame);
+    if (place != null && frame.cell != null) {
+      Slot asked = new Slot();
+      frame.sendBuiltIn(BuiltIn.CALLBACK, asked);
+      request.causelineHold(new Save(frame.cell, place, asked));
+    }
+  }
+
+  /**
+   * Takes a snapshot's new metadata. If a store has made it for a request, it has the time by which
+   * a recovery will know that snapshot. The actor may have gone on, so a continuation marks it.
+   */
+  public static void dated(Object metadata) {
+    if (Frames.current().top().wrapped instanceof Holder request
+        && request.causelineHeld() instanceof Save save) {
+      request.causelineHold(null);
+      Context context = new Context();
+      Recorder recorder = Node.recorder();
+      recorder.strand(context, save.cell, BuiltIn.CALLBACK, save.asked.record, save.asked.tick);
+      recorder.journal(context, JournalMark.WRITING, save.place.save(metadata));
     }
   }
 

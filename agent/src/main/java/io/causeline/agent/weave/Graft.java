@@ -60,6 +60,7 @@ enum Graft {
       "java.util.concurrent.ForkJoinWorkerThread",
       "actor.LightArrayRevolverScheduler$TaskHolder",
       "actor.RepointableActorRef",
+      "persistence.SnapshotProtocol$SaveSnapshot",
       "remote.artery.Association"),
   CALLBACK(Callback.class, "scala.concurrent.impl.Promise$Transformation"),
   OUTCOME(

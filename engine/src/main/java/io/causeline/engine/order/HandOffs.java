@@ -13,7 +13,6 @@ import io.causeline.wire.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Says how incarnations are ordered, for every search and count. A name proves nothing. One
@@ -73,8 +72,8 @@ public final class HandOffs {
       if (other.type.handsOver() != mark.type.handsOver() && isWithin(other, from, to)) {
         Answer leads =
             mark.type.handsOver()
-                ? Recoveries.leadsTo(mark, other, marks, skew)
-                : Recoveries.leadsTo(other, mark, marks, skew);
+                ? leadsTo(mark, other, marks, skew)
+                : leadsTo(other, mark, marks, skew);
         unsure |= leads == Answer.UNKNOWN;
         if (leads == Answer.YES) {
           others.add(other);
@@ -82,6 +81,14 @@ public final class HandOffs {
       }
     }
     return new Crossing(others, unsure, records.isPartial(mark.state(), from, to));
+  }
+
+  private Answer leadsTo(Vertex source, Vertex recovery, List<Vertex> marks, long skew) {
+    boolean ofOneActor =
+        source.sharesHomeWith(recovery)
+            || (source.namesakes() == recovery.namesakes()
+                && shareCluster(source.node(), source.actor, recovery));
+    return Recoveries.leadsTo(source, recovery, marks, skew, ofOneActor);
   }
 
   private Crossing acrossLives(Vertex edge, long from, long to) {
@@ -114,22 +121,24 @@ public final class HandOffs {
       return true;
     }
     List<Vertex> lives = lives(start, from, to);
-    Vertex left = lastBefore(stop, lives);
-    if (left == null || left.type.mark != JournalMark.LEAVING) {
-      return false;
-    }
+    List<Vertex> left = statesLeftAt(stop, lives);
     long skew = graph.skewSince(from);
     return lives.stream()
         .filter(record -> isAtOrAfter(record, start) && record.id != start.id)
         .takeWhile(record -> record.type.mark == JournalMark.RECOVERED)
-        .anyMatch(recovery -> Recoveries.leadsTo(left, recovery, lives, skew) == Answer.YES);
+        .anyMatch(
+            recovery ->
+                left.stream()
+                    .anyMatch(state -> leadsTo(state, recovery, lives, skew) == Answer.YES));
   }
 
-  private static @Nullable Vertex lastBefore(Vertex record, List<Vertex> lives) {
+  /** Its last event, and any snapshot that it has saved since. */
+  private static List<Vertex> statesLeftAt(Vertex stop, List<Vertex> lives) {
     return lives.stream()
-        .filter(other -> isAtOrAfter(record, other) && other.id != record.id)
-        .reduce((first, second) -> second)
-        .orElse(null);
+        .filter(other -> isAtOrAfter(stop, other) && other.id != stop.id)
+        .sorted(Vertex.BY_CLOCK.reversed())
+        .takeWhile(other -> other.type.mark == JournalMark.LEAVING)
+        .toList();
   }
 
   /** Whether a namesake on a node is the same entity. A cluster says nothing of a journal. */

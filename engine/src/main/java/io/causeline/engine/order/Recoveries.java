@@ -4,7 +4,6 @@ import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.rules.Relation;
-import io.causeline.wire.Homes;
 import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
 import java.util.List;
@@ -19,21 +18,33 @@ public final class Recoveries {
    * Whether a write, or the state in which an actor stopped, leads to a recovery.
    *
    * @param marks all that are known of the same state
+   * @param ofOneActor whether more than their names shows the two to be of one actor
    */
-  static Answer leadsTo(Vertex source, Vertex recovery, List<Vertex> marks, long skew) {
+  static Answer leadsTo(
+      Vertex source, Vertex recovery, List<Vertex> marks, long skew, boolean ofOneActor) {
     Answer direct = fits(source, recovery, skew);
-    if (direct != Answer.YES || (hasWriter(source) && hasWriter(recovery))) {
+    if (direct != Answer.YES) {
       return direct;
     }
-    // Snapshots and durable state name no writer. Another journal can have the same id and number.
-    long writers =
+    // Durable state names no writer, and another store can have the same id and number.
+    boolean named = hasWriter(source) && hasWriter(recovery);
+    List<Vertex> rivals =
         marks.stream()
             .filter(mark -> mark.type.mark != null && mark.type.handsOver() && hasWriter(mark))
             .filter(mark -> fits(mark, recovery, skew) != Answer.NO)
-            .mapToLong(Recoveries::writer)
-            .distinct()
-            .count();
-    return writers <= 1 && realm(source) == realm(recovery) ? Answer.YES : Answer.UNKNOWN;
+            .toList();
+    boolean sure =
+        named
+            ? areOfOneWriter(rivals)
+            : ofOneActor && rivals.stream().mapToLong(Recoveries::writer).distinct().count() <= 1;
+    return sure ? Answer.YES : Answer.UNKNOWN;
+  }
+
+  /** A snapshot is known by its time, and two stores can take one in the same millisecond. */
+  private static boolean areOfOneWriter(List<Vertex> marks) {
+    List<Vertex> writes =
+        marks.stream().filter(mark -> mark.type.mark == JournalMark.WRITING).toList();
+    return writes.stream().allMatch(write -> write.sharesHomeWith(writes.get(0)));
   }
 
   /**
@@ -92,9 +103,5 @@ public final class Recoveries {
 
   private static boolean hasWriter(Vertex mark) {
     return writer(mark) != UNKNOWN_WRITER;
-  }
-
-  private static int realm(Vertex mark) {
-    return Homes.realm(mark.type.role.home());
   }
 }
