@@ -292,7 +292,7 @@ with Cluster(network=True) as c:
         mine = counts[rule["name"]]
         if mine["triggers"] > rule["triggers"] or (
             not gaps
-            and (mine["triggers"], mine["violated"]) != (rule["triggers"], rule["violations"])
+            and (mine["triggers"], mine["violated"]) != (rule["triggers"], rule["violated"])
         ):
             broken.setdefault("P27 counts", []).append(
                 (
@@ -300,7 +300,7 @@ with Cluster(network=True) as c:
                     mine["triggers"],
                     rule["triggers"],
                     mine["violated"],
-                    rule["violations"],
+                    rule["violated"],
                 )
             )
     say(

@@ -52,9 +52,13 @@ public record Outcome(
     List<LateSpan> lateSpans,
     List<String> details) {
 
-  /** One rule's share. */
+  /**
+   * One rule's share.
+   *
+   * @param violated triggers, as the monitors count them: a concurrent pair can have two
+   */
   public record RuleOutcome(
-      String name, long triggers, long violations, long reported, long unchecked) {}
+      String name, long triggers, long violated, long violations, long reported, long unchecked) {}
 
   /** From a late violation's settling to the first word of it, in the log's time. */
   public record LateSpan(Instant settledAt, Instant seenAt) {}

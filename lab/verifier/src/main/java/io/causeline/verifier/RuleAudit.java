@@ -80,6 +80,7 @@ final class RuleAudit {
 
   RuleOutcome run() {
     long triggersBefore = tally.triggers;
+    long violatedBefore = tally.violated;
     long violationsBefore = tally.violations;
     long reportedBefore = tally.reported;
     long uncheckedBefore = tally.unchecked;
@@ -100,6 +101,7 @@ final class RuleAudit {
     return new RuleOutcome(
         rule.name(),
         tally.triggers - triggersBefore,
+        tally.violated - violatedBefore,
         tally.violations - violationsBefore,
         tally.reported - reportedBefore,
         tally.unchecked - uncheckedBefore);
@@ -152,6 +154,7 @@ final class RuleAudit {
         } else {
           breaches = inquiry.breaches();
         }
+        settled.violated += breaches.stream().anyMatch(Breach::certain) ? 1 : 0;
         for (Breach breach : breaches) {
           var found = new Found(trigger, breach);
           if (breach.certain() && reachesCutLog(inquiry, breach.settledAt())) {

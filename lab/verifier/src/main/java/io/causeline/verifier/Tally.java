@@ -19,6 +19,7 @@ final class Tally {
   long triggers;
   long unchecked;
   long uncheckedByStreams;
+  long violated;
   long violations;
   long reported;
   long reportedInTime;
@@ -54,6 +55,7 @@ final class Tally {
     triggers += later.triggers;
     unchecked += later.unchecked;
     uncheckedByStreams += later.uncheckedByStreams;
+    violated += later.violated;
     violations += later.violations;
     reported += later.reported;
     reportedInTime += later.reportedInTime;
