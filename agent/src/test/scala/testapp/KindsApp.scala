@@ -32,14 +32,16 @@ object KindsApp {
     for ((props, at) <- classic.zipWithIndex) system.actorOf(props, s"secret-classic-$at") ! "step"
     system.spawn(failsAtFirst(_ => Behaviors.receiveMessage(_ => step())), "open") ! "step"
     system.actorOf(Props(new Throwing.Buyer), "secret-throwing")
-    for (behavior <- Seq(greetsFirst(system), greetsInNestedSetUp(system), hidesItsBehavior(system))) {
+    for (behavior <- Seq(greetsFirst(system), greetsInNestedSetUp(system), hidesItsBehavior(system),
+        new BuyersShop().open(system), reflects(system))) {
       system.spawnAnonymous(behavior) ! "step"
     }
     system.spawnAnonymous(buysOnlyIf(false, system))
+    system.spawnAnonymous(new BuyersShop().collapse())
     system.actorOf(Props(new Unmade(throwOnce())), "unmade")
     system.actorOf(Props[Actor](new Unmade(throwOnce())), "unknown")
     system.stop(system.actorOf(Props(new Dying), "dying"))
-    require(done.tryAcquire(typed.size + classic.size + 9, 60, SECONDS))
+    require(done.tryAcquire(typed.size + classic.size + 12, 60, SECONDS))
     Await.ready(system.terminate(), 60.seconds)
   }
 
@@ -75,7 +77,34 @@ object KindsApp {
     if (open) new Typed.Buyer(context) else Behaviors.ignore
   }
 
+  def reflects(system: ActorSystem): Behavior[String] = Behaviors.setup { context =>
+    system.eventStream.publish(Greeting.Hi())
+    val made = classOf[Typed.Buyer].getConstructors.head.newInstance(context).asInstanceOf[Behavior[String]]
+    made
+  }
+
+  class Shop {
+    def make(context: ActorContext[String]): Behavior[String] = new Typed.Browser(context)
+
+    def open(system: ActorSystem): Behavior[String] = Behaviors.setup { context =>
+      system.eventStream.publish(Greeting.Howdy())
+      make(context)
+    }
+
+    def collapse(): Behavior[String] = Behaviors.setup { context =>
+      done.release()
+      if (context != null) throw new ArithmeticException
+      make(context)
+    }
+  }
+
+  class BuyersShop extends Shop {
+    override def make(context: ActorContext[String]): Behavior[String] = new Typed.Buyer(context)
+  }
+
   object Greeting {
+    case class Hi()
+    case class Howdy()
     case class Goodbye()
     case class Hello()
     case class Welcome()
@@ -124,6 +153,8 @@ object KindsApp {
   }
 
   object Typed {
+    class Browser(context: ActorContext[String]) extends Buyer(context)
+
     class Buyer(context: ActorContext[String]) extends AbstractBehavior[String](context) {
       def onMessage(message: String): Behavior[String] = step()
     }

@@ -43,11 +43,17 @@ object LateApp {
     Scene.startOutside(new Thread(() => system.deadLetters ! Done, "fresh"))
     await(1)
 
+    val hesitant = system.actorOf(Props(new Hesitant), "hesitant")
+    hesitant ! new Parcel("early")
+    hesitant ! new Parcel("open")
+    await(1)
+
     system.actorOf(Props(new Loader), "blocked") ! new Parcel("block")
     system.actorOf(Props(new Crane), "crane")
     val replier = system.actorOf(Doer.props((_, context) => context.sender() ! new Parcel("reply")))
     Patterns.ask(replier, Note.root("ask"), 60000).foreach(_ => block())(ExecutionContext.global)
     await(3)
+    listener ! new Parcel("afterwards")
     StdIn.readLine()
     println("blocked")
     StdIn.readLine()
@@ -70,6 +76,15 @@ final class Loader extends AbstractActorWithStash {
   def createReceive(): AbstractActor.Receive = receiveBuilder().`match`(classOf[Parcel], (parcel: Parcel) =>
     if (parcel.id == "block") block()
     else { parcel.id = "loaded"; done.release() }).build()
+}
+
+/** It waits before it stashes its first message. */
+final class Hesitant extends AbstractActorWithStash {
+  private var open = false
+  def createReceive(): AbstractActor.Receive = receiveBuilder().`match`(classOf[Parcel], (parcel: Parcel) =>
+    if (open) done.release()
+    else if (parcel.id == "open") { open = true; unstashAll() }
+    else { Thread.sleep(100); stash() }).build()
 }
 
 final class Crane extends AbstractActor {

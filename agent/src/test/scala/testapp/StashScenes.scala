@@ -32,7 +32,11 @@ final class StashScenes(shared: Shared) {
       handledOnce(first)
       Claims.receivedAfter(first, flush)
     }
-    play("lateStashElsewhere")(handledOnce(feed(Forgetful(this))._1))
+    play("lateStashElsewhere") {
+      val (first, _, flush) = feed(Forgetful(this))
+      handledOnce(first)
+      Claims.receivedAfter(first, flush)
+    }
   }
 
   private def handledOnce(first: Note): Unit = {

@@ -9,6 +9,7 @@ import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,25 @@ class LateIT {
     assertThat(underWay()).containsExactlyInAnyOrder("crane", "block", "reply");
     assertThat(records.of(RecordKind.STEP)).map(Entry::actorId).containsOnlyOnce("blocked");
     assertThat(records.of(RecordKind.START)).map(Entry::actorId).containsOnlyOnce("crane");
+  }
+
+  @Test
+  void aStartAndAStepHaveTheTimeAtWhichTheirCodeBegan() {
+    long afterwards = first(entry -> idOf(entry).equals("afterwards")).clock();
+    assertThat(first(entry -> idOf(entry).equals("block")).clock()).isLessThan(afterwards);
+    assertThat(first(entry -> entry.actorId().equals("crane")).clock()).isLessThan(afterwards);
+  }
+
+  @Test
+  void aMessageThatIsStashedAfterAWaitIsReceivedWhenItIsHandled() {
+    assertThat(records.of(RecordKind.STEP))
+        .filteredOn(step -> step.actorId().equals("hesitant"))
+        .map(step -> step.step() + " " + idOf(step))
+        .containsExactly("1 open", "2 early");
+  }
+
+  private static Entry first(Predicate<Entry> wanted) {
+    return records.all().stream().filter(wanted).findFirst().orElseThrow();
   }
 
   @Test

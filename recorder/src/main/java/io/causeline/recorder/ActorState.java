@@ -1,6 +1,5 @@
 package io.causeline.recorder;
 
-import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
@@ -39,8 +38,11 @@ public class ActorState {
   /** Whether its class may yet be replaced. Its children's threads read this too. */
   volatile boolean typePending;
 
-  /** Null unless it has acted while its class is pending. */
-  @Nullable EarlyEvents early;
+  /** Whether its start is recorded, while it may yet turn out to be persistent. */
+  boolean startOpen;
+
+  /** Null unless it has acted while either of those was so. */
+  @Nullable EarlyRecords early;
 
   /** A cache, which continuations may also fill. */
   @Nullable RoleReader reader;
@@ -105,12 +107,6 @@ public class ActorState {
     typePending = true;
   }
 
-  final void noteEarly(EventKind event, @Nullable Object message, long clock) {
-    EarlyEvents known = early == null ? new EarlyEvents() : early;
-    known.add(event, message, clock);
-    early = known;
-  }
-
   /** Changes the class that is pending. Call it before any record. */
   protected final void presume(Class<?> type) {
     this.type = type;
@@ -124,10 +120,7 @@ public class ActorState {
 
   /** Says that the actor's class is final. */
   public final void keepType() {
-    if (typePending) {
-      typePending = false;
-      early = null;
-    }
+    typePending = false;
   }
 
   public final boolean isTypePending() {

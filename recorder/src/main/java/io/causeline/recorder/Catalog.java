@@ -56,6 +56,7 @@ final class Catalog {
       Role.Nature nature,
       List<String> kindsByGlob,
       boolean maybeSecret,
+      boolean kindOpen,
       int home) {
     @Override
     public boolean equals(@Nullable Object other) {
@@ -64,6 +65,7 @@ final class Catalog {
           && type == key.type
           && nature == key.nature
           && maybeSecret == key.maybeSecret
+          && kindOpen == key.kindOpen
           && home == key.home
           && kindsByGlob.equals(key.kindsByGlob);
     }
@@ -116,9 +118,8 @@ final class Catalog {
   @DontInline
   private RoleReader learn(ActorState actor) {
     // This is asked first, since another thread may settle an ancestor's class meanwhile.
-    boolean lasting = plan.hashedKinds().isEmpty() || hasFinalTypes(actor);
-    // The framework names its own actors after those that they serve.
-    RoleReader reader = resolve(actor, actor.opaque && !plan.hashedKinds().isEmpty());
+    boolean lasting = plan.hashedKinds().isEmpty() ? !actor.typePending : hasFinalTypes(actor);
+    RoleReader reader = readerOf(actor, actor.nature(), actor.home);
     actor.reader = lasting ? reader : null;
     return reader;
   }
@@ -127,16 +128,24 @@ final class Catalog {
     return actor == null || (!actor.typePending && hasFinalTypes(actor.parent));
   }
 
-  private RoleReader resolve(ActorState actor, boolean withheld) {
+  /** For a record from a time when the actor had this nature and home. */
+  RoleReader readerOf(ActorState actor, Role.Nature nature, int home) {
+    // The framework names its own actors after those that they serve.
+    return resolve(actor, nature, home, actor.opaque && !plan.hashedKinds().isEmpty());
+  }
+
+  private RoleReader resolve(ActorState actor, Role.Nature nature, int home, boolean withheld) {
+    boolean kindOpen = actor.typePending;
     boolean maybeSecret = withheld || mayTurnOutHashed(actor) || isUnderHashed(actor);
     Class<?> type = actor.type == null ? Object.class : actor.type;
     List<String> byGlob = type == THREAD ? kindsOfGiver(actor) : kindsByGlob(actor);
-    RoleKey key =
-        new RoleKey(actor.entityType, type, actor.nature(), byGlob, maybeSecret, actor.home);
+    RoleKey key = new RoleKey(actor.entityType, type, nature, byGlob, maybeSecret, kindOpen, home);
     RoleReader reader = roles.get(key);
     if (reader == null) {
       RoleReader made =
-          type == THREAD ? new RoleReader(this, threadRole(byGlob), IdForm.CLEAR) : newReader(key);
+          type == THREAD
+              ? new RoleReader(this, threadRole(byGlob), IdForm.CLEAR, false)
+              : newReader(key);
       RoleReader earlier = roles.putIfAbsent(key, made);
       reader = earlier == null ? made : earlier;
     }
@@ -159,17 +168,17 @@ final class Catalog {
     // A relay is never described, but it may stand between two actors that are.
     return parent.id.isEmpty()
         ? isUnderHashed(parent)
-        : resolve(parent, false).idForm != IdForm.CLEAR;
+        : resolve(parent, parent.nature(), parent.home, false).idForm != IdForm.CLEAR;
   }
 
   private RoleReader newReader(RoleKey key) {
     Role role = role(key);
     sighted(role, EventKind.START, null);
     if (!Collections.disjoint(role.kinds(), plan.hashedKinds())) {
-      return new RoleReader(this, role, IdForm.HASHED);
+      return new RoleReader(this, role, IdForm.HASHED, key.kindOpen());
     }
     return new RoleReader(
-        this, role, noRules || key.maybeSecret() ? IdForm.WITHHELD : IdForm.CLEAR);
+        this, role, noRules || key.maybeSecret() ? IdForm.WITHHELD : IdForm.CLEAR, key.kindOpen());
   }
 
   /** A thread has a parent only while it goes on with that actor's long task. */

@@ -3,6 +3,8 @@ package io.causeline.recorder;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Notice;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
@@ -16,6 +18,9 @@ final class Encoder {
 
   /** After a pause, one batch stands for all further slices that are empty. */
   private static final int EMPTY_BATCHES_MAX = 20;
+
+  /** No more of the ring than this waits behind a held record, so that a burst still fits. */
+  private static final double HELD_SHARE_MAX = 0.2;
 
   private final Segment segment;
   private final Assignment.Node node;
@@ -36,9 +41,10 @@ final class Encoder {
   private long completeThrough;
 
   /** Once so many slots are published, the records are complete through this time. */
-  private long awaitedCount;
+  private record Awaited(long count, long time) {}
 
-  private long awaitedTime;
+  private final Deque<Awaited> awaited = new ArrayDeque<>();
+  private boolean waitsForHolds = true;
 
   /** A clock's error holds for every record that is in the ring when it is found. */
   private int clockError;
@@ -94,7 +100,6 @@ final class Encoder {
     watermark = clock.now() - 1;
     declaredThrough = watermark;
     completeThrough = watermark;
-    awaitedTime = watermark;
     int generation = segment.nextAssignment();
     node =
         new Assignment.Node(
@@ -143,20 +148,24 @@ final class Encoder {
     // The time first: a record that is claimed after the tail is read has no earlier clock.
     long time = clock.now() - 1;
     long claimed = ring.claimed();
-    if (ring.taken() >= awaitedCount) {
-      awaitedCount = claimed;
-      awaitedTime = time;
+    if (awaited.isEmpty() || awaited.getLast().count() < claimed) {
+      awaited.add(new Awaited(claimed, time));
     }
-    long published = ring.published(claimed, courtesy);
+    long complete = completeThrough;
+    long published = ring.taken();
+    do {
+      published = ring.published(published, claimed, courtesy);
+      while (!awaited.isEmpty() && awaited.getFirst().count() <= published) {
+        complete = awaited.removeFirst().time();
+      }
+    } while (published < claimed && ring.endHold(published, waited(published, claimed, time)));
     // Nothing is known of what an earlier node left in the ring.
     while (ring.taken() < Math.min(published, node.firstSlot())) {
       ring.load(ring.taken() + 1);
       ring.take();
     }
     if (begun) {
-      if (published >= awaitedCount) {
-        completeThrough = Math.max(completeThrough, published == claimed ? time : awaitedTime);
-      }
+      completeThrough = Math.max(completeThrough, published == claimed ? time : complete);
       finishSlices(published, courtesy);
       copyUntil(published, courtesy);
     }
@@ -164,6 +173,19 @@ final class Encoder {
     if (claimed > RingReader.COUNT_MAX) {
       losses.fromNowOn("it has used up its record ids and must be restarted");
     }
+  }
+
+  /** For how long the first slot that is not ready has held the others up. */
+  private long waited(long count, long claimed, long time) {
+    double behindIt = Ring.fullness(segment) * (claimed - count) / (claimed - ring.taken());
+    return waitsForHolds && behindIt < HELD_SHARE_MAX
+        ? time - awaited.getFirst().time()
+        : Long.MAX_VALUE;
+  }
+
+  /** From now on, it takes each held record as it stands. */
+  void stopWaitingForHolds() {
+    waitsForHolds = false;
   }
 
   private void finishSlices(long published, Courtesy courtesy) {

@@ -28,6 +28,9 @@ final class LiveNode implements Uplink.Source {
   /** At its end, a node waits this long for a thread that is in the middle of a record. */
   private static final long STRAGGLER_WAIT = MILLISECONDS.toNanos(250);
 
+  /** And this long for a handler that may be about to stash its message. */
+  private static final long HOLD_WAIT = MILLISECONDS.toNanos(50);
+
   /** An idle node sleeps for no longer than this rate would take to fill its ring. */
   private static final long SUDDEN_RECORDS_PER_SECOND = 1_000_000;
 
@@ -126,6 +129,9 @@ final class LiveNode implements Uplink.Source {
     }
     if (encoder != null && clock != null && goodbye == null) {
       if (deadline != null) {
+        if (!segment.hasExited() || now - closingSince >= HOLD_WAIT) {
+          encoder.stopWaitingForHolds();
+        }
         finish(encoder, clock, now - closingSince >= STRAGGLER_WAIT);
       } else if (now - drainAt >= 0) {
         drain(encoder, clock);
@@ -175,7 +181,9 @@ final class LiveNode implements Uplink.Source {
         Math.max(DRAIN_EVERY_MIN, Math.min(suited, Math.min(2 * drainEvery, drainEveryMax)));
     long began = System.nanoTime();
     from.drain(courtesy);
-    long untilSliceEnd = Math.max(0, from.sliceEnd() - time.now()) * 1000;
+    long left = (from.sliceEnd() - time.now()) * 1000;
+    // The longer a record has held its slice up, the less often it is worth a look.
+    long untilSliceEnd = left >= 0 ? left : Math.min(-left / 2, IDLE_EVERY);
     drainAt = began + Math.min(drainEvery, System.nanoTime() - began + untilSliceEnd + AFTER_SLICE);
   }
 

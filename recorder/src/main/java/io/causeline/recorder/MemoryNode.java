@@ -94,6 +94,9 @@ public final class MemoryNode {
   private synchronized void finish(boolean last) {
     if (!closed) {
       closed = last;
+      if (last) {
+        encoder.stopWaitingForHolds();
+      }
       encoder.drain(new Courtesy());
       encoder.finishNow(last);
     }

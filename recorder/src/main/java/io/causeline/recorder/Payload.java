@@ -41,6 +41,12 @@ final class Payload implements Values.Packed {
   /** Whether the words begin with their reading's definition. */
   boolean defines;
 
+  /** The flags of a record that has a {@link Hold}, for whose word its first one is kept; or 0. */
+  int holding;
+
+  /** Where the ring has put such a record. */
+  long position = Ring.FULL;
+
   /** Set while a rule's method runs, which might itself send. */
   boolean inUse;
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * reading by number, and carries its {@link Definition} until one that does so is in the ring.
  */
 final class Reading {
-  private final RoleReader role;
+  final RoleReader role;
   private final boolean watched;
   private final @Nullable Shape shape;
   private final FieldPath[] fields;
@@ -97,7 +97,7 @@ final class Reading {
 
   /** Packs the part of a record whose length varies. A rule's method may take any time over it. */
   void pack(ActorState actor, @Nullable Object message, Payload into) {
-    into.at = 0;
+    into.at = into.holding == 0 ? 0 : 1;
     into.defines = !knownToSender;
     if (into.defines) {
       into.putWords(definition());

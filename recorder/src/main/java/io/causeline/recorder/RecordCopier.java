@@ -46,6 +46,7 @@ final class RecordCopier {
     int assignment;
     int role;
     IdForm idForm = IdForm.CLEAR;
+    long withdrawnStep = -1;
 
     /** Only a hash is kept, since each collection would have to copy every id that is. */
     @Nullable Object hashedId;
@@ -102,30 +103,42 @@ final class RecordCopier {
     Readings known = readings[ring.assignment() % ASSIGNMENTS_KEPT];
     if (ring.isAbandoned()) {
       return replace("a thread ran out of stack while it recorded");
+    } else if (ring.has(Hold.AMENDS)) {
+      return fill(Stamp.NONE);
     } else if (known == null || (known.number & 0xFF) != ring.assignment()) {
       return replace("a thread recorded under a plan that had long been replaced");
     }
     Definition reading = definition(known);
-    Role role = reading.role;
+    Payload payload = ring.payload;
+    long identity = reading.role.nature() == Role.Nature.PERSISTENT ? payload.takeWord() : 0;
+    Definition ofActor = reading;
+    Payload amendment = ring.amendment();
+    if (amendment != null) {
+      ofActor = Definition.decode(amendment.takeBytes(), known.roles, known.shapes);
+      identity = ofActor.role.nature() == Role.Nature.PERSISTENT ? amendment.takeWord() : 0;
+    }
+    if (ring.has(Hold.KINDLESS)) {
+      losses.once("an actor's set-up took too long to show its kind");
+    }
+    Role role = ofActor.role;
     boolean namedByFirst =
         role.nature() == Role.Nature.PLAIN || role.nature() == Role.Nature.OPAQUE;
     if (namedByFirst && ring.firstSeq() > seq) {
       return replace("two threads made an actor's first record at once");
     }
-    Payload payload = ring.payload;
-    long identity = role.nature() == Role.Nature.PERSISTENT ? payload.takeWord() : 0;
     int idAt = payload.at;
-    KnownActor actor = actor(reading, known, identity);
+    KnownActor actor = actor(ofActor, known, identity);
     payload.at = idAt;
     long tick = ring.tick();
+    boolean withdrawn = ring.has(Hold.WITHDRAWN);
     long record =
         writer.begin(
-            ring.kind(),
+            withdrawn ? RecordKind.ASIDE : ring.kind(),
             Stamp.clock(tick),
             actor,
             role,
             id(actor),
-            ring.step(),
+            step(actor, withdrawn),
             ring.onStrand(),
             ring.previous(node));
     seq++;
@@ -133,12 +146,24 @@ final class RecordCopier {
     if (payload.at == idAt) {
       payload.skip();
     }
+    if (withdrawn) {
+      writer.cause(Stamp.NONE, 0).message(null);
+      return known.planVersion;
+    }
     int index = Stamp.index(tick);
     writer.cause(possibleCause(ring.cause(), index, record), index).message(reading.shape);
     for (boolean hashed : reading.hashed) {
       writer.value(hashed ? known.hash.of(payload.take()) : payload);
     }
     return known.planVersion;
+  }
+
+  /** A continuation may have counted a step that its actor has since withdrawn. */
+  private long step(KnownActor actor, boolean withdrawn) {
+    if (ring.kind() == RecordKind.STEP) {
+      actor.withdrawnStep = withdrawn ? ring.step() : -1;
+    }
+    return ring.step() == actor.withdrawnStep ? ring.step() - 1 : ring.step();
   }
 
   private Definition definition(Readings known) {
@@ -166,6 +191,7 @@ final class RecordCopier {
         || actor.idForm != reading.idForm
         || actor.assignment != known.number) {
       actor.first = first;
+      actor.withdrawnStep = -1;
       actor.role = reading.roleNumber;
       actor.idForm = reading.idForm;
       actor.assignment = known.number;
@@ -201,10 +227,14 @@ final class RecordCopier {
   /** Fills the seq of a record that cannot be used, and owns up to it. */
   private int replace(String reason) {
     losses.once(reason);
+    return fill(Stamp.UNKNOWN);
+  }
+
+  private int fill(long past) {
     seq++;
-    writer.begin(
-        RecordKind.ASIDE, clock.now(), new Actor(), Role.THREAD, "", 0, true, Stamp.UNKNOWN);
-    writer.cause(Stamp.UNKNOWN, 0).message(null);
+    long time = past == Stamp.NONE ? Stamp.clock(ring.tick()) : clock.now();
+    writer.begin(RecordKind.ASIDE, time, new Actor(), Role.THREAD, "", 0, true, past);
+    writer.cause(past, 0).message(null);
     return Integer.MAX_VALUE;
   }
 }

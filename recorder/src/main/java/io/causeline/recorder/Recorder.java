@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * are 0 for a message that came with none.
  *
  * <p>A call that enters something replaces what the thread was doing, so callers put it between
- * {@link Context#push} and {@link Context#pop}. No call locks or waits, and none allocates once the
- * actor, the thread and the message's class have been seen under the current plan.
+ * {@link Context#push} and {@link Context#pop}. No call waits, none locks once its actor has
+ * started and has its class, and none allocates once the actor, the thread and the message's class
+ * have been seen under the current plan.
  */
 public final class Recorder implements AutoCloseable {
   @Stable private final Scribe scribe;
@@ -57,6 +58,22 @@ public final class Recorder implements AutoCloseable {
     scribe.record(context, enter(context, actor), RecordKind.START, null, cause, bits);
   }
 
+  /** The same, for an actor that may turn out to be persistent until {@link #closeStart}. */
+  public void openStart(Context context, ActorState actor, long id, long bits) {
+    actor.startOpen = true;
+    start(context, actor, id, bits);
+  }
+
+  /** Call it before the actor's next record. Does not change what the thread is doing. */
+  public void closeStart(Context context, ActorState actor) {
+    if (actor.identity != 0) {
+      scribe.ties.hostEntity();
+    }
+    if (!scribe.closeStart(actor)) {
+      startAgain(context, actor);
+    }
+  }
+
   /**
    * Records that an actor which has started goes on as an incarnation of a persistent one. No rule
    * sees this start. Does not change what the thread is doing.
@@ -77,12 +94,19 @@ public final class Recorder implements AutoCloseable {
     scribe.retype(actor, type);
   }
 
+  /**
+   * Says that the actor's class will stay pending for a while, so that its records need not wait.
+   */
+  public void releaseEarly(ActorState actor) {
+    scribe.releaseEarly(actor);
+  }
+
   /** Reads a message's fields now, for a later {@link #step} that is given the result instead. */
   public Object snapshot(Context context, ActorState actor, Object message) {
     return scribe.snapshot(context, actor, message);
   }
 
-  /** Whether a rule names the actor's receive of this message, or with none, its start. */
+  /** Whether a rule may name the actor's receive of this message, or with none, its start. */
   public boolean watchesBeginning(ActorState actor, @Nullable Object message) {
     return scribe.watchesBeginning(actor, message);
   }
@@ -97,6 +121,35 @@ public final class Recorder implements AutoCloseable {
     Activity activity = enter(context, actor);
     actor.step++;
     scribe.record(context, activity, RecordKind.STEP, message, received(id), bits);
+  }
+
+  /**
+   * The same for a message that may yet be stashed. The record waits for {@link #settleStep}.
+   *
+   * @param likely whether the actor is known to stash
+   */
+  public void holdStep(
+      Context context,
+      ActorState actor,
+      Object message,
+      long id,
+      long bits,
+      Hold hold,
+      boolean likely) {
+    Activity activity = enter(context, actor);
+    actor.step++;
+    hold.clear();
+    int holding = likely ? Hold.OPEN : Hold.OPEN | Hold.BRIEF;
+    scribe.record(context, activity, RecordKind.STEP, message, received(id), bits, hold, holding);
+  }
+
+  /** Says whether that was a step. Returns false if the sender has taken it the other way. */
+  public boolean settleStep(ActorState actor, Hold hold, boolean handled) {
+    boolean inTime = hold.settle(handled);
+    if (handled != inTime) {
+      actor.step--;
+    }
+    return inTime;
   }
 
   /**

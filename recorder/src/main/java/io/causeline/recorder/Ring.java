@@ -13,12 +13,12 @@ import io.causeline.wire.Stamp;
  * compare-and-set claims room in both.
  *
  * <pre>
- * header    lap (10 bits) | overflow words (16) | reading (22) | assignment (8) | flags | kind (5)
+ * header    lap (10 bits) | overflow words (16) | reading (22) | assignment (8) | flags | kind (4)
  * tick      the clock and the cause's index
  * cause
  * step      the actor's step (47) | its first seq, low part (17)
  * previous  its first seq, high part (23) | the previous record's seq plus 2; 0 unknown, 1 none
- * payload   3 words: [the reading's definition] [a persistent identity] the actor's id, fields
+ * payload   3 words: [a hold] [the reading's definition] [an identity] the actor's id, fields
  * </pre>
  */
 final class Ring {
@@ -42,7 +42,8 @@ final class Ring {
   static final int WIDTH = 8;
   static final int INLINE_WORDS = WIDTH - PAYLOAD;
 
-  static final int KIND_MASK = 0x1F;
+  static final int KIND_MASK = 0x0F;
+  static final int HELD = 0x10;
   static final int ON_STRAND = 0x20;
   static final int ABANDONED = 0x40;
   static final int DEFINES = 0x80;
@@ -53,7 +54,7 @@ final class Ring {
   static final int FIRST_LOW_BITS = 17;
   static final int PREVIOUS_BITS = 41;
 
-  private static final int OVERFLOW_WORDS_MAX = (1 << (LAP_SHIFT - OVERFLOW_SHIFT)) - 1;
+  static final int OVERFLOW_WORDS_MAX = (1 << (LAP_SHIFT - OVERFLOW_SHIFT)) - 1;
   private static final int CURSOR_BITS = 24;
   private static final int CURSOR_MASK = (1 << CURSOR_BITS) - 1;
 
@@ -88,6 +89,16 @@ final class Ring {
 
   static long after(long position, int overflow) {
     return (count(position) + 1) << CURSOR_BITS | ((position + overflow) & CURSOR_MASK);
+  }
+
+  /** A position, with its count taken from an earlier one's. */
+  static long back(long position, long earlier) {
+    return position - (count(earlier) << CURSOR_BITS);
+  }
+
+  /** Undoes {@link #back}. */
+  static long ahead(long relative, long earlierCount) {
+    return relative + (earlierCount << CURSOR_BITS);
   }
 
   static long overflowBetween(long head, long tail) {
@@ -147,6 +158,11 @@ final class Ring {
       memory.set(at + CAUSE, cause);
       memory.set(at + STEP, actor.step << FIRST_LOW_BITS | (first & ((1 << FIRST_LOW_BITS) - 1)));
       memory.set(at + PREVIOUS, first >>> FIRST_LOW_BITS << PREVIOUS_BITS | previous);
+      if (payload.holding != 0) {
+        words[0] = lapOf(count(position), capacity) | payload.holding;
+        payload.position = position;
+        header |= HELD;
+      }
       memory.set(at + PAYLOAD, words[0]);
       memory.set(at + PAYLOAD + 1, words[1]);
       memory.set(at + PAYLOAD + 2, words[2]);
@@ -167,6 +183,16 @@ final class Ring {
       reading.noteKnownToSender();
     }
     return seq;
+  }
+
+  /** Whether the sender has taken this record, so that its slot may hold another by now. */
+  boolean isTaken(long position) {
+    return count(memory.getVolatile(HEAD)) > count(position);
+  }
+
+  /** Changes a held record's first word, unless the sender has. */
+  boolean replace(long position, long expected, long word) {
+    return memory.compareAndSet(slotAt(count(position), capacity) + PAYLOAD, expected, word);
   }
 
   /** Claims a slot and this much overflow, unless either ring would be over so many quarters. */

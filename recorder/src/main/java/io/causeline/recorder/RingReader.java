@@ -9,6 +9,7 @@ import static io.causeline.recorder.Ring.READING_SHIFT;
 
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /** The sender's end of a {@link Ring}. It takes one record at a time, in the order of claiming. */
 final class RingReader {
@@ -26,6 +27,7 @@ final class RingReader {
   private long head;
   private int at;
   private long header;
+  private long hold;
 
   /** Goes on where the last reader of this segment stopped. */
   RingReader(Segment segment) {
@@ -44,10 +46,15 @@ final class RingReader {
     return Ring.count(memory.getVolatile(Ring.TAIL));
   }
 
-  /** The count of the first slot that is not published yet, or the limit if that is lower. */
+  /** The count of the first slot that is unpublished or held, or the limit if that is lower. */
   long published(long limit, Courtesy courtesy) {
-    long count = taken();
-    while (count < limit && isPublished(count)) {
+    return published(taken(), limit, courtesy);
+  }
+
+  /** The same, where the slots before {@code from} are known to be neither. */
+  long published(long from, long limit, Courtesy courtesy) {
+    long count = from;
+    while (count < limit && isPublished(count) && (holdOf(count) & Hold.OPEN) == 0) {
       if (++count % (8 * RUN) == 0) {
         courtesy.giveWay();
       }
@@ -58,6 +65,25 @@ final class RingReader {
   private boolean isPublished(long count) {
     long found = memory.getVolatile(Ring.slotAt(count, capacity) + Ring.HEADER);
     return (found ^ Ring.lapOf(count, capacity)) >>> LAP_SHIFT == 0;
+  }
+
+  private long holdOf(long count) {
+    int slot = Ring.slotAt(count, capacity);
+    long flags = memory.get(slot + Ring.HEADER) & (Ring.HELD | Ring.ABANDONED);
+    return flags == Ring.HELD ? memory.getVolatile(slot + Ring.PAYLOAD) : 0;
+  }
+
+  /** Ends the hold on a record that has waited so long, if that is too long. */
+  boolean endHold(long count, long waitedMicros) {
+    if (!isPublished(count)) {
+      return false;
+    }
+    long hold = holdOf(count);
+    long patience = (hold & Hold.BRIEF) != 0 ? Hold.BRIEF_PATIENCE_MICROS : Hold.PATIENCE_MICROS;
+    return (hold & Hold.OPEN) != 0
+        && waitedMicros >= patience
+        && memory.compareAndSet(
+            Ring.slotAt(count, capacity) + Ring.PAYLOAD, hold, hold & ~Hold.OPEN);
   }
 
   /** The clock of a published record that has not been taken. An abandoned one's is 0. */
@@ -84,17 +110,40 @@ final class RingReader {
   void take() {
     at += Ring.WIDTH;
     header = run[at + Ring.HEADER];
-    int overflow = bits(OVERFLOW_SHIFT, LAP_SHIFT);
-    long[] words = payload.words;
-    for (int word = 0; word < INLINE_WORDS; word++) {
-      words[word] = run[at + Ring.PAYLOAD + word];
-    }
-    payload.at = INLINE_WORDS;
+    System.arraycopy(run, at + Ring.PAYLOAD, payload.words, 0, INLINE_WORDS);
+    head = Ring.after(head, addOverflow(header, head, payload));
+    hold = (header & Ring.HELD) != 0 ? payload.takeWord() : 0;
+  }
+
+  /** Completes a payload that has its inline words, and returns how many more there were. */
+  private int addOverflow(long slotHeader, long position, Payload into) {
+    int overflow = (int) (slotHeader >>> OVERFLOW_SHIFT) & Ring.OVERFLOW_WORDS_MAX;
+    into.at = INLINE_WORDS;
     for (int word = 0; word < overflow; word++) {
-      payload.putWord(memory.get(Ring.overflowAt(head, word, capacity)));
+      into.putWord(memory.get(Ring.overflowAt(position, word, capacity)));
     }
-    payload.at = 0;
-    head = Ring.after(head, overflow);
+    into.at = 0;
+    return overflow;
+  }
+
+  /** Whether the record was held, and has this one of the {@link Hold}'s flags. */
+  boolean has(int flag) {
+    return (hold & flag) != 0;
+  }
+
+  /** The definition and the identity that a later slot gives the record, if one does. */
+  @Nullable Payload amendment() {
+    long position = Hold.amendmentOf(hold, taken() - 1);
+    if (position == Ring.FULL) {
+      return null;
+    }
+    int slot = Ring.slotAt(Ring.count(position), capacity);
+    Payload amendment = new Payload();
+    long slotHeader = memory.getVolatile(slot + Ring.HEADER);
+    memory.copy(slot + Ring.PAYLOAD, amendment.words, 0, INLINE_WORDS);
+    addOverflow(slotHeader, position, amendment);
+    amendment.at = 1;
+    return amendment;
   }
 
   /** Lets the application write over every record that has been taken. */

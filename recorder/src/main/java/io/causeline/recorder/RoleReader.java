@@ -15,6 +15,9 @@ final class RoleReader {
   final Role role;
   final IdForm idForm;
 
+  /** Whether the actor's class may yet be replaced. It then reads whatever any class could need. */
+  final boolean kindOpen;
+
   /** For a record that has no message and that no rule can name. */
   final Reading bare;
 
@@ -31,10 +34,11 @@ final class RoleReader {
   private final Reading stopped;
 
   @SuppressWarnings("NullAway") // The readings only keep a reference to this.
-  RoleReader(Catalog catalog, Role role, IdForm idForm) {
+  RoleReader(Catalog catalog, Role role, IdForm idForm, boolean kindOpen) {
     this.catalog = catalog;
     this.role = role;
     this.idForm = idForm;
+    this.kindOpen = kindOpen;
     bare = Reading.withoutFields(this, false, null);
     for (BuiltIn builtIn : BuiltIn.values()) {
       builtIns[builtIn.ordinal()] = Reading.withoutFields(this, false, catalog.shapeOf(builtIn));
@@ -112,17 +116,46 @@ final class RoleReader {
         type, table == persisted || table == unhandled ? reading.standingFor(event) : reading);
   }
 
+  /** Whether records of the two say the same of their actor. */
+  boolean isLike(RoleReader other) {
+    return idForm == other.idForm
+        && role.className().equals(other.role.className())
+        && role.nature() == other.role.nature()
+        && role.home() == other.role.home();
+  }
+
   private boolean watches(EventKind event, @Nullable Class<?> type) {
-    return !captures(event, type).isEmpty();
+    return !captures(event, type, kindOpen).isEmpty();
+  }
+
+  /** Whether the actor has no kind yet, and a rule names such an event of one that it may get. */
+  boolean lacksKindFor(EventKind event, @Nullable Class<?> type) {
+    return role.className().isEmpty()
+        && captures(event, type, kindOpen).size() > captures(event, type).size();
+  }
+
+  /** An entity's own kind is its entity type, so only a declaration makes its class matter. */
+  private boolean mayGet(String kind) {
+    boolean mayGet = role.nature() != Role.Nature.ENTITY;
+    for (CapturePlan.Kind declared : catalog.plan.kinds()) {
+      mayGet |= declared.by() == CapturePlan.By.CLASS && declared.name().equals(kind);
+    }
+    return mayGet;
   }
 
   /** Those of the plan's captures that fit such an event of this role. */
   List<CapturePlan.Capture> captures(EventKind event, @Nullable Class<?> type) {
+    return captures(event, type, false);
+  }
+
+  private List<CapturePlan.Capture> captures(
+      EventKind event, @Nullable Class<?> type, boolean ofAnyClass) {
     List<CapturePlan.Capture> fitting = new ArrayList<>();
     for (CapturePlan.Capture capture : catalog.plan.captures()) {
+      String kind = capture.actorKind();
       String written = capture.type();
       if (capture.event() == event
-          && (capture.actorKind() == null || role.kinds().contains(capture.actorKind()))
+          && (kind == null || role.kinds().contains(kind) || (ofAnyClass && mayGet(kind)))
           && (type == null || written == null || Supertypes.include(type, written))) {
         fitting.add(capture);
       }

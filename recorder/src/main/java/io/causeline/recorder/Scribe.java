@@ -4,7 +4,9 @@ import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.JournalMark;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.TypeNames;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,6 @@ final class Scribe {
   }
 
   /** Records an event that becomes the activity's head. */
-  @DontInline
   void record(
       Context context,
       Activity activity,
@@ -53,6 +54,20 @@ final class Scribe {
       @Nullable Object message,
       long cause,
       long bits) {
+    record(context, activity, kind, message, cause, bits, null, 0);
+  }
+
+  /** The same under a hold with these flags, if one is given. */
+  @DontInline
+  void record(
+      Context context,
+      Activity activity,
+      RecordKind kind,
+      @Nullable Object message,
+      long cause,
+      long bits,
+      @Nullable Hold hold,
+      int holding) {
     ActorState actor = activity.actor;
     if (actor == null) {
       throw new IllegalStateException("nothing is entered");
@@ -77,28 +92,50 @@ final class Scribe {
     if (kind == RecordKind.FAIL) {
       reading = located(node, reading, (Throwable) message);
     }
-    write(node, context, activity, actor, kind, reading, message, believed, Stamp.index(bits));
-    activity.head = activity.latest;
-    if (actor.typePending && (kind == RecordKind.START || kind == RecordKind.FAIL)) {
-      EventKind event = kind == RecordKind.START ? EventKind.START : EventKind.FAIL;
-      actor.noteEarly(event, null, activity.clock);
+    int index = Stamp.index(bits);
+    if (hold == null) {
+      write(node, context, activity, actor, kind, reading, message, believed, index);
+    } else {
+      put(node, context, activity, actor, kind, reading, message, believed, index, hold, holding);
     }
+    activity.head = activity.latest;
   }
 
   /** Replaces an actor's class. What a rule has missed for lack of it is a loss. */
   void retype(ActorState actor, Class<?> type) {
-    EarlyEvents early = actor.early;
-    Recording current = recording;
-    if (early == null || current == null) {
+    synchronized (actor) {
       actor.setType(type);
-      return;
+      settleIfKnown(actor);
     }
-    RoleReader provisional = current.catalog().readerOf(actor);
-    actor.setType(type);
-    RoleReader actual = current.catalog().readerOf(actor);
-    long since = early.firstMisread(provisional, actual);
-    if (since != EarlyEvents.NEVER) {
-      losses.since(since, "a " + actual.role.kind() + " acted before its set-up showed its kind");
+  }
+
+  /** Returns false if the start has left without the identity that the actor now has. */
+  boolean closeStart(ActorState actor) {
+    synchronized (actor) {
+      actor.startOpen = false;
+      boolean exact = actor.early == null ? actor.identity == 0 : actor.early.restate();
+      settleIfKnown(actor);
+      return exact;
+    }
+  }
+
+  void releaseEarly(ActorState actor) {
+    synchronized (actor) {
+      if (actor.early != null) {
+        actor.early.release();
+      }
+    }
+  }
+
+  private void settleIfKnown(ActorState actor) {
+    EarlyRecords early = actor.early;
+    if (early != null && !actor.typePending && !actor.startOpen) {
+      actor.early = null;
+      long since = early.settle();
+      if (since != EarlyRecords.NEVER) {
+        String kind = TypeNames.simpleName(Objects.requireNonNull(actor.type).getName());
+        losses.since(since, "a " + kind + " acted before its set-up showed its kind");
+      }
     }
   }
 
@@ -124,9 +161,6 @@ final class Scribe {
       write(node, context, activity, actor, kind, located, message, activity.head, Stamp.OWN);
     } else {
       activity.sends++;
-    }
-    if (actor.typePending && !(message instanceof BuiltIn)) {
-      actor.noteEarly(EventKind.SEND, message, activity.clock);
     }
     context.leaveStamp(activity.latest, Stamp.tick(activity.clock, activity.sends));
   }
@@ -328,9 +362,66 @@ final class Scribe {
       @Nullable Object message,
       long cause,
       int causeIndex) {
+    if (reading.role.kindOpen || (kind == RecordKind.START && actor.startOpen)) {
+      writeEarly(node, context, activity, actor, kind, reading, message, cause, causeIndex);
+    } else {
+      put(node, context, activity, actor, kind, reading, message, cause, causeIndex, null, 0);
+    }
+  }
+
+  @DontInline
+  private void writeEarly(
+      Registration node,
+      Context context,
+      Activity activity,
+      ActorState actor,
+      RecordKind kind,
+      Reading reading,
+      @Nullable Object message,
+      long cause,
+      int causeIndex) {
+    EarlyRecords.Event event = reading.watched() ? eventOf(kind, reading, message) : null;
+    int holding = event == null ? Hold.OPEN | Hold.BRIEF : Hold.OPEN;
+    if (event != null && reading.role.lacksKindFor(event.kind(), event.type())) {
+      holding |= Hold.KINDLESS;
+    }
+    Hold hold = new Hold();
+    put(node, context, activity, actor, kind, reading, message, cause, causeIndex, hold, holding);
+    synchronized (actor) {
+      if (actor.early == null) {
+        actor.early = new EarlyRecords(actor);
+      }
+      actor.early.add(hold, node.clock(), activity.clock, event, reading.role);
+      // A continuation may have raced with the set-up's end.
+      settleIfKnown(actor);
+    }
+  }
+
+  private static EarlyRecords.Event eventOf(
+      RecordKind kind, Reading reading, @Nullable Object message) {
+    Shape shape = reading.shape();
+    EventKind event = shape != null && shape.standsFor() != null ? shape.standsFor() : kind.event();
+    Class<?> type =
+        message == null || kind == RecordKind.FAIL ? null : Snapshot.messageOf(message).getClass();
+    return new EarlyRecords.Event(Objects.requireNonNull(event), type);
+  }
+
+  private void put(
+      Registration node,
+      Context context,
+      Activity activity,
+      ActorState actor,
+      RecordKind kind,
+      Reading reading,
+      @Nullable Object message,
+      long cause,
+      int causeIndex,
+      @Nullable Hold hold,
+      int holding) {
     // Fields are read before a slot is claimed, since a rule's method may take any time.
     Payload payload = context.payload();
     payload.inUse = true;
+    payload.holding = holding;
     try {
       reading.pack(actor, message, payload);
     } finally {
@@ -347,6 +438,9 @@ final class Scribe {
       activity.latest = Stamp.UNKNOWN;
     } else {
       activity.latest = Stamp.record(node.node(), seq);
+      if (hold != null) {
+        hold.begin(node.ring(), payload.position, payload.words[0]);
+      }
     }
     activity.sends = 0;
     if (!activity.onStrand) {

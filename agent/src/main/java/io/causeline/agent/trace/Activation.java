@@ -15,9 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An actor's turn on a thread, and what has been recorded of it so far.
  *
- * <p>A step is recorded as it begins, unless it may yet turn out to be none: the actor has a stash,
- * or the message is a timer's that may be stale. Then it is recorded at its first send or its end,
- * or as a {@link Debt} that is overdue.
+ * <p>A step may yet turn out to be none: its message may be stashed, or be a timer's that is stale.
+ * It is certain at its first send or its end. {@link Opening} has its record until then.
  */
 public final class Activation {
   /** The thread that a root names when the framework made the message. */
@@ -35,13 +34,9 @@ public final class Activation {
 
   private final Frame frame;
   private final Opening opening;
-  private final Debt debt;
   private Owed owed = Owed.NOTHING;
   private boolean inStep;
   private boolean failed;
-
-  /** Whether the step was recorded as it began, and has done nothing since. */
-  private boolean onlyReceived;
 
   /** Whether persistence has a command that it has yet to hand to the handler. */
   private boolean awaitsHandler;
@@ -55,7 +50,6 @@ public final class Activation {
   Activation(Frame frame) {
     this.frame = frame;
     opening = new Opening(frame);
-    debt = new Debt(opening);
   }
 
   /** Notes the message that the handler is about to get. */
@@ -64,7 +58,7 @@ public final class Activation {
       return;
     }
     Kind kind = Messages.kindOf(message);
-    if (kind == Kind.INTERNAL && (owed == Owed.STEP || owed == Owed.STEP_IF_DELIVERED)) {
+    if (kind == Kind.INTERNAL && (mayBeNoStep() || owed == Owed.STEP_IF_DELIVERED)) {
       // A durable state's store replies through an adapter.
       enterForMessage();
     } else if (owed != Owed.STEP_IF_DELIVERED) {
@@ -77,6 +71,9 @@ public final class Activation {
   /** Notes that persistence has taken the message as a command, or has now handed it on. */
   public void awaitHandler(boolean awaits) {
     awaitsHandler = awaits;
+    if (owed == Owed.STEP && stashed == null) {
+      opening.presumeHandled(!awaits);
+    }
   }
 
   /** Notes that the handler puts a message in a stash, where {@code place} will hold it. */
@@ -96,26 +93,32 @@ public final class Activation {
 
   /** Notes that the handler puts the message that it was given in a stash. */
   public void stashCurrent(Carrier place) {
-    withdraw();
-    if (owed == Owed.STEP && stashed == null) {
+    if (owed != Owed.STEP || stashed != null) {
+      if (inStep) {
+        frame.send(Objects.requireNonNull(frame.payload), place);
+      }
+    } else if (opening.presumeHandled(false)) {
       Stamps.copy(frame, place);
       stashed = place;
-    } else if (inStep && onlyReceived) {
-      // It had no stash when its step was recorded. It will go on with that step.
+    } else {
+      // Its step has been shipped. It will go on with that step, so as to be received only once.
+      withdraw();
       mark(place);
       place.causelineCarry(place.causelineRecord(), place.causelineTick(), frame.payload);
-    } else if (inStep) {
-      frame.send(Objects.requireNonNull(frame.payload), place);
     }
   }
 
   /** Withdraws the step if its message is dropped unhandled, and says whether it did. */
   public boolean drop(Object message) {
-    boolean dropped = owed == Owed.STEP && isCurrent(Messages.unwrap(message));
+    boolean dropped = mayBeNoStep() && isCurrent(Messages.unwrap(message));
     if (dropped) {
       enterBetweenSteps();
     }
     return dropped;
+  }
+
+  private boolean mayBeNoStep() {
+    return owed == Owed.STEP && cell().mayStash;
   }
 
   /** Puts a stamp on {@code place} that names what the actor is doing, to come back to later. */
@@ -149,7 +152,7 @@ public final class Activation {
   /** Puts the actor after a send, which is no cause of what it goes on to do. */
   void follow(Carrier send) {
     if (!Stamps.hasNoPast(send.causelineRecord(), send.causelineTick())) {
-      if (owed == Owed.START && !catchUp()) {
+      if (owed == Owed.START) {
         start();
       }
       Context context = frame.context;
@@ -166,7 +169,6 @@ public final class Activation {
 
   /** Makes the actor an incarnation of the persistent actor with this identity. */
   void becomePersistent(long identity) {
-    catchUp();
     cell().makePersistent(identity);
     if (cell().started) {
       Node.recorder().startAgain(frame.context, cell());
@@ -234,6 +236,9 @@ public final class Activation {
       cell().endSetUp();
     }
     settle();
+    if (cell().isTypePending()) {
+      Node.recorder().releaseEarly(cell());
+    }
   }
 
   /** Ends the handling of the current message: records its step, or leaves it to its stash. */
@@ -247,8 +252,7 @@ public final class Activation {
 
   /** Records whatever is owed, because something is about to be sent. */
   void open() {
-    onlyReceived = false;
-    if (owed == Owed.NOTHING || catchUp()) {
+    if (owed == Owed.NOTHING) {
       return;
     } else if (owed == Owed.START) {
       start();
@@ -277,14 +281,12 @@ public final class Activation {
       goOnFrom(frame, BuiltIn.SIGNAL);
       delivered = message;
       inStep = true;
-      onlyReceived = true;
     } else {
       beginStep(frame.payload, message);
     }
   }
 
   void clear() {
-    withdraw();
     opening.forget();
     oweNothing();
     inStep = false;
@@ -350,9 +352,6 @@ public final class Activation {
 
   private void beginStep(Object payload, Object message) {
     Cell cell = cell();
-    if (owed != Owed.NOTHING) {
-      catchUp();
-    }
     if (!cell.started) {
       start();
     }
@@ -363,21 +362,18 @@ public final class Activation {
     inStep = true;
     failed = false;
     awaitsHandler = false;
-    onlyReceived = cell.typed && !cell.mayStash;
-    if (cell.mayStash) {
-      opening.readFields();
-      owe(Owed.STEP);
+    if (cell.mayStash || cell.typed) {
+      owed = Owed.STEP;
+      opening.beginStep();
     } else {
       recordStep();
     }
   }
 
   private void recordStep() {
-    debt.beginPaying();
     Object payload = Objects.requireNonNull(frame.payload);
+    opening.confirmStep();
     owed = Owed.NOTHING;
-    opening.writeStep(frame.context);
-    debt.cancel();
     reached();
     Carrier place = stashed;
     if (place != null) {
@@ -389,10 +385,8 @@ public final class Activation {
 
   @DontInline
   private void start() {
-    debt.beginPaying();
+    opening.confirmStart();
     owed = Owed.NOTHING;
-    opening.writeStart(frame.context);
-    debt.cancel();
     reached();
   }
 
@@ -405,21 +399,14 @@ public final class Activation {
     return owed == Owed.STEP && stashed == null && !awaitsHandler;
   }
 
-  /** Goes on from the record that was owed, if another thread has written it. */
-  private boolean catchUp() {
-    boolean written = debt.recall();
-    if (written) {
-      owed = Owed.NOTHING;
-      goOnFrom(cell(), BuiltIn.SIGNAL);
-    }
-    return written;
-  }
-
-  /** Owns up if the step that is now put aside or dropped has been recorded after all. */
+  /** Takes back a step that is owed. If it is too late for that, the actor has reached it. */
   private void withdraw() {
-    boolean step = owed == Owed.STEP;
-    if (owed != Owed.NOTHING && catchUp() && step) {
-      Node.recorder().loss("a handler took long, and then stashed or dropped its message");
+    if (owed == Owed.STEP) {
+      boolean inTime = opening.withdrawStep();
+      owed = Owed.NOTHING;
+      if (!inTime) {
+        reached();
+      }
     }
   }
 
@@ -427,7 +414,7 @@ public final class Activation {
    * Notes the step that the actor has reached, to which whatever it sends between steps belongs.
    */
   public void reached() {
-    opening.reached(frame.context);
+    opening.reached();
   }
 
   boolean waitsForSetUp() {
@@ -446,7 +433,6 @@ public final class Activation {
 
   private void enter(Carrier cause) {
     withdraw();
-    opening.forget();
     stashed = null;
     inStep = false;
     if (cell().started) {
@@ -460,20 +446,15 @@ public final class Activation {
 
   void oweStart() {
     if (owed != Owed.START) {
-      owe(Owed.START);
+      owed = Owed.START;
+      opening.beginStart(!waitsForSetUp());
     }
-  }
-
-  private void owe(Owed record) {
-    owed = record;
-    debt.incur();
   }
 
   private void oweNothing() {
     if (owed != Owed.NOTHING) {
       owed = Owed.NOTHING;
     }
-    debt.cancel();
   }
 
   private boolean isCurrent(Object content) {

@@ -149,7 +149,7 @@ public final class Authors {
    * Whether a tool such as Guice or Spring has made this subclass. They mark it as synthetic, or
    * name it like a class inside its superclass, which it is not.
    */
-  private static boolean isGenerated(Class<?> type) {
+  static boolean isGenerated(Class<?> type) {
     Class<?> base = type.getSuperclass();
     return base != null
         && (type.isSynthetic()

@@ -200,10 +200,10 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
     return entity != null || get().startsWith("/user");
   }
 
-  /** Call it before the first record, which may come before the set-up has made its behavior. */
+  /** Call it before the first record, which the sender may take before the set-up has ended. */
   void forecast() {
     Object setUp = firstBehavior == null ? null : Authors.innermost(firstBehavior);
-    Set<Class<?>> made = setUp == null ? Set.of() : Forecast.of(setUp);
+    Set<Class<?>> made = setUp == null ? Set.of() : Forecast.of(setUp, defaultType);
     if (!made.isEmpty()) {
       // With a choice of several it has no kind, which can cost a gap but gives no false report.
       presume(made.size() == 1 ? made.iterator().next() : Object.class);

@@ -2,61 +2,109 @@ package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
+import io.causeline.recorder.Hold;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the record with which a frame's start or step begins, on whichever thread gets to it. */
+/**
+ * The record with which a frame's start or step begins, while it is not known what it should say.
+ * If its time may matter, it is written at once and {@linkplain Hold held}. Otherwise it is a
+ * {@link Debt}, which holds up no other record.
+ */
 final class Opening {
   private final Frame frame;
+  private final Debt debt = new Debt(this);
+  private final Hold hold = new Hold();
+  private boolean held;
 
-  /** The message of a step that is owed, with its fields as they were when it began. */
+  /** The message of a step that is a debt, with its fields as they were when it began. */
   private @Nullable Object asReceived;
 
   Opening(Frame frame) {
     this.frame = frame;
   }
 
-  /** Call it before the handler of a step that is owed can change its message. */
-  void readFields() {
-    asReceived =
-        Node.recorder().snapshot(frame.context, cell(), Objects.requireNonNull(frame.payload));
+  /** Call it before the actor's own code runs. */
+  void beginStart(boolean runsNow) {
+    if (held) {
+      return;
+    }
+    held = runsNow && Node.recorder().watchesBeginning(cell(), null);
+    if (held) {
+      long spawn = prepareStart(frame.context);
+      Node.recorder().openStart(frame.context, cell(), spawn, cell().tick);
+    } else {
+      debt.incur();
+    }
+  }
+
+  void confirmStart() {
+    if (held) {
+      held = false;
+      cell().started = true;
+      Node.recorder().closeStart(frame.context, cell());
+    } else {
+      debt.beginPaying();
+      writeStart(frame.context);
+      debt.cancel();
+    }
+  }
+
+  /** Call it before the handler runs. */
+  void beginStep() {
+    Cell cell = cell();
+    // Any typed actor may make a stash in the very step that fills it.
+    held = cell.mayStash ? Node.recorder().watchesBeginning(cell, payload()) : cell.typed;
+    if (held) {
+      prepareStep(frame.context);
+      Node.recorder()
+          .holdStep(frame.context, cell, payload(), frame.record, frame.tick, hold, cell.mayStash);
+    } else if (cell.mayStash) {
+      asReceived = Node.recorder().snapshot(frame.context, cell, payload());
+      debt.incur();
+    }
+  }
+
+  /** Says how the step stands, in case the handler takes long. False if it took too long. */
+  boolean presumeHandled(boolean handled) {
+    return !held || hold.presumeHandled(handled);
+  }
+
+  void confirmStep() {
+    boolean wasHeld = held;
+    held = false;
+    if (!wasHeld || !Node.recorder().settleStep(cell(), hold, true)) {
+      if (wasHeld && Node.recorder().watchesBeginning(cell(), payload())) {
+        Node.recorder().loss("a handler stashed its message, took long, and then sent");
+      }
+      debt.beginPaying();
+      writeStep(frame.context);
+      debt.cancel();
+    }
+  }
+
+  /** Takes back the step, whose message was not handled. False if it has been shipped as one. */
+  boolean withdrawStep() {
+    boolean inTime = !held || Node.recorder().settleStep(cell(), hold, false);
+    if (!inTime) {
+      Node.recorder().loss("a handler took long, and then stashed or dropped its message");
+    }
+    forget();
+    return inTime;
   }
 
   void forget() {
+    held = false;
     asReceived = null;
-  }
-
-  void writeStep(Context context) {
-    Object payload = Objects.requireNonNull(frame.payload);
-    cell().endSetUp();
-    if (Stamps.hasNoPast(frame.record, frame.tick)) {
-      Node.recorder().root(context, Activation.FRAMEWORK_THREAD, payload);
-      frame.causelineCarry(context.stampId(), context.stampBits(), payload);
-    }
-    Object message = asReceived == null ? payload : asReceived;
-    asReceived = null;
-    Node.recorder().step(context, cell(), message, frame.record, frame.tick);
-  }
-
-  void writeStart(Context context) {
-    Cell cell = cell();
-    cell.started = true;
-    cell.forecast();
-    if (!cell.isEntity() && Stamps.hasNoPast(cell.record, cell.tick)) {
-      Node.recorder().root(context, cell.spawner, BuiltIn.SPAWN);
-      cell.causelineCarry(context.stampId(), context.stampBits(), null);
-    }
-    long spawn = cell.record == Stamp.NONE ? Stamp.UNKNOWN : cell.record;
-    Node.recorder().start(context, cell, spawn, cell.tick);
+    debt.cancel();
   }
 
   /** Notes the step that the actor has reached. */
-  void reached(Context context) {
-    Node.recorder().mark(context);
-    cell().record = context.stampId();
-    cell().tick = context.stampBits();
+  void reached() {
+    Node.recorder().mark(frame.context);
+    cell().record = frame.context.stampId();
+    cell().tick = frame.context.stampBits();
   }
 
   /** Records what is owed, for a thread that is still in the application's code as the JVM ends. */
@@ -68,25 +116,41 @@ final class Opening {
     }
   }
 
-  /** The same while that thread goes on, if a rule names the event and the thread is stuck. */
-  boolean writeIfNamed(BooleanSupplier stuck) {
-    Activation activation = frame.activation;
-    Context context = new Context();
-    // Its set-up may be settling its kind meanwhile.
-    synchronized (cell()) {
-      boolean starts = activation.owesStart() && !activation.waitsForSetUp();
-      if (!(starts || activation.owesStep())
-          || !Node.recorder().watchesBeginning(cell(), starts ? null : frame.payload)
-          || !stuck.getAsBoolean()) {
-        return false;
-      } else if (starts) {
-        writeStart(context);
-      } else {
-        writeStep(context);
-      }
-      reached(context);
-      return true;
+  private void prepareStep(Context context) {
+    cell().endSetUp();
+    if (Stamps.hasNoPast(frame.record, frame.tick)) {
+      Object payload = payload();
+      Node.recorder().root(context, Activation.FRAMEWORK_THREAD, payload);
+      frame.causelineCarry(context.stampId(), context.stampBits(), payload);
     }
+  }
+
+  private void writeStep(Context context) {
+    prepareStep(context);
+    Object message = asReceived == null ? payload() : asReceived;
+    asReceived = null;
+    Node.recorder().step(context, cell(), message, frame.record, frame.tick);
+  }
+
+  /** Returns the spawn's record. */
+  private long prepareStart(Context context) {
+    Cell cell = cell();
+    cell.forecast();
+    if (!cell.isEntity() && Stamps.hasNoPast(cell.record, cell.tick)) {
+      Node.recorder().root(context, cell.spawner, BuiltIn.SPAWN);
+      cell.causelineCarry(context.stampId(), context.stampBits(), null);
+    }
+    return cell.record == Stamp.NONE ? Stamp.UNKNOWN : cell.record;
+  }
+
+  private void writeStart(Context context) {
+    cell().started = true;
+    long spawn = prepareStart(context);
+    Node.recorder().start(context, cell(), spawn, cell().tick);
+  }
+
+  private Object payload() {
+    return Objects.requireNonNull(frame.payload);
   }
 
   private Cell cell() {

@@ -3,13 +3,9 @@ package io.causeline.agent.trace;
 import io.causeline.recorder.Sender;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/**
- * Tells whether a second has passed, without reading the clock as each callback begins. Its thread
- * also looks for steps that have been unrecorded for too long.
- */
+/** Tells whether a second has passed, without reading the clock as each callback begins. */
 public final class Ticks {
-  private static final long LOOK_MILLIS = 10;
-  private static final int LOOKS_IN_TICK = 5;
+  private static final long TICK_MILLIS = 50;
   private static final long SECOND_NANOS = 1_000_000_000;
 
   /** When each of the latest ticks began. They span well over a second. */
@@ -42,15 +38,12 @@ public final class Ticks {
 
   private static void count() {
     for (int next = 1; ; next++) {
-      for (int look = 0; look < LOOKS_IN_TICK; look++) {
-        try {
-          Thread.sleep(LOOK_MILLIS);
-          Debt.payOverdue();
-        } catch (InterruptedException byTheApplication) {
-          // An early tick does no harm.
-        } catch (OutOfMemoryError theApplicationsTrouble) {
-          // The next look may find room.
-        }
+      try {
+        Thread.sleep(TICK_MILLIS);
+      } catch (InterruptedException byTheApplication) {
+        // An early tick does no harm.
+      } catch (OutOfMemoryError theApplicationsTrouble) {
+        // The next tick may find room.
       }
       BEGUN_AT[next & (BEGUN_AT.length - 1)] = System.nanoTime();
       now = next;
