@@ -6,7 +6,6 @@ import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import java.util.List;
@@ -32,7 +31,7 @@ class KindsIT {
         .filteredOn(
             step -> step.role().nature() == Role.Nature.PLAIN && !step.actorId().equals("open"))
         .map(step -> step.role().kind())
-        .hasSize(11)
+        .hasSize(13)
         .containsOnly("Buyer");
     assertThat(records.all()).map(Entry::actorId).noneMatch(id -> id.contains("secret"));
   }
@@ -53,13 +52,19 @@ class KindsIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"Welcome, Buyer", "Goodbye, KindsApp"})
-  void whatARuleMissedBeforeTheKindCouldBeKnownIsALoss(String sent, String kind) throws Exception {
-    Records missed = play("KindsApp", sent);
-    assertThat(missed.of(RecordKind.SEND)).as("it has no guessed kind").isEmpty();
-    assertThat(missed.notices())
-        .singleElement()
-        .matches(it -> it instanceof Notice.Loss loss && loss.reason().contains(kind));
+  @CsvSource({"Welcome, Buyer", "Goodbye, KindsApp", "Howdy, Buyer", "Hi, Buyer"})
+  void aSendHasItsKindThoughTheSetUpsCodeDoesNotShowIt(String sent, String kind) throws Exception {
+    Records early = play("KindsApp", sent);
+    assertThat(early.of(RecordKind.SEND)).map(send -> send.role().kind()).containsExactly(kind);
+    assertThat(early.notices()).isEmpty();
+  }
+
+  @Test
+  void aSetUpThatThrowsHasTheKindThatItsOwnFactoryMakes() {
+    assertThat(records.of(RecordKind.FAIL))
+        .filteredOn(failure -> failure.message().equals("ArithmeticException"))
+        .map(failure -> failure.role().kind())
+        .containsExactly("Buyer");
   }
 
   @Test
