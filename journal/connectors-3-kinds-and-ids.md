@@ -20,6 +20,6 @@ With several candidates the early records have no kind. It is checked when the s
 
 **Cost.** A set-up that acts before it makes its behavior has its class file read once. Chains show no names for streams and other actors of the framework while any kind is hashed.
 
-**Left.** Where a set-up returns what a function value or an injector made, or makes its `AbstractBehavior` only on some paths, its early records have no kind, and a rule that needs them gets a gap.
-The first forecast took the one class that it found in the latter case, and a script then got 10 false reports of 10. If the code hides its behavior in yet another way, as by reflection, an early record
-has the factory's kind. It then lies under a gap, but a rule that names the factory can report it. A typed behavior that throws on `PreRestart` under its own supervisor is not a second failure.
+**Left.** The forecast could be wrong, or give up: see [last-1](last-1-forecast-kinds.md), whose fix holds the records instead.
+The first forecast took the one class that it found where a set-up makes its `AbstractBehavior` only on some paths, and a script then got 10 false reports of 10.
+A typed behavior that throws on `PreRestart` under its own supervisor is not a second failure.

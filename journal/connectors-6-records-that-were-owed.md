@@ -1,6 +1,6 @@
-# A step that blocked was timed at its end (connectors-6, core-2, rules-4)
+# A step that blocked was timed at its end (connectors-6, core-2, rules-4, hooks-6, agent-15b)
 
-Found by the testers of the connectors, of the core and of the rules. The three finds have one cause.
+Found by the testers of the connectors, of the core and of the rules. hooks-6 was found by the tester of the first fix, and agent-15b was left by the fix of agent-15.
 
 | Id | How it showed |
 |---|---|
@@ -8,39 +8,42 @@ Found by the testers of the connectors, of the core and of the rules. The three 
 | connectors-6b | The same for a `preStart` that blocked |
 | connectors-6c | The same for an ask's callback |
 | rules-4 | A mutable message's fields were read after the handler had changed them |
+| connectors-6d | After the first fix, such an event was still timed up to 330 ms late |
+| hooks-6 | After it, a handler that waited over 20 ms and then stashed gave a gap |
+| agent-15b | If another class made a typed actor's stash in the step that filled it, the message was received too early |
 
 ## Cause
 
 A record was put off until the first send or the end. A message may yet be stashed, an actor's kind may still be open, and a callback might only pass its reply on. The record then took the
-time and the fields of that later moment.
+time and the fields of that later moment. A record that was not put off could not be taken back.
 
 ## Fix
 
-- The application's own callback records its reply as it begins. This is exact.
-- A step that is put off reads its fields as it begins (`Snapshot`). This is exact.
-- The ticks' thread looks at what is owed every 10 ms. If a rule names the event, it writes the record after two looks when the thread sleeps, waits or reads a socket, and after 32 when it runs (`Debt`).
-  The handler's thread goes on from that record. If it then stashes the message after all, that is a loss.
-
-**The last is not exact.** Such a start or receive can still be timed up to about 30 ms late, or 330 ms if the code computes or waits for a lock. A deadline that is missed by less than that can be held.
+- The application's own callback records its reply as it begins.
+- A start or a step that a rule names is written as it begins, under a `Hold`: one word of its slot, which the handler and the sender change by compare-and-set. The sender stops there until the handler has sent, ended or stashed.
+  A step that is withdrawn is shipped as an aside with no cause. A start is amended if the actor turns out to be persistent.
+- The sender waits for at most 2 s, and only while under a fifth of the ring lies behind the slot. It then takes the record as it stands, with its true time.
+- Each step of a typed actor with no known stash is held too, for at most 0.5 s.
+- A stash actor's step that no rule names is still put off (`Debt`), with its fields read at once (`Snapshot`). It holds nothing up.
 
 ## Tests
 
-`LateIT`: `aStartAStepAndAReplyAreRecordedWhileTheirCodeStillRuns` and `aMessageIsReadBeforeItsHandlerChangesIt`.
+`LateIT` and `OrderIT`'s `lateStashElsewhere`, both seen failing; `HoldTest`; `lab/finds/run connectors-6 hooks-6 agent-15`.
 
 ## Cost
 
-The ticks' thread wakes 100 times a second in place of 20. A step of an actor with a stash takes one more compare-and-set, and allocates a copy of the fields that rules read. A `name()` in a rule now
-also runs for a message that is then stashed. None of this was timed. No format changed.
+While such a handler runs without sending, all of its node's records wait, and so do the verdicts of every rule: up to 2 s of the 10. Many slow handlers do not add up.
+A typed actor's step takes one more word and one more compare-and-set. A named message that is stashed leaves a blank record. A `name()` in a rule also runs for a message that is then stashed. No format changed.
 
-**A gap that this fix added (hooks-6, found by the tester of the fixes).** A handler that waits for over about 20 ms and then stashes a message whose receive a rule names now gives a gap, where 0.2.0 had none.
-It is kept, since the wrong verdicts were worse. The tester also saw that loss once with no wait, on a crowded core. The likely cause, which was not reproduced, is that a thread parked while the ticks' thread looked
-at its debt, and so seemed to wait. It now yields instead.
+## What is left (hooks-6b, open)
+
+A handler that outlasts the hold and then stashes has been shipped as a step. That moment is a gap, and the message counts as received then. `lab/finds/run hooks-6b` shows the gap.
+No wait within the 10 seconds can cover every handler. The monitors would have to take a record back after they have judged it, which was not tried.
 
 ## Designs that lost
 
-- Claim the step's slot in the ring as it begins, and publish it, or a blank, when it is known whether the message was stashed. The time would be exact, and the patience could be long enough to cure hooks-6. But every
-  slow handler would then hold up all of its node's records, and a slot that is never published stops the ring for good. It was thought of too late to be tested under load.
-- Write the record with the time of its start, and let the sender lag so that it still fits its slice. That would be exact up to the lag. But a batch ends at the last record of its slice, so it would also hold up to a
-  whole slice of later records, and there was no time to show that the engine copes with that.
-- One short patience for every thread. A handler that loads classes or loses its core before it stashes would give a gap in a healthy run.
+- The first fix: the ticks' thread wrote the record after 2 looks of 10 ms if the handler waited, and after 32 if it ran. The time was not exact, and the patience was short.
+- Leave the slot unpublished. A handler that hangs would stop the ring for good, as only its own thread could end the wait.
+- Write the record later with the time of its start. A batch ends at the last record of its slice, so it would also hold up to a whole slice of later records.
+- Hold the steps that no rule names too, and delete `Debt`. Any slow handler of a persistent actor would delay its node, and a long wait before a stash would give a gap that no rule needs.
 - A loss for every slow step. Any application with a slow handler would be under gaps.
