@@ -27,6 +27,7 @@ import io.causeline.report.RuleCounts;
 import io.causeline.report.Totals;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -303,7 +304,9 @@ public final class Engine {
   /** As {@link KeyOwner#adopt}, with the time through which the ledger has the partition. */
   public boolean adopt(int partition, List<byte[]> checkpoints, long storedThrough) {
     stored(partition, storedThrough);
-    return ownerOf(partition).keys.adopt(partition, checkpoints, situation());
+    return ownerOf(partition)
+        .keys
+        .adopt(partition, checkpoints.stream().map(Pages::copyOf).toList(), situation());
   }
 
   /**

@@ -14,11 +14,13 @@ import io.causeline.engine.loss.Coverage;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Pages;
 import java.nio.LongBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +71,88 @@ class RoomTest {
     scene.pass(ofSeconds(20));
 
     assertThat(shipments(scene.reports())).containsAll(later);
+  }
+
+  @Test
+  void aCheckpointAndItsCopyForLateCheckingLieInSmallPagesThatBothShare() throws RuleException {
+    Scene scene = new Scene(config, CONFIRMED);
+    Entity dock = scene.east.start("Dock", 1);
+    for (long shipment : keysOf(0).limit(10_000).toArray()) {
+      dock.wakes().sends(new Release(shipment));
+      scene.pass(ofMillis(shipment % 100 == 0 ? 100 : 0));
+    }
+    scene.pass(ofSeconds(2));
+    scene.skip(ofSeconds(2));
+
+    Pages first = scene.engine.checkpoint(0, true).pages();
+    Pages second = scene.engine.checkpoint(0, true).pages();
+
+    assertThat(first.arrays()).hasSizeGreaterThan(20).allMatch(it -> it.length <= Pages.PAGE_BYTES);
+    assertThat(first.arrays().stream().filter(second.arrays()::contains)).hasSizeGreaterThan(10);
+    assertThat(scene.adopt(0, List.of(second.toArray()))).isTrue();
+    scene.pass(ofHours(2));
+    assertThat(scene.reports()).hasSize(10_000);
+  }
+
+  @Test
+  void livingEntitiesCountAgainstTheHeap() throws RuleException {
+    config.keysMax = 1_000;
+    Scene scene = new Scene(config, Freight.PAID);
+    for (int payment = 0; payment < 50_000; payment++) {
+      scene.east.start("Payment", payment);
+      scene.pass(ofMillis(payment % 500 == 0 ? 100 : 0));
+    }
+    scene.pass(ofSeconds(2));
+
+    assertThat(checkpointBytes(scene)).isLessThan(200_000);
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  @Test
+  void endedHistoriesCountAgainstTheHeap() throws RuleException {
+    config.keysMax = 3_000;
+    Scene scene =
+        new Scene(
+            config,
+            """
+            rule paid {
+              history from any sends Ack(shipment: s) until any sends Release(shipment: s)
+              when any sends Confirm(shipment: s)
+              must be preceded by any sends Ack(shipment: s)
+            }
+            """);
+    Entity dock = scene.east.start("Dock", 1);
+    for (int shipment = 0; shipment < 80_000; shipment++) {
+      dock.wakes().sends(new Freight.Ack(shipment));
+      dock.sends(new Release(shipment));
+      scene.pass(ofMillis(shipment % 200 == 0 ? 100 : 0));
+    }
+    scene.pass(ofSeconds(2));
+
+    assertThat(checkpointBytes(scene)).isLessThan(300_000);
+  }
+
+  @Test
+  void aSliceThatIsTooLargeToLinkIsLinkedInPartUnderAGap() throws RuleException {
+    config.sliceCellBytesMax = 10_000;
+    Scene scene = new Scene(config, Freight.PAID);
+    Entity dock = scene.east.start("Dock", 1);
+    Entity other = scene.west.start("Dock", 2);
+    scene.pass(ofSeconds(1));
+    LongStream.range(0, 1_000).forEach(shipment -> dock.wakes().sends(new Release(shipment)));
+    other.wakes().sends(new Release(1_000));
+    Instant released = scene.now();
+    scene.pass(ofSeconds(5));
+
+    assertThat(shipments(scene.reports())).doesNotContain(1_000L);
+    assertThat(scene.isUnderGap(scene.west, "paid", 1_000, released)).isTrue();
+    assertThat(scene.gaps()).anyMatch(gap -> gap.reason().contains("no room"));
+  }
+
+  private static int checkpointBytes(Scene scene) {
+    return IntStream.range(0, Keys.PARTITIONS)
+        .map(partition -> scene.engine.checkpoint(partition, true).pages().length())
+        .sum();
   }
 
   @Test

@@ -47,6 +47,11 @@ record MemoryPlan(long heapBytes, long machineBytes) {
     return ofFreeHeap(heapBytes < SMALL_HEAP_BYTES ? 0.2 : 0.35);
   }
 
+  /** The most that one slice's cells may take. Linking it takes about five times as much heap. */
+  long sliceCellBytes() {
+    return ofFreeHeap(0.06);
+  }
+
   /** On the heap, for each of the six queues between stages. Few are ever full at once. */
   long bufferBytes() {
     return ofFreeHeap(0.06);

@@ -125,6 +125,7 @@ final class RealMachine implements Machine, AutoCloseable {
     settings.archiveBytes = config.archiveBytes();
     settings.archiveMicros = config.archiveAge().toMillis() * 1_000;
     settings.threads = config.threads();
+    settings.sliceCellBytesMax = memory.sliceCellBytes();
     settings.executor = forKeys ? judges : this::link;
     if (forKeys) {
       settings.stateMemory = state.emptied();

@@ -7,6 +7,8 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 
@@ -18,8 +20,20 @@ public final class ByteReader {
   private byte[] bytes;
   private int position;
 
+  /** The pages that follow {@link #bytes}, and their length. */
+  private Iterator<byte[]> later = Collections.emptyIterator();
+
+  private int laterBytes;
+
   public ByteReader(byte[] bytes) {
     this.bytes = bytes;
+  }
+
+  /** Such a reader only goes forward: its array and position hold only for what it last read. */
+  public ByteReader(Pages pages) {
+    bytes = new byte[0];
+    later = pages.arrays().iterator();
+    laterBytes = pages.length();
   }
 
   public ByteReader reset(byte[] other, int at) {
@@ -45,19 +59,60 @@ public final class ByteReader {
   }
 
   public int remaining() {
-    return bytes.length - position;
+    return bytes.length - position + laterBytes;
   }
 
   public void skip(int length) {
-    if (length > remaining()) {
-      throw new WireException("input ends too early");
+    if (length > bytes.length - position) {
+      turnPages(length);
     }
     position += length;
   }
 
+  /** Has the next so many bytes in one array. */
+  private void turnPages(int length) {
+    require(length);
+    ByteWriter joined = new ByteWriter(length + Pages.PAGE_BYTES);
+    joined.raw(bytes, position, bytes.length - position);
+    while (joined.size() < length) {
+      byte[] page = nextPage();
+      joined.raw(page, 0, page.length);
+    }
+    reset(joined.toArray(), 0);
+  }
+
+  private byte[] nextPage() {
+    byte[] page = later.next();
+    laterBytes -= page.length;
+    return page;
+  }
+
+  private void require(int length) {
+    if (length > remaining()) {
+      throw new WireException("input ends too early");
+    }
+  }
+
+  /** The next so many bytes. The pages that lie wholly in them are shared. */
+  public Pages pages(int length) {
+    require(length);
+    List<byte[]> taken = new ArrayList<>();
+    for (int left = length; left > 0; ) {
+      if (position == bytes.length) {
+        reset(nextPage(), 0);
+      }
+      int count = Math.min(left, bytes.length - position);
+      taken.add(
+          count == bytes.length ? bytes : Arrays.copyOfRange(bytes, position, position + count));
+      position += count;
+      left -= count;
+    }
+    return new Pages(taken);
+  }
+
   public int int8() {
     if (position >= bytes.length) {
-      throw new WireException("input ends too early");
+      turnPages(1);
     }
     return bytes[position++] & 0xFF;
   }
@@ -82,17 +137,11 @@ public final class ByteReader {
   }
 
   private long varintByBytes() {
-    byte[] from = bytes;
-    int at = position;
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      if (at >= from.length) {
-        throw new WireException("input ends too early");
-      }
-      byte next = from[at++];
+      byte next = (byte) int8();
       value |= (long) (next & 0x7F) << shift;
       if (next >= 0) {
-        position = at;
         return value;
       }
     }

@@ -3,13 +3,19 @@ package io.causeline.wire;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A growing array of varints, big-endian numbers and text. */
 public final class ByteWriter {
   private byte[] bytes;
   private int size;
+
+  /** What was written before {@link #bytes}, if this is a paged writer. */
+  private @Nullable List<byte[]> earlier;
 
   public ByteWriter() {
     this(256);
@@ -17,6 +23,17 @@ public final class ByteWriter {
 
   public ByteWriter(int expectedSize) {
     bytes = new byte[expectedSize];
+  }
+
+  /** A writer that begins a new page where another would grow. Read it with {@link #toPages}. */
+  public static ByteWriter paged() {
+    ByteWriter out = new ByteWriter(Pages.PAGE_BYTES);
+    out.earlier = new ArrayList<>();
+    return out;
+  }
+
+  public Pages toPages() {
+    return new Pages(earlier == null ? List.of() : earlier).plus(Pages.copyOf(bytes, 0, size));
   }
 
   public int size() {
@@ -93,6 +110,13 @@ public final class ByteWriter {
     return varint(source.length).raw(source, 0, source.length);
   }
 
+  /** Only for a paged writer, which shares the pages. */
+  public ByteWriter blob(Pages source) {
+    varint(source.length());
+    endPage().addAll(source.arrays());
+    return this;
+  }
+
   public ByteWriter text(String text) {
     return blob(text.getBytes(StandardCharsets.UTF_8));
   }
@@ -105,7 +129,23 @@ public final class ByteWriter {
 
   private void reserve(int more) {
     if (size + more > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));
+      makeRoom(more);
     }
+  }
+
+  private void makeRoom(int more) {
+    if (earlier == null) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));
+    } else {
+      endPage();
+      bytes = more > bytes.length ? new byte[more] : bytes;
+    }
+  }
+
+  private List<byte[]> endPage() {
+    List<byte[]> pages = Objects.requireNonNull(earlier);
+    pages.addAll(Pages.copyOf(bytes, 0, size).arrays());
+    size = 0;
+    return pages;
   }
 }

@@ -26,8 +26,8 @@ public final class Definitions<T> {
   /** Reads a definition that was written as a blob, and returns its number, from 0. */
   public int read(ByteReader in) {
     int length = in.count();
-    int start = in.position();
     in.skip(length);
+    int start = in.position() - length;
     Integer known = numbers.get(ByteBuffer.wrap(in.bytes(), start, length));
     if (known != null) {
       return known;

@@ -1,5 +1,7 @@
 package io.causeline.engine.host;
 
+import io.causeline.wire.Pages;
+
 /**
  * A partition's state, or what has changed in it since its last checkpoint. A whole one and those
  * after it restore the partition. It lacks the matches that have been judged, so it may be kept
@@ -9,4 +11,9 @@ package io.causeline.engine.host;
  * @param checkedThrough the ledger has reached this time once those findings are stored
  */
 public record Checkpoint(
-    int partition, boolean whole, long nextSlice, long checkedThrough, byte[] bytes) {}
+    int partition, boolean whole, long nextSlice, long checkedThrough, Pages pages) {
+  /** Its pages in one array. */
+  public byte[] bytes() {
+    return pages.toArray();
+  }
+}

@@ -52,11 +52,17 @@ public final class EngineConfig {
 
   public StateMemory stateMemory = LongBuffer::allocate;
 
-  /** The most keys that one monitor holds. Each takes heap, wherever its row is kept. */
+  /**
+   * The most keys that one monitor holds. Each takes heap, wherever its row is kept. Living
+   * entities and ended histories take their heap from the same allowance.
+   */
   public long keysMax = Long.MAX_VALUE;
 
   /** The most state that one partition holds. Its checkpoints pass through the heap. */
   public long partitionBytesMax = Long.MAX_VALUE;
+
+  /** The most that one slice's cells may take. Its further records count as lost. */
+  public long sliceCellBytesMax = Long.MAX_VALUE;
 
   /** How many tasks each half of the engine may give {@link #executor} at once. */
   public int threads = 1;

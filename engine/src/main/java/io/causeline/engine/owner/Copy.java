@@ -2,6 +2,7 @@ package io.causeline.engine.owner;
 
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Pages;
 import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -20,7 +21,7 @@ final class Copy {
     IN_AN_EARLIER_ONE
   }
 
-  final byte[] snapshot;
+  final Pages snapshot;
   final long slice;
 
   /** The nodes whose pieces were missing, and whether any slice was put aside. */
@@ -44,7 +45,7 @@ final class Copy {
 
   private boolean saved;
 
-  Copy(byte[] snapshot, long slice) {
+  Copy(Pages snapshot, long slice) {
     this.snapshot = snapshot;
     this.slice = slice;
   }
@@ -102,7 +103,7 @@ final class Copy {
     }
     Copy copy =
         new Copy(
-            stored == Stored.HERE ? in.blob() : Objects.requireNonNull(earlier).snapshot,
+            stored == Stored.HERE ? in.pages(in.count()) : Objects.requireNonNull(earlier).snapshot,
             in.varint());
     copy.lastLackAt = in.varint();
     copy.skipped = in.int8() != 0;

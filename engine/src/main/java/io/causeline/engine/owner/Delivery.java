@@ -19,6 +19,8 @@ final class Delivery {
   /** A partition has first receives, cells and edges. */
   private static final int ARRAYS = 3;
 
+  private static final int REMARK_BYTES = 200;
+
   final Request.Purpose purpose;
   final Outline outline;
   final long partitions;
@@ -69,8 +71,9 @@ final class Delivery {
     return outline.extent().slice();
   }
 
+  /** What it takes on the heap. */
   int bytes() {
-    return message.length;
+    return message.length + REMARK_BYTES * outline.remarks().size();
   }
 
   /**

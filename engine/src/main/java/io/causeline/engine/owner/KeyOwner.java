@@ -23,6 +23,7 @@ import io.causeline.engine.protocol.VertexReader;
 import io.causeline.report.Findings;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Definitions;
+import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 import java.util.ArrayList;
@@ -96,7 +97,7 @@ public final class KeyOwner {
    *
    * @return false if the checkpoints are of another format or damaged, and so count as lost
    */
-  public boolean adopt(int number, List<byte[]> checkpoints, Situation situation) {
+  public boolean adopt(int number, List<Pages> checkpoints, Situation situation) {
     release(number);
     follow(situation);
     long checkedThrough = situation.checkedThrough().get(number);

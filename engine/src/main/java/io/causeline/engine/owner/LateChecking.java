@@ -126,7 +126,7 @@ final class LateChecking {
     long taken =
         all.stream()
             .flatMap(other -> other.copies().stream())
-            .mapToLong(copy -> copy.snapshot.length)
+            .mapToLong(copy -> copy.snapshot.length())
             .sum();
     return taken + partition.pass.rows.arena().bytesHeld() <= config.sliceBytes / 2;
   }

@@ -10,10 +10,10 @@ import io.causeline.engine.state.Chunks;
 import io.causeline.engine.state.ShownSuspects;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -54,7 +54,7 @@ final class Passes {
 
   /** Throws {@link WireException} if the checkpoints cannot be read. */
   Partition restore(
-      List<byte[]> checkpoints, int number, long checkedThrough, BiConsumer<String, Long> removed) {
+      List<Pages> checkpoints, int number, long checkedThrough, BiConsumer<String, Long> removed) {
     List<ByteReader> readers = checkpoints.stream().map(ByteReader::new).toList();
     Pass pass = read(readers, number, new ShownSuspects(), removed);
     Partition partition = new Partition(pass, checkedThrough);
@@ -96,8 +96,8 @@ final class Passes {
     }
   }
 
-  byte[] copyOf(Pass pass) {
-    return snapshots.write(pass, true, false).toArray();
+  Pages copyOf(Pass pass) {
+    return snapshots.write(pass, true, false).toPages();
   }
 
   Checkpoint checkpoint(Partition partition, boolean whole) {
@@ -111,24 +111,15 @@ final class Passes {
         all,
         pass.nextSlice,
         Math.min(partition.covered, pass.vouchesThrough()),
-        out.toArray());
+        out.toPages());
   }
 
   void close(Pass pass) {
     pass.close();
   }
 
-  /** Once the heap can index no more keys, the passes that have the most give some up. */
   void boundKeys(List<Pass> all) {
-    long keys = all.stream().mapToLong(pass -> pass.rows.size()).sum();
-    if (keys > config.keysMax) {
-      List<Pass> largestFirst = new ArrayList<>(all);
-      largestFirst.sort(Comparator.comparingInt(pass -> -pass.rows.size()));
-      for (int at = 0; at < all.size() && keys > config.keysMax; at++) {
-        largestFirst.get(at).makeRoom();
-        keys -= largestFirst.get(at).rows.size() / 2;
-      }
-    }
+    HeapUse.bound(all, config.keysMax);
   }
 
   private Pass make(

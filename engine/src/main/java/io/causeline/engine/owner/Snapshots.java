@@ -51,9 +51,7 @@ final class Snapshots {
 
   /** {@code saves} is false for a copy that later changes will not be added to. */
   ByteWriter write(Pass pass, boolean whole, boolean saves) {
-    ByteWriter out =
-        new ByteWriter(
-            whole ? (int) Math.min(1 << 30, pass.rows.arena().bytesHeld() + (1 << 16)) : 1 << 16);
+    ByteWriter out = ByteWriter.paged();
     out.varint(FORMAT_VERSION).varint(pass.scope.partition);
     long follows = whole ? 0 : pass.savedMark;
     long mark =

@@ -24,6 +24,9 @@ final class Supply {
     long askedAt;
     String askedOf = "";
     int attempts;
+
+    /** Whether some pass needs it next. */
+    boolean awaited;
   }
 
   private final Request.Purpose purpose;
@@ -41,10 +44,22 @@ final class Supply {
   void add(Delivery delivery) {
     Order order = orders.get(delivery.slice());
     if (order != null && (delivery.partitions & ~delivered(order)) != 0) {
-      order.deliveries.add(delivery);
       sliceBytes = delivery.bytes();
+      // Slices can be far larger than those by which they were ordered. This one is asked for
+      // again.
+      if (!order.awaited && heldBytes() > config.sliceBytes / 4) {
+        return;
+      }
+      order.deliveries.add(delivery);
       quiet = delivery.outline.extent().lastSlice() - delivery.slice() >= QUIET_SLICES;
     }
+  }
+
+  private long heldBytes() {
+    return orders.values().stream()
+        .flatMap(order -> order.deliveries.stream())
+        .mapToLong(Delivery::bytes)
+        .sum();
   }
 
   @Nullable Delivery of(long slice, int partition) {
@@ -112,6 +127,7 @@ final class Supply {
   private void ask(
       long slice, long partitions, boolean awaited, Situation situation, Letters letters) {
     Order order = orders.computeIfAbsent(slice, unused -> new Order());
+    order.awaited = awaited;
     long missing = partitions & ~delivered(order);
     if (missing == 0) {
       return;

@@ -150,6 +150,10 @@ final class CellWriter {
     }
   }
 
+  long draftBytes() {
+    return (long) draftsEnd * Long.BYTES;
+  }
+
   private int nextDraft(int cell) {
     return cell + Cell.length(drafts[cell]) + DRAFT_CELL;
   }

@@ -74,6 +74,9 @@ final class Linker {
 
   private int planVersionNeeded;
 
+  /** Once a slice's cells take more, its further pieces count as lost. */
+  long cellBytesMax = Long.MAX_VALUE;
+
   Linker(RecordTypes types, long searchMicros) {
     this.searchMicros = searchMicros;
     decoder = new Decoder(types);
@@ -107,7 +110,14 @@ final class Linker {
         source.index().forget(header);
         return null;
       }
-      String problem = decoder.decode(records, piece, batch);
+      String problem;
+      if (header.records() > 0 && cells.draftBytes() > cellBytesMax) {
+        problem = "there was no room for so many at once";
+        records.setBytes(piece, batch);
+        records.putMissing(table.starts[piece], table.starts[piece + 1]);
+      } else {
+        problem = decoder.decode(records, piece, batch);
+      }
       if (problem == null) {
         read(records, table.starts[piece], table.starts[piece + 1], plan);
       } else if (Decoder.isMisdated(header)) {

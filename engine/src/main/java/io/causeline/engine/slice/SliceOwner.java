@@ -43,6 +43,9 @@ public final class SliceOwner {
   /** Roughly what a record takes while it is linked: decoded, indexed, and as cells twice. */
   private static final int LINKING_BYTES_PER_RECORD = 180;
 
+  /** Cells are drafted and then written, in arrays that double, and are then copied. */
+  private static final int COPIES_OF_CELLS = 5;
+
   private record Letter(String from, byte[] message) {}
 
   private record Asker(String monitor, Request.Purpose purpose) {}
@@ -78,6 +81,10 @@ public final class SliceOwner {
   private final ArrayDeque<Linker> idleLinkers = new ArrayDeque<>();
   private Plan plan = new Plan();
   private int linking;
+
+  /** With many rules, a record's cells take far more than is usual. */
+  private long cellBytesPerRecord;
+
   private Runnable wake = () -> {};
   private final AtomicLong messages = new AtomicLong();
 
@@ -317,7 +324,9 @@ public final class SliceOwner {
     if (slice.beingLinked || slice.awaitsWitnesses || linking >= threads || now < slice.notBefore) {
       return;
     }
-    long bytes = (long) slice.table.size() * LINKING_BYTES_PER_RECORD;
+    long bytes =
+        slice.table.size()
+            * Math.max(LINKING_BYTES_PER_RECORD, COPIES_OF_CELLS * cellBytesPerRecord);
     long linkersMax = Math.max(1, config.sliceBytes / 2 / (bytes + 1));
     if (linking >= linkersMax) {
       return;
@@ -330,6 +339,7 @@ public final class SliceOwner {
     linking++;
     Linker linker =
         idleLinkers.isEmpty() ? new Linker(types, config.searchMicros) : idleLinkers.pop();
+    linker.cellBytesMax = config.sliceCellBytesMax;
     Records records = slice.table.size() == 0 ? new Records(types) : kept.takeRecords();
     Plan rules = plan;
     Runnable task =
@@ -369,6 +379,9 @@ public final class SliceOwner {
       slice.takeIndex(done.linked);
       kept.giveBack(done.linked.records());
       return;
+    }
+    if (slice.table.size() >= config.recordsWorthAThread) {
+      cellBytesPerRecord = done.linked.cellBytes() / Math.max(1, slice.table.size());
     }
     Unstored forArchives = done.linked.forArchives();
     if (forArchives != null && !slice.archived) {

@@ -37,7 +37,22 @@ public final class EndedHistories {
       unsaved.computeIfAbsent(expiry, unused -> new LongArrayList()).add(history);
     }
     expire(now);
-    if (byExpiry.values().stream().mapToInt(LongSet::size).sum() > room) {
+    if (size() > room) {
+      forgetOldest();
+    }
+  }
+
+  public int size() {
+    int size = 0;
+    for (LongSet some : byExpiry.values()) {
+      size += some.size();
+    }
+    return size;
+  }
+
+  /** Gives up those that would expire first. */
+  public void forgetOldest() {
+    if (!byExpiry.isEmpty()) {
       droppedUntil = Math.max(droppedUntil, byExpiry.firstKey());
       drop(byExpiry.firstKey());
     }

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -28,6 +29,9 @@ public final class Residences {
 
   private static final int NODE_BITS = 24;
 
+  /** Stands in the map for all entities, once the heap had no room for them. */
+  private static final long ALL = 0;
+
   /** By namesakes: the record of the living incarnation's start, unless it is one of the above. */
   private final Long2LongOpenHashMap homes = new Long2LongOpenHashMap();
 
@@ -42,6 +46,9 @@ public final class Residences {
 
   /** Takes a slice's starts and stops: for each an actor, its record and its tick. */
   public void add(long[] edges, int end, long sliceEnd, long skew, IntToLongFunction endedAt) {
+    if (hasForgotten()) {
+      return;
+    }
     for (int at = 0; at < end; at += EDGE_WORDS) {
       warmth += homes.get(edges[at]);
     }
@@ -124,7 +131,27 @@ public final class Residences {
   }
 
   public boolean hasOverlapped(long actor) {
-    return homes.get(actor) == OVERLAPPED;
+    return hasForgotten() || homes.get(actor) == OVERLAPPED;
+  }
+
+  public int size() {
+    return homes.size();
+  }
+
+  /** Any entity may have a twin from now on, since it may still live where it was last seen. */
+  public void forget() {
+    homes.clear();
+    homes.trim();
+    homes.put(ALL, OVERLAPPED);
+    for (LongArrayList list : List.of(justLeft, changed)) {
+      list.clear();
+      list.trim();
+    }
+    tracksChanges = false;
+  }
+
+  private boolean hasForgotten() {
+    return homes.get(ALL) == OVERLAPPED;
   }
 
   /** Whether the living incarnation is the one that made this record. */

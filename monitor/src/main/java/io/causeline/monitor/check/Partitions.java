@@ -8,6 +8,7 @@ import io.causeline.monitor.checkpoint.Keeper;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -49,7 +50,7 @@ final class Partitions {
   private static final class Partition {
     final int number;
     final ArrayDeque<Unwritten> unwritten = new ArrayDeque<>();
-    @Nullable CompletableFuture<List<byte[]>> restored;
+    @Nullable CompletableFuture<List<Pages>> restored;
     long dueAt;
     boolean needsWhole;
     long wholeBytes;
@@ -132,7 +133,7 @@ final class Partitions {
       }
       if (first != null && first.saved != null && first.saved.isDone()) {
         partition.unwritten.remove();
-        unwrittenBytes -= first.checkpoint.bytes().length;
+        unwrittenBytes -= first.checkpoint.pages().length();
         partition.needsWhole |= !first.saved.join();
       }
     }
@@ -154,7 +155,7 @@ final class Partitions {
               : CompletableFuture.completedFuture(List.of());
     }
     if (partition.restored.isDone()) {
-      List<byte[]> checkpoints = partition.restored.join();
+      List<Pages> checkpoints = partition.restored.join();
       partition.restored = null;
       if (!engine.adopt(partition.number, checkpoints, situation)) {
         counters.warn(
@@ -163,7 +164,7 @@ final class Partitions {
       }
       keeper.adopted(partition.number);
       partition.needsWhole = true;
-      partition.wholeBytes = checkpoints.isEmpty() ? 0 : checkpoints.get(0).length;
+      partition.wholeBytes = checkpoints.isEmpty() ? 0 : checkpoints.get(0).length();
       // While the restored chain still serves, catching up comes before a new one.
       partition.dueAt = checkpoints.isEmpty() ? 0 : situation.now() + 2 * Timing.RETRY;
     }
@@ -174,7 +175,7 @@ final class Partitions {
         partition.needsWhole
             || partition.changeBytes > Math.max(CHANGE_BYTES_MIN, 2 * partition.wholeBytes);
     Checkpoint checkpoint = engine.checkpoint(partition.number, whole);
-    int bytes = checkpoint.bytes().length;
+    int bytes = checkpoint.pages().length();
     partition.needsWhole = false;
     partition.wholeBytes = checkpoint.whole() ? bytes : partition.wholeBytes;
     partition.changeBytes = checkpoint.whole() ? 0 : partition.changeBytes + bytes;

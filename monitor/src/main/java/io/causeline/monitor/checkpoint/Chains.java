@@ -5,6 +5,7 @@ import io.causeline.monitor.peer.ChainTip;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Pages;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,8 +75,8 @@ final class Chains {
   }
 
   /** Writes the bytes that end at {@code tip}: a new chain, or more of the present one. */
-  boolean write(int partition, ChainTip tip, byte[] bytes) {
-    int offset = tip.length() - bytes.length;
+  boolean write(int partition, ChainTip tip, Pages bytes) {
+    int offset = tip.length() - bytes.length();
     if (offset == 0) {
       return change(partition, tip, () -> files.replace(partition, bytes));
     }

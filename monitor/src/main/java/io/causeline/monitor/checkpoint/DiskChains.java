@@ -6,12 +6,16 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.causeline.ledger.DiskRoom;
+import io.causeline.wire.Pages;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Chains in a folder. One thread uses it. */
@@ -32,10 +36,16 @@ public final class DiskChains implements ChainFiles {
   }
 
   @Override
-  public byte[] readAll(int partition) throws IOException {
-    return Files.exists(path(partition))
-        ? read(partition, 0, Math.toIntExact(Files.size(path(partition))))
-        : new byte[0];
+  public Pages readAll(int partition) throws IOException {
+    List<byte[]> pages = new ArrayList<>();
+    if (Files.exists(path(partition))) {
+      try (InputStream in = Files.newInputStream(path(partition))) {
+        do {
+          pages.add(in.readNBytes(Pages.PAGE_BYTES));
+        } while (pages.get(pages.size() - 1).length == Pages.PAGE_BYTES);
+      }
+    }
+    return new Pages(pages);
   }
 
   @Override
@@ -54,14 +64,14 @@ public final class DiskChains implements ChainFiles {
   }
 
   @Override
-  public void append(int partition, int offset, byte[] bytes) throws IOException {
+  public void append(int partition, int offset, Pages bytes) throws IOException {
     try (FileChannel file = FileChannel.open(path(partition), WRITE)) {
       write(file, offset, bytes);
     }
   }
 
   @Override
-  public void replace(int partition, byte[] bytes) throws IOException {
+  public void replace(int partition, Pages bytes) throws IOException {
     Path unfinished = folder.resolve("unfinished");
     try (FileChannel file = FileChannel.open(unfinished, CREATE, TRUNCATE_EXISTING, WRITE)) {
       write(file, 0, bytes);
@@ -75,12 +85,15 @@ public final class DiskChains implements ChainFiles {
     Files.deleteIfExists(path(partition));
   }
 
-  private void write(FileChannel file, int offset, byte[] bytes) throws IOException {
-    if (folder.toFile().getUsableSpace() - bytes.length < DiskRoom.bytesToLeave(folder)) {
+  private void write(FileChannel file, int offset, Pages bytes) throws IOException {
+    if (folder.toFile().getUsableSpace() - bytes.length() < DiskRoom.bytesToLeave(folder)) {
       throw new IOException("the rest of the disk is kept for reports");
     }
-    for (int at = 0; at < bytes.length; ) {
-      at += file.write(transfer(bytes, at), (long) offset + at);
+    file.position(offset);
+    for (byte[] page : bytes.arrays()) {
+      for (int at = 0; at < page.length; ) {
+        at += file.write(transfer(page, at));
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,7 +75,7 @@ public final class Keeper {
 
   private long nextCopyAt;
 
-  private record Restore(CompletableFuture<List<byte[]>> result, long begunAt) {}
+  private record Restore(CompletableFuture<List<Pages>> result, long begunAt) {}
 
   /** A restored chain that is on the heap until the engine has adopted it. */
   private record Handed(long bytes, long at) {}
@@ -120,7 +121,7 @@ public final class Keeper {
   }
 
   /** Gives the latest usable chain that a live monitor has, or none. It may be cancelled. */
-  public CompletableFuture<List<byte[]>> restore(int partition) {
+  public CompletableFuture<List<Pages>> restore(int partition) {
     var restore = new Restore(new CompletableFuture<>(), around.monotonic().getAsLong());
     post(chains -> restores.put(partition, restore));
     return restore.result;
@@ -194,8 +195,8 @@ public final class Keeper {
     // The name's hash tells apart the chains that two monitors begin at the same moment.
     long fresh = around.clock().now() << 10 | (around.peers().self().hashCode() & 1023);
     long id = checkpoint.whole() ? fresh : ownChains[partition];
-    byte[] bytes = Link.encode(chains.cluster(), id, before.length(), checkpoint);
-    var tip = new ChainTip(id, before.length() + bytes.length, checkpoint.nextSlice());
+    Pages bytes = Link.encode(chains.cluster(), id, before.length(), checkpoint);
+    var tip = new ChainTip(id, before.length() + bytes.length(), checkpoint.nextSlice());
     boolean written =
         (checkpoint.whole() || (id != 0 && id == before.id()))
             && chains.write(partition, tip, bytes);
@@ -217,8 +218,7 @@ public final class Keeper {
     boolean fresh = !chains.tip(partition).exists() && !pulls.containsKey(partition);
     Pull pull = pull(chains, partition, live, restores.isEmpty() && (!fresh || mayCopy(now)));
     if (fresh && pull != null) {
-      nextCopyAt =
-          Math.max(nextCopyAt, now - Timing.RETRY) + pull.bytes.length / COPIED_BYTES_PER_MICRO;
+      nextCopyAt = Math.max(nextCopyAt, now - Timing.RETRY) + pull.length / COPIED_BYTES_PER_MICRO;
     }
     if (pull != null && pull.isComplete()) {
       pulls.remove(partition);
@@ -283,7 +283,7 @@ public final class Keeper {
     restore.result.complete(
         links.stream()
             .takeWhile(link -> link.checkedThrough() <= checkedThrough)
-            .map(Link::bytes)
+            .map(Link::content)
             .toList());
   }
 
@@ -323,7 +323,7 @@ public final class Keeper {
   }
 
   private long pullBytes() {
-    return pulls.values().stream().mapToLong(pull -> pull.bytes.length).sum();
+    return pulls.values().stream().mapToLong(pull -> pull.length).sum();
   }
 
   private @Nullable Source latest(Chains chains, int partition, List<Peers.Peer> live) {

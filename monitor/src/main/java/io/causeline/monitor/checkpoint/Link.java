@@ -2,6 +2,8 @@ package io.causeline.monitor.checkpoint;
 
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.monitor.peer.ChainTip;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.Pages;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,54 +16,46 @@ import java.util.zip.CRC32C;
  *
  * @param tip the chain up to and including this link
  */
-record Link(ChainTip tip, long checkedThrough, ByteBuffer content) {
+record Link(ChainTip tip, long checkedThrough, Pages content) {
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
   private static final int FIELD_BYTES = 4 * Long.BYTES + Integer.BYTES;
 
-  static byte[] encode(long cluster, long chain, int offset, Checkpoint checkpoint) {
-    int length = FIELD_BYTES + checkpoint.bytes().length;
-    ByteBuffer out = ByteBuffer.allocate(PREFIX_BYTES + length).putInt(length).putInt(0);
-    out.putLong(cluster).putLong(chain).putInt(offset);
-    out.putLong(checkpoint.nextSlice())
-        .putLong(checkpoint.checkedThrough())
-        .put(checkpoint.bytes());
-    return out.putInt(Integer.BYTES, checksum(out.slice(PREFIX_BYTES, length))).array();
+  static Pages encode(long cluster, long chain, int offset, Checkpoint checkpoint) {
+    ByteBuffer fields = ByteBuffer.allocate(FIELD_BYTES);
+    fields.putLong(cluster).putLong(chain).putInt(offset);
+    fields.putLong(checkpoint.nextSlice()).putLong(checkpoint.checkedThrough());
+    Pages link = Pages.copyOf(fields.array()).plus(checkpoint.pages());
+    ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
+    return Pages.copyOf(prefix.putInt(link.length()).putInt(checksum(link)).array()).plus(link);
   }
 
   /** The links of the bytes that follow {@code before} in its chain, as far as they are intact. */
-  static List<Link> decode(long cluster, ChainTip before, byte[] bytes) {
+  static List<Link> decode(long cluster, ChainTip before, Pages bytes) {
     List<Link> links = new ArrayList<>();
     ChainTip tip = before;
-    for (ByteBuffer in = ByteBuffer.wrap(bytes); in.remaining() >= PREFIX_BYTES; ) {
-      int length = in.getInt();
-      int checksum = in.getInt();
-      if (length < FIELD_BYTES
-          || length > in.remaining()
-          || checksum != checksum(in.slice(in.position(), length))) {
+    for (ByteReader in = new ByteReader(bytes); in.remaining() >= PREFIX_BYTES; ) {
+      ByteBuffer prefix = ByteBuffer.wrap(in.pages(PREFIX_BYTES).toArray());
+      int length = prefix.getInt();
+      if (length < FIELD_BYTES || length > in.remaining()) {
         break;
       }
-      ByteBuffer link = in.slice(in.position(), length);
-      in.position(in.position() + length);
-      boolean ours = link.getLong() == cluster;
-      long chain = link.getLong();
-      if (!ours || (tip.exists() && chain != tip.id()) || link.getInt() != tip.length()) {
+      Pages head = in.pages(FIELD_BYTES);
+      Pages content = in.pages(length - FIELD_BYTES);
+      ByteBuffer fields = ByteBuffer.wrap(head.toArray());
+      boolean ours = prefix.getInt() == checksum(head.plus(content)) && fields.getLong() == cluster;
+      long chain = fields.getLong();
+      if (!ours || (tip.exists() && chain != tip.id()) || fields.getInt() != tip.length()) {
         break;
       }
-      tip = new ChainTip(chain, tip.length() + PREFIX_BYTES + length, link.getLong());
-      links.add(new Link(tip, link.getLong(), link.slice()));
+      tip = new ChainTip(chain, tip.length() + PREFIX_BYTES + length, fields.getLong());
+      links.add(new Link(tip, fields.getLong(), content));
     }
     return links;
   }
 
-  byte[] bytes() {
-    byte[] bytes = new byte[content.remaining()];
-    content.get(0, bytes);
-    return bytes;
-  }
-
-  private static int checksum(ByteBuffer bytes) {
+  private static int checksum(Pages bytes) {
     CRC32C crc = new CRC32C();
-    crc.update(bytes);
+    bytes.arrays().forEach(crc::update);
     return (int) crc.getValue();
   }
 }

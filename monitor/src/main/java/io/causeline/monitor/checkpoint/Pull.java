@@ -7,6 +7,7 @@ import io.causeline.monitor.peer.Topic;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Pages;
 import io.causeline.wire.WireException;
 
 /**
@@ -25,12 +26,12 @@ final class Pull {
   final String source;
   final ChainTip before;
   final ChainTip target;
-  final byte[] bytes;
+  final int length;
+  Pages bytes = Pages.EMPTY;
 
   /** A takeover waits for it. Otherwise it is a backup, which gives way to pieces. */
   boolean urgent;
 
-  private int filled;
   private int tries;
   private long askedAt;
   private boolean refused;
@@ -40,11 +41,11 @@ final class Pull {
     this.source = source;
     this.target = target;
     before = own.id() == target.id() ? own : ChainTip.NONE;
-    bytes = new byte[target.length() - before.length()];
+    length = target.length() - before.length();
   }
 
   boolean isComplete() {
-    return filled == bytes.length;
+    return bytes.length() == length;
   }
 
   /** Asks for the next part if that is due. It returns false if the pull has failed. */
@@ -62,18 +63,18 @@ final class Pull {
     tries++;
     askedAt = now;
     ByteWriter out = new ByteWriter().int8(urgent ? 1 : 0).varint(partition).int64(target.id());
-    out.varint(before.length() + filled).varint(Math.min(PART_BYTES, bytes.length - filled));
+    out.varint(before.length() + bytes.length());
+    out.varint(Math.min(PART_BYTES, length - bytes.length()));
     around.links().send(source, Topic.CHAIN_PART_WANTED, out.toArray());
     return true;
   }
 
   /** Takes an answer, from after its partition. */
   void received(ByteReader in) {
-    if (in.int64() == target.id() && in.count() == before.length() + filled) {
-      int length = Math.min(in.remaining(), bytes.length - filled);
-      System.arraycopy(in.bytes(), in.position(), bytes, filled, length);
-      refused = length == 0;
-      filled += length;
+    if (in.int64() == target.id() && in.count() == before.length() + bytes.length()) {
+      int count = Math.min(in.remaining(), length - bytes.length());
+      bytes = bytes.plus(Pages.copyOf(in.bytes(), in.position(), in.position() + count));
+      refused = count == 0;
       tries = 0;
     }
   }

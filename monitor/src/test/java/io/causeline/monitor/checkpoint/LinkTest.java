@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.monitor.peer.ChainTip;
+import io.causeline.wire.Pages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,13 +23,14 @@ class LinkTest {
   void aChainOnDiskIsReadAsFarAsItIsIntact(@TempDir Path folder) throws IOException {
     Files.write(folder.resolve("3.snapshot"), whole);
     DiskChains files = new DiskChains(folder);
-    files.replace(3, whole);
-    files.append(3, whole.length, change);
-    byte[] chain = files.readAll(3);
+    files.replace(3, Pages.copyOf(whole));
+    files.append(3, whole.length, Pages.copyOf(change));
+    byte[] chain = files.readAll(3).toArray();
 
     assertThat(folder.toFile().list()).containsExactly("3.chain");
     assertThat(slices(ChainTip.NONE, chain)).containsExactly(10L, 20L);
-    assertThat(Link.decode(CLUSTER, ChainTip.NONE, chain).get(1).bytes()).containsExactly(20);
+    assertThat(Link.decode(CLUSTER, ChainTip.NONE, files.readAll(3)).get(1).content().toArray())
+        .containsExactly(20);
     for (int at = whole.length; at < chain.length; at++) {
       assertThat(slices(ChainTip.NONE, Arrays.copyOf(chain, at))).containsExactly(10L);
       byte[] damaged = chain.clone();
@@ -48,11 +50,14 @@ class LinkTest {
   }
 
   private static List<Long> slices(ChainTip before, byte[] bytes) {
-    return Link.decode(CLUSTER, before, bytes).stream().map(it -> it.tip().nextSlice()).toList();
+    return Link.decode(CLUSTER, before, Pages.copyOf(bytes)).stream()
+        .map(it -> it.tip().nextSlice())
+        .toList();
   }
 
   private static byte[] link(long cluster, long chain, int offset, int slice) {
-    var checkpoint = new Checkpoint(3, offset == 0, slice, 0, new byte[] {(byte) slice});
-    return Link.encode(cluster, chain, offset, checkpoint);
+    var checkpoint =
+        new Checkpoint(3, offset == 0, slice, 0, Pages.copyOf(new byte[] {(byte) slice}));
+    return Link.encode(cluster, chain, offset, checkpoint).toArray();
   }
 }

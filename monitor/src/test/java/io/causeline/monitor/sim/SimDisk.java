@@ -3,6 +3,7 @@ package io.causeline.monitor.sim;
 import io.causeline.engine.archive.MemoryFiles;
 import io.causeline.monitor.checkpoint.ChainFiles;
 import io.causeline.monitor.store.SegmentFiles;
+import io.causeline.wire.Pages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -69,28 +70,33 @@ public final class SimDisk implements SegmentFiles, ChainFiles {
   public void cache(boolean worthIt) {}
 
   @Override
-  public byte[] readAll(int partition) {
+  public Pages readAll(int partition) {
+    return Pages.copyOf(chain(partition));
+  }
+
+  private byte[] chain(int partition) {
     return chains.getOrDefault(partition, new byte[0]);
   }
 
   @Override
   public byte[] read(int partition, int offset, int length) {
-    return Arrays.copyOfRange(readAll(partition), offset, offset + length);
+    return Arrays.copyOfRange(chain(partition), offset, offset + length);
   }
 
   @Override
-  public void append(int partition, int offset, byte[] bytes) throws IOException {
+  public void append(int partition, int offset, Pages pages) throws IOException {
+    byte[] bytes = pages.toArray();
     requireRoom();
-    byte[] content = Arrays.copyOf(readAll(partition), offset + bytes.length);
+    byte[] content = Arrays.copyOf(chain(partition), offset + bytes.length);
     System.arraycopy(bytes, 0, content, offset, bytes.length);
     chains.put(partition, content);
   }
 
   @Override
-  public void replace(int partition, byte[] bytes) throws IOException {
+  public void replace(int partition, Pages bytes) throws IOException {
     requireRoom();
-    chains.put(partition, bytes);
-    syncedLengths.put(partition, bytes.length);
+    chains.put(partition, bytes.toArray());
+    syncedLengths.put(partition, bytes.length());
   }
 
   @Override
