@@ -46,6 +46,35 @@ class SkipTest {
         .isLessThan(500);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "must be followed by Truck(s) sends Confirm(shipment: s) within 2s",
+        "must be followed by Truck(s) sends Confirm(shipment: s) within 5 steps or 1h",
+        "must not be followed by Truck(s) sends Confirm(shipment: s) within 1h"
+      })
+  void whatASkipMayHaveSettledIsFlaggedThoughTheNextSliceWaits(String clause) throws RuleException {
+    Scene scene =
+        new Scene(
+            """
+            rule soon { when Dock sends Release(shipment: s) %s }
+            rule later {
+              when Dock sends Release(shipment: s)
+              must be followed by Truck(s) sends Confirm(shipment: s) within 1h
+            }
+            """
+                .formatted(clause));
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    Instant released = scene.now();
+    scene.pass(ofSeconds(1));
+    scene.west.delayed = true;
+    scene.skip(ofSeconds(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.isUnderGap("soon", 7, released)).isTrue();
+    assertThat(scene.isUnderGap("later", 7, released)).isFalse();
+  }
+
   @Test
   void aRareTriggerAfterASkipIsNamedInItsGapAndThenCheckedLate() throws RuleException {
     Scene scene = new Scene(PAID);

@@ -154,6 +154,23 @@ public final class Visit {
     }
   }
 
+  /** Flags the triggers of a loaded row that time which was put aside may have settled. */
+  public void flagSkipped(Scope scope, Moment endOfSkip) {
+    key.begin(scope, endOfSkip, null);
+    for (int use = 0; use < row.useCount; use++) {
+      Check check = triggerOf(use);
+      if (check != null) {
+        int cell = row.cellOf(use);
+        key.lookFrom(cell);
+        if (lifecycle.judge.closesAt(check, row.clock(cell)) <= endOfSkip.frontier()) {
+          lifecycle.abandon(check, use, Doubt.FORGOTTEN);
+        } else {
+          lifecycle.flagIfExposed(check, use);
+        }
+      }
+    }
+  }
+
   /** Notes in {@code oldest}, by check, the triggers of a loaded row that have no verdict yet. */
   public void noteOpenTriggers(long[] oldest) {
     row.parse();

@@ -50,6 +50,7 @@ final class Collector {
     OpenSince openSince = OpenSince.UNKNOWN;
     for (Partition partition : all) {
       partition.coverEndedRules(plan.edition(), situation.openSince(), gaps);
+      partition.pass.flagSkipped(visit, situation.now(), covered(partition, situation));
       if (partition.copy == null && !partition.pass.hasNews) {
         continue;
       }
@@ -81,6 +82,10 @@ final class Collector {
         totals);
   }
 
+  private static long covered(Partition partition, Situation situation) {
+    return Math.max(partition.covered, situation.flaggedThrough());
+  }
+
   private List<Gap> takeGaps(List<Partition> all, Situation situation, List<Gap> checkedLate) {
     List<Gap> stated = gaps.take(situation.openLosses());
     for (Partition partition : stated.isEmpty() ? List.<Partition>of() : all) {
@@ -105,7 +110,7 @@ final class Collector {
     Output output = pass.scope.output;
     reports.addAll(output.reports);
     cleared.addAll(output.cleared);
-    long covered = Math.max(partition.covered, situation.flaggedThrough());
+    long covered = covered(partition, situation);
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
     output.unchecked.removeIf(trigger -> gaps.isCovered(trigger, covered, situation.openSince()));
     output.unchecked.forEach(gaps::add);
