@@ -14,6 +14,7 @@ import io.causeline.monitor.checkpoint.Keeper;
 import io.causeline.monitor.intake.Intake;
 import io.causeline.monitor.intake.Relay;
 import io.causeline.monitor.leader.Pulse;
+import io.causeline.monitor.leader.Watchdog;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.NodeMarks;
@@ -39,9 +40,6 @@ public final class Stages {
 
   /** A takeover starts from a checkpoint, and searches back from there. */
   private static final long REPLAY_MICROS_MAX = 2 * Timing.PROMISE;
-
-  /** How far before the present checking a takeover usually starts. */
-  private static final long CHECKPOINT_AGE_MICROS = Timing.PROMISE * 6 / 10;
 
   final Surroundings around;
   final NodeMarks marks = new NodeMarks();
@@ -252,8 +250,9 @@ public final class Stages {
     }
     // An overloaded monitor reads little of what it writes, and needs the processor.
     machine.segmentFiles().cache(view.rosterTime() - judging().skippedAt() > Timing.PROMISE);
-    long unchecked = view.overallCheckedThrough() - CHECKPOINT_AGE_MICROS;
-    boolean more = store.upkeep(lineage, view.rosterTime(), needed - searchMicros, unchecked);
+    // What only the leader's gap has passed is put aside, and must not keep the present out.
+    long checked = Watchdog.checkedThrough(view);
+    boolean more = store.upkeep(lineage, view.rosterTime(), needed - searchMicros, checked);
     boolean refilling = refill.tick(view, needed - searchMicros);
     return more
         ? 0

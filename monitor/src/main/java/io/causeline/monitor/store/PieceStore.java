@@ -1,5 +1,6 @@
 package io.causeline.monitor.store;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.wire.BatchHeader;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class PieceStore {
   private static final int SEGMENTS_LOADED_FIRST = 4;
 
+  /** A partition vouches for less than it has taken, by up to this much. */
+  private static final long NEEDED_NEXT_MICROS = Timing.STEPS_COUNTED_BY + Timing.RETRY;
+
   private final SegmentFiles files;
   private final Limits limits;
   private final Counters counters;
@@ -27,6 +31,7 @@ public final class PieceStore {
   private volatile boolean writeFailed;
   private volatile long unloadedThrough = Long.MIN_VALUE;
   private volatile long firstKept;
+  private volatile long checkedThrough;
   private volatile long retentionMicros;
 
   /**
@@ -63,11 +68,17 @@ public final class PieceStore {
     return slice < firstKept;
   }
 
-  /** Returns whether the piece needs no further copy from here: it is held, or too old to be. */
+  /**
+   * Returns whether the piece needs no further copy from here: it is held, or too old to be. A full
+   * store takes only what checking needs next, and the rest stays with its agent.
+   */
   public boolean add(BatchHeader header, byte[] batch) {
     Segments open = segments;
     long reach = Math.max(header.slice(), Slices.of(header.watermark()));
     if (open != null && !hasExpired(reach) && !index.has(header)) {
+      if (open.isFull() && header.since() > checkedThrough + NEEDED_NEXT_MICROS) {
+        return false;
+      }
       open.append(header, batch);
     }
     return open != null;
@@ -93,10 +104,10 @@ public final class PieceStore {
    * Loads, trims and writes. It returns whether there is more to do at once.
    *
    * @param neededFrom only the limits of size may drop what is later than this
-   * @param uncheckedFrom what is later than this has yet to be checked, or would be after a
-   *     takeover
+   * @param checkedThrough nothing that is later than this is dropped
    */
-  public boolean upkeep(long cluster, long now, long neededFrom, long uncheckedFrom) {
+  public boolean upkeep(long cluster, long now, long neededFrom, long checkedThrough) {
+    this.checkedThrough = checkedThrough;
     try {
       Segments open = segments;
       if (open == null) {
@@ -108,7 +119,7 @@ public final class PieceStore {
       }
       loadNext(open);
       // Trimming comes first, since it is what frees a full disk.
-      trim(open, now, neededFrom, uncheckedFrom);
+      trim(open, now, neededFrom);
       open.flush();
       writeFailed = false;
     } catch (IOException e) {
@@ -134,11 +145,10 @@ public final class PieceStore {
     }
   }
 
-  private void trim(Segments open, long now, long neededFrom, long uncheckedFrom)
-      throws IOException {
+  private void trim(Segments open, long now, long neededFrom) throws IOException {
     boolean needsRoom = writeFailed && open.oldest() < neededFrom;
     long dropped =
-        open.expire(Math.min(neededFrom, now - limits.ageMicros()), uncheckedFrom, needsRoom);
+        open.expire(Math.min(neededFrom, now - limits.ageMicros()), checkedThrough, needsRoom);
     if (dropped != 0) {
       firstKept = Math.max(firstKept, Slices.of(dropped) + 1);
       index.dropBefore(firstKept);

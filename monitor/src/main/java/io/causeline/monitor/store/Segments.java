@@ -37,8 +37,11 @@ final class Segments {
    */
   private static final int SEGMENTS_PER_INDEX = 8;
 
-  /** Pieces that are yet to be checked may take the index to this many times its limit. */
-  private static final int UNCHECKED_FACTOR = 2;
+  /** How far before the present checking a takeover usually starts. */
+  private static final long REPLAYED_MICROS = Timing.PROMISE * 6 / 10;
+
+  /** Pieces that a takeover would replay may take the index to this many times its limit. */
+  private static final int REPLAYED_FACTOR = 2;
 
   /** A written segment leaves memory at this age, since a takeover replays no more. */
   private static final long IN_MEMORY_MICROS = Timing.PROMISE;
@@ -191,19 +194,22 @@ final class Segments {
 
   /**
    * Drops the oldest segments while they are too many or too old, and one more if the disk needs
-   * room. It returns the latest time at which a dropped piece begins, or 0.
+   * room, but none that is yet to be checked. It returns the latest time at which a dropped piece
+   * begins, or 0.
    */
-  long expire(long keepFrom, long uncheckedFrom, boolean needsRoom) throws IOException {
+  long expire(long keepFrom, long checkedThrough, boolean needsRoom) throws IOException {
     List<Long> expired = new ArrayList<>();
     long dropped = 0;
     synchronized (this) {
       while (all.size() > 1) {
         Segment oldest = all.firstEntry().getValue();
         boolean tooLarge = totalBytes > limits.diskBytes() || (needsRoom && expired.isEmpty());
-        long piecesMax =
-            limits.pieces() * (oldest.newestSince < uncheckedFrom ? 1 : UNCHECKED_FACTOR);
+        boolean replayed = oldest.newestSince >= checkedThrough - REPLAYED_MICROS;
+        long piecesMax = limits.pieces() * (replayed ? REPLAYED_FACTOR : 1);
         boolean tooMany = (tooLarge && oldest.memory == null) || totalPieces > piecesMax;
-        if (!tooMany && oldest.newestSince >= keepFrom) {
+        // What an earlier run left may be more than this one has room for.
+        boolean stays = oldest.newestSince > checkedThrough && (isLoaded() || !isFull());
+        if (stays || (!tooMany && oldest.newestSince >= keepFrom)) {
           break;
         }
         all.remove(oldest.id);
@@ -234,6 +240,13 @@ final class Segments {
   synchronized double fullness() {
     return Math.max(
         (double) totalBytes / limits.diskBytes(), (double) totalPieces / limits.pieces());
+  }
+
+  /** Whether it is so far past a limit that trimming cannot be keeping up. */
+  synchronized boolean isFull() {
+    long segmentPieces = limits.pieces() / SEGMENTS_PER_INDEX + 1;
+    return totalPieces > REPLAYED_FACTOR * limits.pieces() + 2 * segmentPieces
+        || totalBytes > limits.diskBytes() + limits.memoryBytes();
   }
 
   /** Whether more than the open segment waits for the disk. */
