@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PieceStoreTest {
   private static final long CLUSTER = 7;
@@ -106,15 +108,46 @@ class PieceStoreTest {
   }
 
   @Test
-  void aFullIndexSparesWhatIsUncheckedUpToTwiceItsLimit() {
-    PieceStore store = open(new SimDisk(), SMALL_INDEX);
+  void aFullIndexSparesWhatATakeoverWouldReplayUpToTwiceItsLimit() {
+    PieceStore store =
+        open(new SimDisk(), new PieceStore.Limits(1 << 16, 1 << 18, 1 << 20, 24, NOW));
     for (int number = 0; number < batches.size(); number++) {
-      add(store, number);
-      store.upkeep(CLUSTER, Slices.firstMicro(number), 0, 0);
-      assertThat(store.hasExpired(Math.max(0, number - 140))).as("at %d", number).isFalse();
+      assertThat(add(store, number)).isTrue();
+      store.upkeep(CLUSTER, Slices.firstMicro(number), 0, Slices.firstMicro(number));
+      assertThat(store.hasExpired(Math.max(0, number - 42))).as("at %d", number).isFalse();
     }
 
-    assertThat(store.hasExpired(230)).isTrue();
+    assertThat(store.hasExpired(350)).isTrue();
+  }
+
+  @ParameterizedTest(name = "the limit is the index's: {0}")
+  @ValueSource(booleans = {true, false})
+  void aPieceThatWasConfirmedStaysUntilItIsChecked(boolean index) {
+    PieceStore store = open(new SimDisk(), index ? SMALL_INDEX : SMALL);
+    int confirmed = 0;
+    for (; confirmed < batches.size() && add(store, confirmed); confirmed++) {
+      store.upkeep(CLUSTER, Slices.firstMicro(confirmed), 0, 0);
+    }
+
+    assertThat(IntStream.range(0, confirmed)).allMatch(number -> read(store, number) != null);
+    assertThat(confirmed).as("the store stays bounded").isBetween(100, 300);
+
+    store.upkeep(CLUSTER, NOW, 0, Slices.firstMicro(confirmed));
+    assertThat(add(store, confirmed)).isTrue();
+    assertThat(read(store, confirmed)).isEqualTo(batches.get(confirmed));
+  }
+
+  @Test
+  void aFullStoreStillTakesWhatCheckingNeedsNext() {
+    PieceStore store = open(new SimDisk(), SMALL_INDEX);
+    for (int number = 2; number < batches.size(); number++) {
+      add(store, number);
+      store.upkeep(CLUSTER, Slices.firstMicro(number), 0, 0);
+    }
+
+    assertThat(add(store, 1)).isTrue();
+    assertThat(read(store, 1)).isEqualTo(batches.get(1));
+    assertThat(add(store, 100)).as("it has this one").isTrue();
   }
 
   @Test
