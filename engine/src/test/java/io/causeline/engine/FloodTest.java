@@ -121,6 +121,28 @@ class FloodTest {
   }
 
   @Test
+  void aFloodGivesWayWhileTheLedgerIsLateThoughItsMonitorIsNot() throws RuleException {
+    config.skipsWhenLate = true;
+    Scene scene = new Scene(config, PAID);
+    scene.pass(ofSeconds(1));
+    scene.showCheckedThrough();
+    scene.pass(ofSeconds(4));
+
+    breakIt(scene, 1, 3_000);
+    scene.pass(ofSeconds(1));
+
+    assertThat(scene.reports()).hasSizeLessThan(1_000);
+    assertThat(listedKeys(scene) + scene.reports().size()).isEqualTo(3_000);
+
+    for (int second = 0; second < 4; second++) {
+      scene.showCheckedThrough();
+      scene.pass(ofSeconds(1));
+    }
+
+    assertThat(scene.reports()).hasSize(3_000);
+  }
+
+  @Test
   void lateCheckingLosesNoReportToTheLimit() throws RuleException {
     config.chainEventsPerSecond = 1_000;
     Scene scene = new Scene(config, PAID);

@@ -126,6 +126,7 @@ final class RealMachine implements Machine, AutoCloseable {
     settings.archiveMicros = config.archiveAge().toMillis() * 1_000;
     settings.threads = config.threads();
     settings.sliceCellBytesMax = memory.sliceCellBytes();
+    settings.stopwatch = this::monotonic;
     settings.executor = forKeys ? judges : this::link;
     if (forKeys) {
       settings.stateMemory = state.emptied();

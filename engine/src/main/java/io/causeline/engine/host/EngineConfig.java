@@ -2,6 +2,7 @@ package io.causeline.engine.host;
 
 import java.nio.LongBuffer;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** An engine's limits and resources. An engine reads them once, when it is made. */
 public final class EngineConfig {
@@ -43,6 +44,9 @@ public final class EngineConfig {
 
   /** False where time is simulated, since its leaps would read as overload. */
   public boolean skipsWhenLate;
+
+  /** Microseconds, by which it tells whose work makes it late. It may stand still. */
+  public LongSupplier stopwatch = () -> 0;
 
   /** Whether a slice may have been linked by another monitor than its present owner. */
   public boolean slicesMove;

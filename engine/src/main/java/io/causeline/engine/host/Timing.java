@@ -31,6 +31,12 @@ public final class Timing {
   /** An archive that has not answered by now is taken to hold nothing. */
   public static final long ARCHIVE_AWAITED = PROMISE * 25 / 100;
 
+  /** On a monitor that is this late, a clause that floods it or overspends gives way. */
+  public static final long GIVING_WAY = PROMISE * 20 / 100;
+
+  /** One that is no later than this has time for such a clause again. */
+  public static final long WELL_IN_TIME = PROMISE * 15 / 100;
+
   /** A monitor that has not been heard for this long is taken for dead. */
   public static final long MONITOR_SILENT = PROMISE * 12 / 100;
 
@@ -61,6 +67,8 @@ public final class Timing {
             CLOCK_ERROR_MAX,
             RETRY,
             MONITOR_SILENT,
+            WELL_IN_TIME,
+            GIVING_WAY,
             ARCHIVE_AWAITED,
             AGENT_RESENDS,
             NODE_SILENT,

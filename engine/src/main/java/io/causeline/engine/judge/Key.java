@@ -36,6 +36,9 @@ final class Key {
   /** An event that comes this soon still decides a trigger whose window has no end left. */
   private static final long EVENT_AWAITED_AFTER_END = 2_000_000;
 
+  /** Reading an event's values, and matching them. */
+  private static final int WORK_PER_READING = 3;
+
   final Row row = new Row();
   final Plan plan;
   Scope scope;
@@ -60,6 +63,7 @@ final class Key {
   private Lifetime[] lifetimes = new Lifetime[0];
 
   private long visit;
+  private long work;
 
   /** By the check's index. */
   private final Int2ObjectMap<Crowd> crowds = new Int2ObjectArrayMap<>();
@@ -133,6 +137,16 @@ final class Key {
     return graph;
   }
 
+  /** Counts work, as {@link Effort} does. */
+  void spend(long amount) {
+    work += amount;
+  }
+
+  /** It only grows during a visit. */
+  long work() {
+    return work + (graph == null ? 0 : graph.work());
+  }
+
   /** Whether the slices alone show that a record, and all before it on its node, are earlier. */
   boolean allUpToAreBefore(long record, long clock) {
     return graphs.directory().latestUpTo(record) < clock;
@@ -147,6 +161,7 @@ final class Key {
   }
 
   @Nullable Object[] values(int cell) {
+    spend(WORK_PER_READING);
     return row.values(cell, type(cell));
   }
 
@@ -347,6 +362,7 @@ final class Key {
 
   /** The same for a record that need not be in the row. The bindings must be the trigger's own. */
   Answer matches(Check check, Vertex record, @Nullable Object[] bindings) {
+    spend(1);
     Answer any = Answer.NO;
     for (Route route : plan.routes(record.type)) {
       if (route.slot == check.target) {

@@ -5,9 +5,11 @@ import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.plan.Check;
 import io.causeline.report.Report;
 import io.causeline.wire.Keys;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * What each clause may say on one monitor. Threads share these, and may overspend them a little.
@@ -25,6 +27,7 @@ public final class Limits {
   private static final int REFUSAL_CHARGE = 5;
 
   private final int chainEventsPerSecond;
+  private final LongSupplier stopwatch;
 
   /** As {@link EngineConfig#crowd}. */
   final int crowd;
@@ -35,7 +38,8 @@ public final class Limits {
   /** How many ended histories one partition may remember. Each takes about 16 bytes of heap. */
   final int endedHistoriesMax;
 
-  private final AtomicInteger retries = new AtomicInteger(Integer.MAX_VALUE);
+  private final AtomicLong retries = new AtomicLong(Long.MAX_VALUE);
+  private final AtomicLong spareChains = new AtomicLong(Long.MAX_VALUE);
   private final Map<Integer, OfClause> byCheck = new ConcurrentHashMap<>();
 
   /** Keys that gaps may name. Past it, a gap names only their key ranges. */
@@ -43,8 +47,6 @@ public final class Limits {
 
   /** How many monitors with as many partitions as this one would hold them all. */
   private volatile double shares = 1;
-
-  private volatile boolean hasTimeToSpare = true;
 
   /**
    * One clause's allowances.
@@ -54,7 +56,19 @@ public final class Limits {
    * @param alikeKeys triggers whose keys are listed although {@link Check#losesAllKeysAlike}
    * @param absences proofs that a loss cannot have held an event
    */
-  record OfClause(Chains reports, Chains suspects, Budget alikeKeys, Budget absences) {}
+  record OfClause(
+      Chains reports,
+      Chains suspects,
+      Budget alikeKeys,
+      Budget absences,
+      Effort effort,
+      Effort lateEffort) {
+
+    /** A late pass fills all spare time, which must not count against the present. */
+    Effort effortIn(Scope scope) {
+      return scope.isLate ? lateEffort : effort;
+    }
+  }
 
   /** An allowance for chains. That for reports is far larger while there is time to spare. */
   final class Chains {
@@ -73,7 +87,8 @@ public final class Limits {
 
     /** Whether a chain may be begun. It is charged at once, since fetching it takes a while. */
     boolean admit(long now) {
-      boolean admitted = !(usesSpareTime && hasTimeToSpare ? spare : assured).isSpent(now);
+      boolean admitted = !(usesSpareTime && hasTimeToSpare() ? spare : assured).isSpent(now);
+      spareChains.addAndGet(admitted ? -1 : 0);
       long charge = charge(admitted ? EVENTS_CHARGED_MIN : REFUSAL_CHARGE);
       assured.overspend(charge, now);
       spare.overspend(charge, now);
@@ -84,7 +99,7 @@ public final class Limits {
     void made(Report report, long now) {
       long charge = charge(Math.max(0, report.events().size() - EVENTS_CHARGED_MIN));
       spare.spend(charge, now);
-      if (usesSpareTime && hasTimeToSpare) {
+      if (usesSpareTime && hasTimeToSpare()) {
         assured.overspend(charge, now);
       } else {
         assured.spend(charge, now);
@@ -98,6 +113,7 @@ public final class Limits {
 
   public Limits(EngineConfig config) {
     crowd = config.crowd;
+    stopwatch = config.stopwatch;
     endedHistoriesMax = (int) Math.max(10_000, Math.min(1 << 26, config.sliceBytes / 512));
     postponedMicrosMax = config.searchMicros * 3 / 4;
     chainEventsPerSecond = config.chainEventsPerSecond;
@@ -108,18 +124,33 @@ public final class Limits {
     shares = (double) Keys.PARTITIONS / Math.max(1, partitions);
   }
 
-  public void hasTimeToSpare(boolean has) {
-    hasTimeToSpare = has;
+  /** Says how many chains there is time to spare for in this turn. */
+  public void allowSpareChains(long chains) {
+    spareChains.set(chains);
+  }
+
+  private boolean hasTimeToSpare() {
+    return spareChains.get() > 0;
+  }
+
+  /** As {@link Effort#review}, for each of these clauses. */
+  public void reviewEfforts(List<Check> checks, long now, long judged, long covered) {
+    int costly = (int) checks.stream().filter(check -> of(check).effort.isCostly()).count();
+    for (Check check : checks) {
+      of(check).effort.review(now, judged, covered, costly);
+      of(check).lateEffort.review(now, judged, covered, costly);
+    }
   }
 
   /** Says how many triggers that were put off may be judged again in this turn. */
-  public void allowRetries(int triggers) {
+  public void allowRetries(long triggers) {
     retries.set(triggers);
   }
 
-  boolean takeRetry(Check check, long now) {
+  boolean takeRetry(Check check, Scope scope, long now) {
     return retries.get() > 0
         && !of(check).reports.spare.isSpent(now)
+        && !of(check).effortIn(scope).mustNotRetry()
         && retries.decrementAndGet() >= 0;
   }
 
@@ -132,7 +163,7 @@ public final class Limits {
    * Whether a clause would get no chain for want of time, so that its searches would be in vain.
    */
   boolean mustGiveWay(Check check, Scope scope, long now) {
-    return !hasTimeToSpare && !scope.isLate && of(check).reports.assured.isSpent(now);
+    return !hasTimeToSpare() && !scope.isLate && of(check).reports.assured.isSpent(now);
   }
 
   OfClause of(Check check) {
@@ -140,6 +171,11 @@ public final class Limits {
         check.index,
         unused ->
             new OfClause(
-                new Chains(true), new Chains(false), new Budget(25, 4), new Budget(500, 10)));
+                new Chains(true),
+                new Chains(false),
+                new Budget(25, 4),
+                new Budget(500, 10),
+                new Effort(stopwatch),
+                new Effort(() -> 0)));
   }
 }

@@ -7,7 +7,7 @@ import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
 
 /**
- * Keeps the triggers that a flood has put under a gap, so that they get their reports once there is
+ * Keeps the triggers that have given way under a gap, so that they get their reports once there is
  * time. A note holds the time until which one is kept, negated while it is being judged again.
  */
 final class Postponements {
@@ -29,7 +29,8 @@ final class Postponements {
         TriggerState.of(row.use(use)).isUnderGap() ? row.notes.get(code(check, use)) : Notes.ABSENT;
     if (until <= 0) {
       return false;
-    } else if (!mayKeep(check, until) || !limits.takeRetry(check, key.moment.frontier())) {
+    } else if (!mayKeep(check, until)
+        || !limits.takeRetry(check, key.scope, key.moment.frontier())) {
       return true;
     }
     row.notes.put(row.id(row.cellOf(use)), code(check, use), -until);

@@ -29,6 +29,8 @@ final class TriggerLifecycle {
   /** In place of a due time: the trigger is done with. */
   static final long DONE = -1;
 
+  private static final int WORK_PER_TRIAL = 4;
+
   final Judge judge;
 
   private final Key key;
@@ -69,21 +71,43 @@ final class TriggerLifecycle {
       return postponements.postpone(check, use);
     }
     long frontier = key.moment.frontier();
+    Effort effort = limits.of(check).effortIn(key.scope);
+    TriggerState state = TriggerState.of(row.use(use));
+    if (state == TriggerState.NEW && !key.hasWaited) {
+      effort.addTrigger();
+    }
+    if (effort.mustNotJudge()) {
+      return giveWay(check, use, Doubt.COSTLY);
+    }
     refused = false;
-    boolean givesWay =
-        limits.mustGiveWay(check, key.scope, frontier)
-            && !key.hasWaited
-            && !TriggerState.of(row.use(use)).isReported();
+    boolean floods =
+        limits.mustGiveWay(check, key.scope, frontier) && !key.hasWaited && !state.isReported();
+    long workBefore = work();
+    long begunAt = effort.begin();
     try {
       long due = judgeTrials(check, use, woken);
       return refused && due == DONE ? postponements.postpone(check, use) : due;
     } catch (NotYet question) {
-      if (!givesWay || limits.of(check).reports().admit(frontier)) {
-        throw question;
+      boolean waitsOn = key.hasWaited && !key.scope.isLate;
+      if (floods && !limits.of(check).reports().admit(frontier)) {
+        return giveWay(check, use, Doubt.FLOOD);
+      } else if (effort.mustNotAsk() || (waitsOn && effort.mustNotWait(frontier))) {
+        return giveWay(check, use, Doubt.COSTLY);
       }
-      abandon(check, use, Doubt.FLOOD);
-      return postponements.postpone(check, use);
+      throw question;
+    } finally {
+      effort.spend(work() - workBefore, begunAt, key.hasWaited);
     }
+  }
+
+  /** All that this thread has done for the key at hand, also in searches that now wait. */
+  private long work() {
+    return trials.work + counter.work + key.work();
+  }
+
+  private long giveWay(Check check, int use, Doubt doubt) {
+    abandon(check, use, doubt);
+    return isReportedInFull(check, use) ? DONE : postponements.postpone(check, use);
   }
 
   private long judgeTrials(Check check, int use, boolean woken) {
@@ -106,6 +130,7 @@ final class TriggerLifecycle {
     NotYet asked = null;
     for (int at = 0; at < all.size(); at++) {
       Trial trial = all.get(at);
+      key.spend(WORK_PER_TRIAL);
       trial.watched = !woken && row.useIs(use, Use.WATCHING);
       long next;
       try {
@@ -306,7 +331,8 @@ final class TriggerLifecycle {
         !chains.limits(key.scope)
             || row.notes.get(code) != Notes.ABSENT
             || chains.admit(key.moment.frontier());
-    if (admitted) {
+    if (admitted && row.notes.get(code) == Notes.ABSENT) {
+      limits.of(trial.check).effortIn(key.scope).addChain();
       row.notes.put(trial.record, code, 0);
     }
     return admitted;

@@ -85,6 +85,7 @@ final class Cone {
         asked.askedThrough = Math.max(asked.askedThrough, askedThrough);
       }
 
+      graph.spend((long) Graph.WORK_PER_RECORD * lookup.reply.records.size());
       partial |= lookup.reply.partial;
       boolean foundLittle = lookup.reply.records.size() < limit;
       span = foundLittle ? Math.min(2 * span, Integer.MAX_VALUE) : Math.max(1, span / 2);
@@ -123,6 +124,7 @@ final class Cone {
     if (lookup == null) {
       open.removeIf(visit -> visit.askedThrough >= lastSlice);
     }
+    graph.spend(open.size() / 8);
     long front = Long.MAX_VALUE;
     for (Reached.Visit visit : open) {
       front =
@@ -160,7 +162,9 @@ final class Cone {
     lookup = graph.ask(question, first, last);
     askedCount = open.size();
     askedThrough = last;
-    work += subjects.size() * (long) Objects.requireNonNull(lookup.question).slices().length / 16;
+    long asked = subjects.size() * (long) Objects.requireNonNull(lookup.question).slices().length;
+    work += asked / 16;
+    graph.spend(asked / 4);
   }
 
   /** Grows until {@code enough} says so or nothing more follows. It throws while it waits. */

@@ -35,6 +35,12 @@ public final class Graph {
   /** A key that waits holds back its partition, so its searches ask the archives no more often. */
   private static final int ARCHIVE_ROUNDS_MAX = 80;
 
+  /** What a record that a search reaches, and a question, cost all monitors together. */
+  static final int WORK_PER_RECORD = 20;
+
+  private static final int WORK_PER_QUESTION = 300;
+  private static final int WORK_PER_QUESTION_OF_ARCHIVES = 2_000;
+
   /** Only the archives know in which slice an old time begins. */
   static final long ANY_OLD_SLICE = 0;
 
@@ -71,6 +77,7 @@ public final class Graph {
   private final List<Viewpoint> otherViewpoints = new ArrayList<>(0);
   private final List<Lookup> open = new ArrayList<>();
   private LongSet askers = new LongOpenHashSet(0);
+  private long work;
   private int rounds;
   private int archiveRounds;
   private boolean unanswered;
@@ -194,6 +201,15 @@ public final class Graph {
     return unanswered;
   }
 
+  /** What its searches and questions have cost so far, in events looked at. */
+  public long work() {
+    return work;
+  }
+
+  void spend(long amount) {
+    work += amount;
+  }
+
   public int size() {
     return known.size();
   }
@@ -254,6 +270,7 @@ public final class Graph {
   }
 
   Place placeOf(long id, long notBefore) {
+    spend(2);
     if (!Stamp.isRecord(id)) {
       return id == Stamp.NONE ? Place.EARLIER : Place.LOST;
     } else if (known.containsKey(id)) {
@@ -309,6 +326,7 @@ public final class Graph {
     for (int at = 0; at < ids.size(); at++) {
       long id = ids.getLong(at);
       if (asked.add(id)) {
+        spend(WORK_PER_RECORD);
         bySlice
             .computeIfAbsent(
                 isArchived(id) ? ANY_OLD_SLICE : directory.sliceOf(id),
@@ -355,6 +373,8 @@ public final class Graph {
     lookup.done = unanswered || (question.slices().length == 0 && !question.kind().isForKeyOwner());
     if (!lookup.done) {
       open.add(lookup);
+      spend(question.slices().length);
+      spend(ofArchives ? WORK_PER_QUESTION_OF_ARCHIVES : WORK_PER_QUESTION);
     }
     return lookup;
   }

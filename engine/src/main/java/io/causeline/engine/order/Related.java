@@ -73,6 +73,7 @@ public final class Related {
     int offered = 1;
     do {
       for (; offered < walk.reached.size(); offered++) {
+        graph.spend(1);
         if (settles.test(walk.reached.inOrder.get(offered).record)) {
           return null;
         }
@@ -175,6 +176,7 @@ public final class Related {
       return;
     }
     if (future == null && record.clock >= from) {
+      graph.spend(Graph.WORK_PER_RECORD);
       reached.add(record, via);
     } else if (future != null && record.clock <= to) {
       future.add(record, via);

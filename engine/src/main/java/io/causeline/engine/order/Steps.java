@@ -40,6 +40,7 @@ public final class Steps {
     for (int limit = Math.max(FIRST_LIMIT, 2 * wanted); ; limit *= 8) {
       Reply reply = list(graph, address, from, until, limit);
       List<Vertex> steps = inOrder(reply);
+      graph.spend(2L * reply.records.size());
       int first = 0;
       for (int after = steps.size(), probe = 0;
           trigger != null && first < after;

@@ -1,7 +1,9 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Limits;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -10,11 +12,23 @@ import java.util.List;
  * they have put off is judged again when it is well in time.
  */
 final class Flood {
-  /** Once it is this late, it must still finish and store the chains that it has begun. */
-  private static final long LAG_MAX = Timing.OVERLOADED * 2 / 5;
+  /** Progress usually takes up to this long to reach the ledger. */
+  private static final long STORING_MICROS = Timing.RETRY;
+
+  /** A flood that has made it late holds back no slice again until it has been over for so long. */
+  private static final long WARY_MICROS = Timing.PROMISE;
+
+  /** A slice is taken whole, however many violations it holds. */
+  private static final int CHAINS_BEYOND_ROOM = 1_000;
 
   private final Limits limits;
-  private int room = Integer.MAX_VALUE;
+  private long room = Integer.MAX_VALUE;
+  private long free = room;
+
+  /** 0 unless a flood has made it late. */
+  private long waryUntil;
+
+  private boolean hasTime = true;
   private boolean holdsBack;
 
   Flood(Limits limits) {
@@ -26,17 +40,29 @@ final class Flood {
   }
 
   /** Call it before each turn. */
-  void review(List<Partition> all, long now) {
-    long waiting = 0;
+  void review(List<Partition> all, Situation situation) {
+    long now = situation.now();
     long judged = now;
+    free = room;
     for (Partition partition : all) {
-      waiting += partition.pass.waitingKeys();
+      free -= partition.pass.waitingKeys();
+      free -= partition.latePass == null ? 0 : partition.latePass.waitingKeys();
       judged = Math.min(judged, partition.pass.judgedThrough());
     }
-    boolean inTime = now - judged <= LAG_MAX;
-    limits.hasTimeToSpare(inTime);
-    limits.allowRetries(now - judged <= LAG_MAX / 2 ? (int) (room - waiting) : 0);
-    holdsBack = inTime && waiting > room && limits.isAnyFlooding(judged);
+    // The leader's gap goes by the ledger, where any monitor's progress waits behind the reports.
+    long stored = Collections.min(situation.checkedThrough());
+    long lag = Math.max(now - judged, stored == 0 ? 0 : now - stored - STORING_MICROS);
+    boolean wellInTime = lag <= Timing.WELL_IN_TIME;
+    boolean flooding = limits.isAnyFlooding(judged);
+    if ((flooding || free < 0) && (lag > Timing.GIVING_WAY || waryUntil > 0)) {
+      waryUntil = now + WARY_MICROS;
+    }
+    waryUntil = now < waryUntil ? waryUntil : 0;
+    boolean wary = waryUntil > 0;
+    hasTime = wary ? wellInTime && free > 0 : lag <= Timing.GIVING_WAY;
+    limits.allowSpareChains(hasTime ? Math.max(0, free) + CHAINS_BEYOND_ROOM : 0);
+    limits.allowRetries(wellInTime ? free : 0);
+    holdsBack = flooding && hasTime && free < 0;
   }
 
   boolean holdsSlicesBack() {
@@ -45,6 +71,6 @@ final class Flood {
 
   /** A late pass has no allowance, so only this keeps its reports from holding up the present's. */
   boolean leavesRoomForLatePasses() {
-    return room > 0;
+    return free > 0 && (hasTime || waryUntil == 0);
   }
 }

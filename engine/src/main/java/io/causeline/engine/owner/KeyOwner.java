@@ -175,7 +175,8 @@ public final class KeyOwner {
     List<Partition> all = List.copyOf(partitions.values());
     if (config.skipsWhenLate) {
       skipWhereLate(all, situation.rosterTime());
-      flood.review(all, situation.now());
+      flood.review(all, situation);
+      reviewEfforts(all, situation.now());
     }
     passes.boundKeys(allPasses().toList());
     jobs.run(dueJobs(all, situation));
@@ -204,6 +205,16 @@ public final class KeyOwner {
   public void skipTo(long slice) {
     List<Partition> all = List.copyOf(partitions.values());
     all.forEach(partition -> skip(partition, slice, all));
+  }
+
+  private void reviewEfforts(List<Partition> all, long now) {
+    long judged = now;
+    long covered = now;
+    for (Partition partition : all) {
+      judged = Math.min(judged, partition.pass.judgedThrough());
+      covered = Math.min(covered, Math.max(partition.covered, partition.pass.judgedThrough()));
+    }
+    limits.reviewEfforts(plan.checks(), now, judged, covered);
   }
 
   private void skipWhereLate(List<Partition> all, long present) {

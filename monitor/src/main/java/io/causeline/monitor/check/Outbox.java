@@ -56,10 +56,10 @@ final class Outbox {
   private static final int EVENTS_USUAL = 25;
 
   /** As much may wait as was stored in this time, so it is stored in about this time too. */
-  private static final long ROOM_MICROS = 2 * Timing.RETRY;
+  private static final long ROOM_MICROS = 3 * Timing.RETRY / 2;
 
-  /** A flood's first reports have only this much room. */
-  private static final long ROOM_BYTES_MIN = 400L * EVENTS_USUAL * EVENT_BYTES;
+  /** A flood's first reports have only this much room, since cold monitors store few a second. */
+  private static final long ROOM_BYTES_MIN = 100L * EVENTS_USUAL * EVENT_BYTES;
 
   private final Ledger ledger;
   private final long bytesMax;

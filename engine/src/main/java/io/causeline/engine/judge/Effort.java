@@ -1,0 +1,174 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.host.Timing;
+import java.util.function.LongSupplier;
+
+/**
+ * What one clause has lately cost its monitor. It may take any amount while the monitor keeps up.
+ * Once the monitor falls behind, a clause that takes more than its share gives way, so that the
+ * other rules stay checked. Threads share it, and may lose a little of what they add.
+ *
+ * <p>Work is counted in events looked at, and includes what questions cost other monitors. Time is
+ * measured too, since the same work takes a hundred times as long on a cold or starved monitor.
+ */
+final class Effort {
+  /** The costly clauses divide this, which is about a tenth of a core. None gets over half. */
+  private static final long WORK_PER_SECOND = 1_000_000;
+
+  /** The part of a thread's time that one clause's searches and chains may take. */
+  private static final double TIME_SHARE = 0.3;
+
+  /** A clause that has given way gets this much less of both. */
+  private static final int CUT = 6;
+
+  /** A clause that takes less than this part of the whole is not counted as costly. */
+  private static final int PART_THAT_COUNTS = 20;
+
+  /** Each trigger adds this to the share, so that mere load makes no clause a costly one. */
+  private static final long WORK_PER_TRIGGER = 200;
+
+  /** Chains have an allowance of their own, and each that it admits adds this. */
+  private static final long WORK_PER_CHAIN = 3_000;
+
+  /** Lateness is seen only between turns, so no clause may add more than this to one. */
+  private static final long WORK_PER_TURN_MAX = 24_000_000;
+
+  /** One call that took longer was most likely paused. */
+  private static final long CALL_MICROS_MAX = 100_000;
+
+  /** What was spent counts for about this long. */
+  private static final long REMEMBERED_MICROS = 2 * Timing.RETRY;
+
+  /** A monitor that is this late is not trusted to catch up before the leader flags every rule. */
+  private static final long LAG_DESPITE_GAIN = Timing.NODE_SILENT + Timing.RETRY / 2;
+
+  /** For so long after a clause has given way, it must do so again unless there is ample time. */
+  private static final long SUSPECTED_MICROS = 3 * Timing.PROMISE;
+
+  private final LongSupplier stopwatch;
+  private long work;
+  private long micros;
+  private long earned;
+  private int sharers = 2;
+
+  /** 0 where time is simulated: then there are no reviews, and nothing is ever late. */
+  private long reviewedAt;
+
+  private long judgedAtReview;
+  private long sampledAt;
+  private long judgedAtSample;
+  private boolean losesGround;
+  private long suspectedUntil;
+  private boolean isShortOfTime;
+
+  Effort(LongSupplier stopwatch) {
+    this.stopwatch = stopwatch;
+  }
+
+  /** The time to give to {@link #spend}. */
+  long begin() {
+    return stopwatch.getAsLong();
+  }
+
+  void spend(long amount, long begunAt, boolean hasWaited) {
+    work += amount;
+    if (hasWaited || amount > WORK_PER_TRIGGER) {
+      micros += Math.min(CALL_MICROS_MAX, stopwatch.getAsLong() - begunAt);
+    }
+  }
+
+  void addTrigger() {
+    earned += WORK_PER_TRIGGER;
+  }
+
+  void addChain() {
+    earned += WORK_PER_CHAIN;
+  }
+
+  boolean isCostly() {
+    return work > workShare(PART_THAT_COUNTS);
+  }
+
+  /** Whether it must do without searches. The triggers that need none are still judged. */
+  boolean mustNotAsk() {
+    return isShortOfTime && isOver(1);
+  }
+
+  /**
+   * Whether it must give up a search that holds a key back at this time, however little it asks.
+   */
+  boolean mustNotWait(long heldAt) {
+    return isSuspected() && reviewedAt - heldAt > 2 * Timing.GIVING_WAY;
+  }
+
+  /** Whether its triggers must not even be looked at. */
+  boolean mustNotJudge() {
+    return isShortOfTime
+        ? isOver(2)
+        : reviewedAt > 0 && work > 2 * workShare(sharers) + WORK_PER_TURN_MAX;
+  }
+
+  /** Whether triggers that were put off would only make the monitor late again. */
+  boolean mustNotRetry() {
+    return isSuspected() && work > workShare(sharers);
+  }
+
+  /**
+   * Call it before each turn.
+   *
+   * @param judged how far the monitor's partitions have all been judged
+   * @param covered how far they have all vouched, which in a replay is further
+   * @param costly how many of the monitor's clauses are
+   */
+  void review(long now, long judged, long covered, int costly) {
+    boolean gaveWay = mustNotAsk() || mustNotJudge();
+    suspectedUntil = gaveWay ? now + SUSPECTED_MICROS : suspectedUntil;
+    double kept = Math.exp((double) Math.min(0, reviewedAt - now) / REMEMBERED_MICROS);
+    reviewedAt = now;
+    sharers = Math.max(2, costly);
+    earned = (long) ((double) earned * kept);
+    work = Math.min((long) ((double) work * kept), 3 * workShare(sharers));
+    micros = (long) ((double) micros * kept);
+    measurePace(now, judged, covered);
+    isShortOfTime =
+        isSuspected()
+            ? now - covered > Timing.WELL_IN_TIME
+            : now - covered > Timing.GIVING_WAY && losesGround;
+  }
+
+  /**
+   * A takeover or a late node makes a monitor late too. Then it gains, and no clause is to blame.
+   */
+  private void measurePace(long now, long judged, long covered) {
+    boolean mayBeCause = isOver(0.5) && judged >= judgedAtReview;
+    if (!mayBeCause || now - sampledAt >= Timing.RETRY) {
+      losesGround =
+          mayBeCause
+              && (judged - judgedAtSample <= now - sampledAt || now - covered > LAG_DESPITE_GAIN);
+      sampledAt = now;
+      judgedAtSample = judged;
+    }
+    judgedAtReview = judged;
+  }
+
+  private boolean isSuspected() {
+    return reviewedAt < suspectedUntil;
+  }
+
+  private boolean isOver(double shares) {
+    return work > shares * workShare(sharers) || micros > shares * timeShare();
+  }
+
+  private long workShare(int part) {
+    return earned + WORK_PER_SECOND * REMEMBERED_MICROS / 1_000_000 / part / cut();
+  }
+
+  /** Of several clauses that take a little time each, none is to blame. */
+  private long timeShare() {
+    return (long) (TIME_SHARE * REMEMBERED_MICROS) / cut();
+  }
+
+  private int cut() {
+    return isSuspected() ? CUT : 1;
+  }
+}
