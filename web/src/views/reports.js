@@ -8,9 +8,6 @@ const GROUPS_SHOWN = 100;
 /** For this long after it is stored, a report may grow and move to another group. */
 const GROWS_MS = 15_000;
 
-/** The most reports that a monitor counts for a search by key, actor or time. */
-const COUNTED_MOST = 5000;
-
 /** @typedef {{groups: Group[], page: ReportPage, suspects: Violation[], mistake: string}} Results */
 
 /**
@@ -164,7 +161,6 @@ function oneGroup({ group: _group, page: _page, ...rest }) {
 /** @param {Group[]} groups @param {Record<string, string>} search */
 function drawGroups(groups, { page: _, ...search }) {
   const total = groups.reduce((sum, group) => sum + group.count, 0);
-  const cut = total === COUNTED_MOST && (search.key || search.actor || search.from || search.to);
   const rows = groups.slice(0, GROUPS_SHOWN).map((group) => [
     html(
       "a",
@@ -188,7 +184,7 @@ function drawGroups(groups, { page: _, ...search }) {
   return (
     groups.length > 0 &&
     section(
-      `${cut ? "The latest " : ""}${plural(total, "report")} in ${plural(groups.length, "group")}`,
+      `${plural(total, "report")} in ${plural(groups.length, "group")}`,
       table(["#Reports", "Rule", "How the chain ends", "Last seen (UTC)", ""], rows),
       groups.length > rows.length && note(`The ${rows.length} largest groups are shown.`),
     )

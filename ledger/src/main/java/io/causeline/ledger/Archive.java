@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * monitor has shown, and throws {@link UnavailableException} rather than give an older answer.
  */
 public interface Archive {
-  int COUNTED_MAX = 5_000;
-
   /** Waits once until this monitor is current, and gives an archive that does not wait again. */
   default Archive proven() {
     return this;
@@ -68,10 +66,7 @@ public interface Archive {
     return groupsOf(Search.ALL);
   }
 
-  /**
-   * The groups of the reports that fit, with only those counted. A search by more than rule and
-   * group counts the latest {@link #COUNTED_MAX}.
-   */
+  /** The groups of the reports that fit, with only those counted. */
   List<Group> groupsOf(Search search);
 
   /** The kinds, messages and fields that agents have seen. */

@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers from one moment of one database, whether or not it is current. */
@@ -127,27 +126,49 @@ final class ArchiveReader implements Archive {
   @Override
   public List<Group> groupsOf(Search search) {
     List<Group> groups = new ArrayList<>();
-    if (search.equals(new Search(search.rule(), null, null, search.group(), null, null))) {
+    if (search.key() != null || search.actor() != null) {
+      groups.addAll(count(search, this::groupAt));
+    } else {
       reading.ascend(
           Layout.GROUPS,
           "",
-          (id, json) -> groups.add(wholeGroup(id, Codec.read(json, StoredGroup.class))));
-      groups.removeIf(
-          group ->
-              (search.rule() != null && !search.rule().equals(group.rule()))
-                  || (search.group() != null && !search.group().equals(group.id())));
-    } else {
-      reportIndexes().places(search, null, COUNTED_MAX).stream()
-          .collect(Collectors.groupingBy(this::groupAt, TreeMap::new, Collectors.toList()))
-          .forEach(
-              (id, places) -> {
-                StoredGroup stored =
-                    Objects.requireNonNull(reading.get(Layout.GROUPS + id, StoredGroup.class));
-                groups.add(
-                    group(id, stored, places.size(), places.get(places.size() - 1), places.get(0)));
-              });
+          (id, json) -> {
+            groups.addAll(count(search, id, Codec.read(json, StoredGroup.class)));
+            return true;
+          });
     }
     groups.sort(Comparator.comparingLong(Group::count).reversed());
+    return groups;
+  }
+
+  /** A group's own index spares the reading of its reports. */
+  private List<Group> count(Search search, String id, StoredGroup stored) {
+    if ((search.rule() != null && !search.rule().equals(stored.rule()))
+        || (search.group() != null && !search.group().equals(id))) {
+      return List.of();
+    }
+    return search.from() == null && search.to() == null
+        ? List.of(wholeGroup(id, stored))
+        : count(new Search(null, null, null, id, search.from(), search.to()), place -> id);
+  }
+
+  private List<Group> count(Search search, Function<String, String> groupOf) {
+    record Tally(long count, String first, String last) {}
+    Map<String, Tally> tallies = new TreeMap<>();
+    reportIndexes()
+        .forEachPlace(
+            search.fromTheEarliest(),
+            place ->
+                tallies.merge(
+                    groupOf.apply(place),
+                    new Tally(1, place, place),
+                    (old, next) -> new Tally(old.count + 1, old.first, next.last)));
+    List<Group> groups = new ArrayList<>();
+    tallies.forEach(
+        (id, tally) -> {
+          var stored = Objects.requireNonNull(reading.get(Layout.GROUPS + id, StoredGroup.class));
+          groups.add(group(id, stored, tally.count, tally.first, tally.last));
+        });
     return groups;
   }
 

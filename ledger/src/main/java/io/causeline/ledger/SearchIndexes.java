@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the places that fit a search, in the indexes of the reports or of the suspects. */
 final class SearchIndexes {
+  private static final int PLACES_AT_ONCE = 5_000;
   private static final Pattern NUMBER =
       Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d{1,3})?");
 
@@ -49,6 +51,16 @@ final class SearchIndexes {
       places.addAll(walk(search, number, page, limit, place -> hasNumber(at(place), number)));
     }
     return places.stream().limit(limit).toList();
+  }
+
+  /** Holds only a page of them at a time. */
+  void forEachPlace(Search search, Consumer<String> visitor) {
+    String page = null;
+    do {
+      List<String> places = places(search, page, PLACES_AT_ONCE + 1);
+      places.stream().limit(PLACES_AT_ONCE).forEach(visitor);
+      page = places.size() > PLACES_AT_ONCE ? places.get(PLACES_AT_ONCE) : null;
+    } while (page != null);
   }
 
   /** Walks the index that is likely to be the shortest, and probes the others. */
