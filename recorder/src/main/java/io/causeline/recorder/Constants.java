@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the names of Scala's constants without {@code toString}, which is application code. */
 final class Constants {
+  static final String ENUMERATED = "scala.Enumeration$Val";
+
   private static final String SYMBOLS = "~=<>!#%^&|*/+-:\\?@";
   private static final List<String> SYMBOL_NAMES =
       List.of(
@@ -33,7 +35,7 @@ final class Constants {
       Class<?> companion = Members.companion(type.getSuperclass());
       return companion == null ? Member.UNREADABLE : new OfEnumCase(companion);
     }
-    Class<?> enumerated = Supertypes.named(type, "scala.Enumeration$Val");
+    Class<?> enumerated = Supertypes.named(type, ENUMERATED);
     return enumerated == null ? Member.ABSENT : new OfEnumeration(enumerated);
   }
 

@@ -16,6 +16,9 @@ final class Members {
       if (part.endsWith("()")) {
         return method(type, part.substring(0, part.length() - 2));
       }
+      if (part.equals("name") && inheritsEnumerationsName(type)) {
+        return Member.SELF;
+      }
       Member member = ProtobufFields.find(type, part);
       if (member == Member.ABSENT) {
         member = field(type, part);
@@ -24,6 +27,15 @@ final class Members {
     } catch (ReflectiveOperationException | RuntimeException | LinkageError closedOrBroken) {
       return Member.UNREADABLE;
     }
+  }
+
+  /** The library's own field is null unless the value was given a name. */
+  private static boolean inheritsEnumerationsName(Class<?> type) {
+    Class<?> at = type;
+    while (at != null && !Modules.isJdk(at) && declared(at, "name") == null) {
+      at = at.getSuperclass();
+    }
+    return at != null && at.getName().equals(Constants.ENUMERATED);
   }
 
   /** The nearest class's field wins, since a specialized or overridden one is left unset. */
