@@ -89,6 +89,17 @@ public final class MessageHooks {
     }
   }
 
+  @Hook(in = "actor.typed.Behavior$", method = "interpretMessage", probed = Probed.TYPED)
+  public static final class Interpret {
+    @OnMethodEnter
+    public static void enter(@Argument(2) @Nullable Object message) {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null && message != null) {
+        activation.interpret(message);
+      }
+    }
+  }
+
   /** A classic router makes a new envelope for each routee, on the sender's thread. */
   @Hook(in = "routing.RoutedActorCell", method = "sendMessage", arity = 1, probed = Probed.CLASSIC)
   public static final class Route extends Leaves {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Tasks on their way through the JDK's executors and the framework's dispatchers. */
 public final class TaskHooks {
   private static final String POOL = "java.util.concurrent.ThreadPoolExecutor";
+  private static final String PER_TASK = "java.util.concurrent.ThreadPerTaskExecutor";
   private static final String FORK_POOL = "java.util.concurrent.ForkJoinPool";
   private static final String FORKED = "java.util.concurrent.ForkJoinTask";
 
@@ -31,7 +32,16 @@ public final class TaskHooks {
     }
   }
 
-  @Hook(in = "java.util.concurrent.ThreadPerTaskExecutor", method = "newThread")
+  /** What {@code execute} was given reaches {@code newThread} only inside a task of the JDK's. */
+  @Hook(in = PER_TASK, method = "start", arity = 1, first = "Runnable")
+  public static final class StartTask {
+    @OnMethodEnter(replacesArgument = 0)
+    public static @Nullable Runnable enter(@Argument(0) @Nullable Runnable task) {
+      return Dispatch.enter(task);
+    }
+  }
+
+  @Hook(in = PER_TASK, method = "newThread")
   public static final class NewThread {
     @OnMethodEnter(replacesArgument = 0)
     public static Runnable enter(@Argument(0) Runnable task) {

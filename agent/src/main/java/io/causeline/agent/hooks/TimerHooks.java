@@ -145,4 +145,18 @@ public final class TimerHooks {
       }
     }
   }
+
+  /** The same for a state's timeout, which is armed with a new marker after each message. */
+  @Hook(
+      in = {"actor.FSM$TimeoutMarker", "persistence.fsm.PersistentFSM$TimeoutMarker"},
+      method = Hook.CONSTRUCTOR)
+  public static final class StateTimeout {
+    @OnMethodExit
+    public static void exit() {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null && activation.isPutAside()) {
+        activation.settle();
+      }
+    }
+  }
 }

@@ -68,6 +68,15 @@ public final class Activation {
     }
   }
 
+  /** Notes what a behavior gets, which an interceptor may have made from the message in hand. */
+  public void interpret(Object message) {
+    if (message != delivered
+        && inStep
+        && Messages.kindOf(Messages.unwrap(message)) == Kind.APPLICATION) {
+      delivered = message;
+    }
+  }
+
   /** Notes that persistence has taken the message as a command, or has now handed it on. */
   public void awaitHandler(boolean awaits) {
     awaitsHandler = awaits;

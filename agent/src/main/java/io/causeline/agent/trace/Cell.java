@@ -97,15 +97,19 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   public Cell(Object self, Frame spawning) {
     this.self = self;
     Cell parent = spawning.cell;
-    if (parent != null && parent.role == Role.SHARD) {
-      entity = self;
-    } else {
-      // Reliable delivery's controller stands in for an entity as a backoff supervisor does.
-      boolean standsIn =
-          parent != null && (parent.role == Role.BACKOFF || parent.role == Role.OPAQUE);
-      entity = parent != null && standsIn ? parent.entity : null;
-    }
+    Object candidate = parent == null ? null : parent.entityOfChild(self);
+    // A pool makes its routees on the thread of whoever spawns the pool.
+    entity = parent != null && candidate != null && parent.isParentOf(self) ? candidate : null;
     spawning.send(BuiltIn.SPAWN, this);
+  }
+
+  /** Reliable delivery's controller stands in for an entity as a backoff supervisor does. */
+  private @Nullable Object entityOfChild(Object child) {
+    return role == Role.SHARD ? child : role == Role.BACKOFF || role == Role.OPAQUE ? entity : null;
+  }
+
+  private boolean isParentOf(Object child) {
+    return Reflect.call(child, "path", "parent").equals(Reflect.call(self, "path"));
   }
 
   @Override

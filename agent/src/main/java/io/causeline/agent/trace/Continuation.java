@@ -145,7 +145,7 @@ public final class Continuation {
     return !holdsReply || (!open && Objects.requireNonNull(inputs).also == null);
   }
 
-  /** Whether this is the framework's callback, and has only returned the future that it follows. */
+  /** Whether this is a library's callback, and has only returned the future that it follows. */
   boolean returnsInput(@Nullable Completion returned) {
     boolean same =
         returned != null
@@ -153,7 +153,7 @@ public final class Continuation {
             && !open
             && !frame.onOwnStrand
             && function != null
-            && Framework.owns(function.getClass());
+            && (Framework.owns(function.getClass()) || isScalas());
     passedOn |= same;
     return same;
   }

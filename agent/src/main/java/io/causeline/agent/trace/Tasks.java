@@ -19,6 +19,7 @@ public final class Tasks {
   private static final List<String> LIBRARIES =
       List.of(
           "java.util.concurrent.CompletableFuture$",
+          "java.util.concurrent.ThreadPerTaskExecutor$TaskRunner",
           "java.lang.",
           "jdk.",
           "sun.",
