@@ -1,0 +1,21 @@
+# K12: a flood of violations put the other rules under gaps
+
+**Found by** the audit's `flood`. The tester of overload wrote the script.
+
+**How it showed.** One rule was broken 4,000 times a second. The monitors skipped, the leader flagged every rule, and some violations were told late.
+
+**Causes.**
+
+| Cause | Now |
+|---|---|
+| The flood went by its own monitor's lag. The leader goes by the ledger, where progress waits behind the reports | It goes by both |
+| It held slices back until the monitor was 3 s late, and did so again as soon as that had passed | It gives way at 2 s. Until it has been over for 10 s, it gets only the time that is left |
+| Each monitor could begin 400 chains before it had stored one, and any number within one slice | 100, and at most 1,000 beyond its room |
+| Late passes' chains were not counted | They share the same room |
+| Cold monitors were 5 s late before the flood had reached 300 a second, which was always allowed | A clause whose chains take a third of the judging thread [gives way](stress-3-costly-rule.md) like any costly one |
+
+We had expected the ledger to be the whole cause. With only the first four changes the script failed as before, in its first 15 s, when the compilers had two fifths of the cores.
+
+**Test.** `FloodTest.aFloodGivesWayWhileTheLedgerIsLateThoughItsMonitorIsNot`, and `lab/finds/run K12`.
+
+**Cost.** A flooding rule gets its gap sooner, and on monitors with little to spare fewer of its violations become reports.
