@@ -263,6 +263,18 @@ public final class Graph {
   }
 
   /**
+   * The record before one in its own order, or {@link Stamp#NONE} if that was lost before a time.
+   * One that was never recorded has no id, but lies in a loss of its node.
+   */
+  long previousSince(Vertex record, long notBefore) {
+    boolean lostEarlier =
+        record.previous == Stamp.UNKNOWN
+            && !coverage.hasLost(record.node(), notBefore, record.clock)
+            && !coverage.lacksState(notBefore, record.clock);
+    return lostEarlier ? Stamp.NONE : record.previous;
+  }
+
+  /**
    * Whether a record is lost only to this key: its slice could not be asked, or did not have it.
    */
   boolean isAnswerMissing(long id) {

@@ -145,7 +145,7 @@ public final class Related {
       links.add(record.cause);
     }
     if (!relation.causal() || (record.type.readsResult() && !first)) {
-      links.add(record.previous);
+      links.add(graph.previousSince(record, from));
     }
   }
 

@@ -201,8 +201,9 @@ public final class Search {
     if (record.receivesMessage() || record.cause == Stamp.UNKNOWN) {
       links.addFirst(new Link(record.cause, visit));
     }
-    if (record.previous != Stamp.NONE) {
-      links.add(new Link(record.previous, visit));
+    long previous = graph.previousSince(record, since);
+    if (previous != Stamp.NONE) {
+      links.add(new Link(previous, visit));
     }
   }
 

@@ -149,7 +149,7 @@ public final class Steps {
       if (at.kind() == RecordKind.STEP) {
         steps.add(at);
       }
-      id = at.previous;
+      id = graph.previousSince(at, from);
       if (at.type.boundsIncarnation() && at.type.takesOver()) {
         HandOffs.Crossing crossing = graph.handOffs.across(at, from, until);
         Vertex stop = crossing.others().stream().findAny().orElse(null);

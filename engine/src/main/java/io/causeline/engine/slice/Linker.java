@@ -206,7 +206,8 @@ final class Linker {
         index(previous, position);
         farKeys.add(previous);
       }
-      if (cause == Stamp.UNKNOWN || previous == Stamp.UNKNOWN) {
+      // An unknown previous record lies in a declared loss, which may be hours earlier.
+      if (cause == Stamp.UNKNOWN) {
         remarks.unknownCause(records.clock(position));
       }
       if (withCells
