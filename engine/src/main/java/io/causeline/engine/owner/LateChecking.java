@@ -8,6 +8,7 @@ import io.causeline.engine.order.Roster;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.state.Chunks;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Slices;
@@ -186,7 +187,11 @@ final class LateChecking {
     boolean returned = copy != null && hasJustReturned(copy, frontier);
     partition.pass.silenceEndedAt = copy != null && returned ? copy.lastLackAt : 0;
     partition.pass.isBehind = returned && present - partition.pass.judgedThrough() > CALM_MICROS;
+    Chunks memory = partition.pass.rows.arena().memory();
     if (copy == null) {
+      return;
+    } else if (late != null && memory.isNearlyOut()) {
+      stop(partition);
       return;
     } else if (late != null) {
       // A late pass with keys that still wait for old answers would hold the present up.
@@ -201,11 +206,14 @@ final class LateChecking {
         replace(partition, copy, late);
       }
       return;
-    } else if (!copy.isDue() || !isCalm(frontier - copy.lastLackAt, present - frontier)) {
+    } else if (!copy.isDue()
+        || !isCalm(frontier - copy.lastLackAt, present - frontier)
+        || !memory.canSpare(copy.snapshot.length() * 3L / 2)) {
       return;
     }
     partition.latePass = passes.restoreLate(partition, copy);
     partition.latePass.scope.isLate = true;
+    partition.latePass.rows.arena().givesWay = true;
     copy.uncheckedBefore = unchecked(partition.latePass);
   }
 
@@ -239,6 +247,7 @@ final class LateChecking {
     partition.statements.oweAll();
     passes.close(partition.pass);
     late.scope.isLate = false;
+    late.rows.arena().givesWay = false;
     partition.pass = late;
     partition.latePass = null;
     copy.skipped = false;

@@ -30,7 +30,12 @@ public final class Arena {
   private int chunk = -1;
   private int used;
   private long wordsHeld;
-  private long wordsHeldMost;
+
+  /** Those that are held, and those that wait in the free lists. */
+  private long wordsCut;
+
+  /** Whether it leaves the last of the memory to other arenas. */
+  public boolean givesWay;
 
   public Arena(Chunks memory) {
     this.memory = memory;
@@ -48,6 +53,10 @@ public final class Arena {
     return 4 * shift + (last >> shift) - 7;
   }
 
+  public Chunks memory() {
+    return memory;
+  }
+
   public long bytesHeld() {
     return wordsHeld * Long.BYTES;
   }
@@ -57,7 +66,7 @@ public final class Arena {
     Arrays.stream(free).forEach(IntArrayList::clear);
     chunk = -1;
     wordsHeld = 0;
-    wordsHeldMost = 0;
+    wordsCut = 0;
   }
 
   /** Gives back the chunks that have had no block since it was last cleared. */
@@ -69,14 +78,15 @@ public final class Arena {
 
   /** Whether so much has been freed that moving the rest together pays. */
   public boolean isMostlyFree() {
-    return wordsHeldMost > SMALL_CHUNK + 3 * wordsHeld;
+    long wordsFree = wordsCut - wordsHeld;
+    return wordsFree > SMALL_CHUNK + wordsHeld / 4
+        && (wordsFree > SMALL_CHUNK + 2 * wordsHeld || memory.isShort());
   }
 
   /** Returns {@link #NONE} if memory has run out. */
   int allocate(int size) {
     int address = free[size].isEmpty() ? cut(size) : free[size].popInt();
     wordsHeld += address == NONE ? 0 : words(size);
-    wordsHeldMost = Math.max(wordsHeldMost, wordsHeld);
     return address;
   }
 
@@ -96,6 +106,7 @@ public final class Arena {
       used = 1;
     }
     used += words;
+    wordsCut += words;
     return chunk << OFFSET_BITS | used - words;
   }
 
@@ -104,7 +115,7 @@ public final class Arena {
     long doubled = Math.min(SMALL_CHUNK, FIRST_CHUNK + reserved);
     long step = Math.max(doubled, Long.highestOneBit(reserved / GROWTH_DIVISOR));
     LongBuffer more =
-        chunks.length == CHUNKS_MAX
+        chunks.length == CHUNKS_MAX || (givesWay && !memory.canSpare(0))
             ? null
             : memory.take((int) Math.min(1 << OFFSET_BITS, Math.max(step, 2L * words)), words + 1);
     if (more != null) {

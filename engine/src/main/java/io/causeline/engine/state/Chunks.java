@@ -15,9 +15,27 @@ import org.jspecify.annotations.Nullable;
 public final class Chunks {
   private final StateMemory memory;
   private final NavigableMap<Integer, ArrayDeque<LongBuffer>> spareBySize = new TreeMap<>();
+  private long words;
+  private long spareWords;
+  private boolean hostIsOut;
 
   public Chunks(StateMemory memory) {
     this.memory = memory;
+  }
+
+  /** Whether arenas should give back what they can. */
+  synchronized boolean isShort() {
+    return hostIsOut && spareWords < words / 4;
+  }
+
+  /** Whether late checking may take so much more. The last of it is kept for the present. */
+  public synchronized boolean canSpare(long bytes) {
+    return !hostIsOut || spareWords - bytes / Long.BYTES >= words / 8;
+  }
+
+  /** Whether the present is about to need what late checking holds. */
+  public synchronized boolean isNearlyOut() {
+    return hostIsOut && spareWords < words / 32;
   }
 
   /**
@@ -26,7 +44,7 @@ public final class Chunks {
   synchronized @Nullable LongBuffer take(int wanted, int least) {
     LongBuffer chunk =
         spare(spareBySize.subMap(Math.max(least, wanted / 4), true, wanted, true).lastEntry());
-    chunk = chunk != null ? chunk : memory.allocate(wanted);
+    chunk = chunk != null ? chunk : fromHost(wanted);
     // Pieces are never joined again, so a large chunk is cut only when nothing else is left.
     chunk = chunk != null ? chunk : spare(spareBySize.ceilingEntry(least));
     if (chunk == null || chunk.capacity() < 2 * wanted) {
@@ -36,7 +54,15 @@ public final class Chunks {
     return chunk.slice(0, wanted);
   }
 
+  private @Nullable LongBuffer fromHost(int wanted) {
+    LongBuffer chunk = memory.allocate(wanted);
+    hostIsOut = chunk == null;
+    words += hostIsOut ? 0 : wanted;
+    return chunk;
+  }
+
   synchronized void giveBack(LongBuffer chunk) {
+    spareWords += chunk.capacity();
     spareBySize.computeIfAbsent(chunk.capacity(), size -> new ArrayDeque<>()).push(chunk);
   }
 
@@ -44,6 +70,7 @@ public final class Chunks {
     if (alike != null && alike.getValue().size() == 1) {
       spareBySize.remove(alike.getKey());
     }
+    spareWords -= alike == null ? 0 : alike.getKey();
     return alike == null ? null : alike.getValue().pop();
   }
 }

@@ -35,4 +35,39 @@ class ArenaTest {
         .containsExactlyInAnyOrder(IntStream.range(0, 8).map(at -> large + 8 * at).toArray());
     assertThat(arena.allocate(0)).isEqualTo(Arena.NONE);
   }
+
+  @Test
+  void onceMemoryHasRunOutAnArenaThatIsHalfFreeIsDueToBeMovedTogether() {
+    Arena arena = new Arena(chunksOf(200_000));
+    int[] blocks = IntStream.generate(() -> arena.allocate(0)).limit(20_000).toArray();
+    IntStream.of(blocks).limit(10_000).forEach(block -> arena.free(block, 0));
+    assertThat(arena.isMostlyFree()).isFalse();
+
+    fill(new Arena(arena.memory()));
+
+    assertThat(arena.isMostlyFree()).isTrue();
+  }
+
+  @Test
+  void anArenaThatGivesWayLeavesRoomForTheOthers() {
+    Chunks memory = chunksOf(200_000);
+    Arena first = new Arena(memory);
+    fill(first);
+    first.clear();
+    first.trim();
+    Arena late = new Arena(memory);
+    late.givesWay = true;
+
+    assertThat(fill(late)).isGreaterThan(15_000);
+    assertThat(fill(first)).isGreaterThan(1_000);
+  }
+
+  private static Chunks chunksOf(long words) {
+    AtomicLong left = new AtomicLong(words);
+    return new Chunks(longs -> left.addAndGet(-longs) < 0 ? null : LongBuffer.allocate(longs));
+  }
+
+  private static long fill(Arena arena) {
+    return IntStream.generate(() -> arena.allocate(0)).takeWhile(at -> at != Arena.NONE).count();
+  }
 }
