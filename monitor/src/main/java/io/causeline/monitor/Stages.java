@@ -235,6 +235,7 @@ public final class Stages {
   private KeyOwner newKeyOwner(Post post) {
     EngineConfig config = machine.engineConfig(true);
     config.lostThrough = around.ledger().view().lineage().lostThrough();
+    config.checkedThrough = () -> Watchdog.checkedThrough(around.ledger().view());
     return new KeyOwner(config, post);
   }
 

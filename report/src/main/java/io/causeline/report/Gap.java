@@ -103,6 +103,11 @@ public record Gap(
         id, rules, from, to, reason, nodes, others, keyRanges, suspects, incident, checkedLate);
   }
 
+  public Gap startingAt(Instant start) {
+    return new Gap(
+        id, rules, start, to, reason, nodes, keys, keyRanges, suspects, incident, checkedLate);
+  }
+
   public Gap checkedLateIn(int keyRange, long stillUnchecked) {
     var checked = Map.of(keyRange, stillUnchecked);
     return new Gap(

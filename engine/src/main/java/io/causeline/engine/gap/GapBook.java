@@ -2,7 +2,6 @@ package io.causeline.engine.gap;
 
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.Roster;
@@ -20,8 +19,10 @@ import io.causeline.wire.Slices;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -36,6 +37,8 @@ public final class GapBook {
   private final NodeGaps nodeGaps;
   private final Map<TriggerGaps.Subject, TriggerGaps> triggers = new LinkedHashMap<>();
   private final Incidents incidents = new Incidents();
+  private final PassedTime passed = new PassedTime();
+  private final Set<Gap> joins = new LinkedHashSet<>();
 
   /** These are filed once the turn's losses have their gaps. */
   private final List<Unchecked> unchecked = new ArrayList<>();
@@ -60,7 +63,7 @@ public final class GapBook {
     long end = Slices.lastMicro(outline.extent().lastSlice());
     progress.clocks.add(Math.max(end, outline.extent().latest()), outline.clockError());
     for (Remark remark : outline.remarks()) {
-      nodeGaps.add(remark);
+      addOfNode(remark, outline);
       Slot slot = remark.kind() == Remark.Kind.UNREADABLE_KEY ? plan.named(remark.subject()) : null;
       if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null && !slot.retired) {
         addUnreadableTriggers(slot.check, remark);
@@ -81,35 +84,37 @@ public final class GapBook {
             case MISSING_PIECES, LOST_EVENTS, UNMONITORED_PEER -> true;
             default -> false;
           };
-      if (isLoss && (!whole || remark.from() < Slices.firstMicro(outline.extent().slice()))) {
-        nodeGaps.add(remark);
+      if (isLoss && (!whole || reachesBack(remark, outline))) {
+        addOfNode(remark, outline);
       }
     }
   }
 
-  /**
-   * A node's first batch says how long it ran before it reached a monitor. If that batch may have
-   * been put aside, all the time since its run began is in doubt.
-   */
+  /** Takes a time that is put aside, in which nodes may have joined. */
   public void addUnreadJoins(long from, long to) {
     for (NodeState node : roster.all()) {
-      if (node.joinedAt() >= from - Timing.NODE_SILENT && node.joinedAt() <= to) {
-        for (InstalledRule rule : plan.edition().rules()) {
-          long since = Math.max(node.begunAt(), rule.installedAt());
-          if (since + 1 < node.joinedAt()) {
-            gaps.state(
-                Ids.of("joined", node.id()),
-                List.of(rule.rule().name()),
-                since,
-                node.joinedAt(),
-                node.name()
-                    + " joined while checking was put aside, and may have run unheard before",
-                Gaps.Extent.ofNodes(List.of(node.name())),
-                List.of());
-          }
-        }
+      if (Joins.mayBeUnread(node, from) && node.joinedAt() <= to) {
+        Joins.gap(node, plan.edition().rules(), progress.skewSince(node.begunAt()))
+            .ifPresent(joins::add);
       }
     }
+  }
+
+  private void addOfNode(Remark remark, Outline outline) {
+    boolean mayBeNews =
+        switch (remark.kind()) {
+          case LOST_EVENTS -> reachesBack(remark, outline);
+          case PLAN_USED -> remark.number() < plan.edition().version();
+          default -> false;
+        };
+    if (mayBeNews) {
+      passed.hasNewsOf(roster.nameOf(remark.node()));
+    }
+    nodeGaps.add(remark);
+  }
+
+  private static boolean reachesBack(Remark remark, Outline outline) {
+    return remark.from() < Slices.firstMicro(outline.extent().slice());
   }
 
   private void addUnreadableTriggers(Check check, Remark remark) {
@@ -238,12 +243,26 @@ public final class GapBook {
         List.of());
   }
 
-  /** The gaps that are new or have grown. */
-  public List<Gap> take(Set<String> openLosses) {
+  /**
+   * The gaps that are new or have grown.
+   *
+   * @param checkedThrough as readers have been told it
+   */
+  public List<Gap> take(Set<String> openLosses, long checkedThrough) {
     nodeGaps.stateDeclared(openLosses);
     unchecked.forEach(this::file);
     unchecked.clear();
     triggers.values().removeIf(subject -> !subject.state());
-    return gaps.take();
+    List<Gap> taken = new ArrayList<>(joins);
+    joins.clear();
+    long reach =
+        plan.edition().rules().stream().mapToLong(it -> it.rule().reachMicros()).max().orElse(0);
+    long earliest = checkedThrough - Math.min(checkedThrough, reach) - 2 * progress.skewSince(0);
+    gaps.take().stream()
+        .map(gap -> passed.cut(gap, earliest, openLosses))
+        .filter(Objects::nonNull)
+        .forEach(taken::add);
+    passed.endTurn();
+    return taken;
   }
 }

@@ -54,6 +54,9 @@ public final class EngineConfig {
   /** If not 0, nothing is known of this time or any earlier, whatever the roster says. */
   public long lostThrough;
 
+  /** The latest {@code checkedThrough} that readers have. It can move far within a starved turn. */
+  public LongSupplier checkedThrough = () -> 0;
+
   public StateMemory stateMemory = LongBuffer::allocate;
 
   /**

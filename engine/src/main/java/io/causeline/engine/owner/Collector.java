@@ -11,6 +11,7 @@ import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.Totals;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,11 @@ final class Collector {
   private final Questions questions;
   private final LateChecking lateChecking;
   private final Visit visit;
+
+  /**
+   * Readers have been told that every violation which was settled by then has a report or a gap.
+   */
+  private long told;
 
   Collector(
       Plan plan,
@@ -41,7 +47,12 @@ final class Collector {
     this.visit = visit;
   }
 
-  Findings collect(List<Partition> all, Situation situation) {
+  /** {@code latestTold} is a {@code checkedThrough} that may be later than the situation's. */
+  Findings collect(List<Partition> all, Situation situation, long latestTold) {
+    told =
+        Math.max(
+            latestTold,
+            Math.max(situation.flaggedThrough(), Collections.min(situation.checkedThrough())));
     List<Report> reports = new ArrayList<>();
     List<String> cleared = new ArrayList<>();
     List<Gap> checkedLate = new ArrayList<>();
@@ -50,7 +61,7 @@ final class Collector {
     OpenSince openSince = OpenSince.UNKNOWN;
     for (Partition partition : all) {
       partition.coverEndedRules(plan.edition(), situation.openSince(), gaps);
-      partition.pass.flagSkipped(visit, situation.now(), covered(partition, situation));
+      partition.pass.flagSkipped(visit, situation.now(), covered(partition));
       if (partition.copy == null && !partition.pass.hasNews) {
         continue;
       }
@@ -82,12 +93,12 @@ final class Collector {
         totals);
   }
 
-  private static long covered(Partition partition, Situation situation) {
-    return Math.max(partition.covered, situation.flaggedThrough());
+  private long covered(Partition partition) {
+    return Math.max(partition.covered, told);
   }
 
   private List<Gap> takeGaps(List<Partition> all, Situation situation, List<Gap> checkedLate) {
-    List<Gap> stated = gaps.take(situation.openLosses());
+    List<Gap> stated = gaps.take(situation.openLosses(), told);
     for (Partition partition : stated.isEmpty() ? List.<Partition>of() : all) {
       for (Copy copy : partition.copies()) {
         stated.forEach(gap -> copy.gaps.note(gap, partition.number));
@@ -110,7 +121,7 @@ final class Collector {
     Output output = pass.scope.output;
     reports.addAll(output.reports);
     cleared.addAll(output.cleared);
-    long covered = covered(partition, situation);
+    long covered = covered(partition);
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
     output.unchecked.removeIf(trigger -> gaps.isCovered(trigger, covered, situation.openSince()));
     output.unchecked.forEach(gaps::add);

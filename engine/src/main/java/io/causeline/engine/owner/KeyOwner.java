@@ -180,7 +180,7 @@ public final class KeyOwner {
     }
     passes.boundKeys(allPasses().toList());
     jobs.run(dueJobs(all, situation));
-    Findings findings = collector.collect(all, situation);
+    Findings findings = collector.collect(all, situation, config.checkedThrough.getAsLong());
     overlaps.answerAll(situation.now());
     questions.review(situation);
     int reach =

@@ -2,6 +2,7 @@ package io.causeline.monitor.leader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causeline.engine.gap.Joins;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
@@ -10,6 +11,7 @@ import io.causeline.ledger.View;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -49,6 +52,7 @@ public final class Watchdog {
   private final List<CompletableFuture<Void>> writes = new ArrayList<>();
   private long flaggedThrough;
   private long stalledAt;
+  private Set<Integer> joinsFlagged = Set.of();
 
   public Watchdog(Ledger ledger) {
     this.ledger = ledger;
@@ -131,7 +135,24 @@ public final class Watchdog {
     flaggedThrough = to;
     List<Gap> gaps = new ArrayList<>();
     rulesByStretch.forEach((stretch, names) -> gaps.add(gap(names, stretch, reason, late)));
+    gaps.addAll(unreadJoins(view, rules, to));
     writes.add(ledger.flag(gaps, to));
+  }
+
+  /** A partition that is late would say this only after the time had long been passed. */
+  private List<Gap> unreadJoins(View view, RuleEdition rules, long to) {
+    long readThrough = view.overallCheckedThrough();
+    List<NodeState> unread =
+        view.roster().stream()
+            .filter(node -> Joins.mayBeUnread(node, readThrough) && node.begunAt() < to)
+            .toList();
+    List<Gap> gaps =
+        unread.stream()
+            .filter(node -> !joinsFlagged.contains(node.id()))
+            .flatMap(node -> Joins.gap(node, rules.rules(), Timing.CLOCK_ERROR_MAX).stream())
+            .toList();
+    joinsFlagged = unread.stream().map(NodeState::id).collect(Collectors.toSet());
+    return gaps;
   }
 
   /** A rule that has ended gets its own gap from each partition's owner, which may stand still. */

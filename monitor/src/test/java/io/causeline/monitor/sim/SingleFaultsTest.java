@@ -9,7 +9,10 @@ import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that chance would seldom draw, each in a healthy cluster, with the oracle watching. */
 class SingleFaultsTest {
@@ -155,6 +159,34 @@ class SingleFaultsTest {
         .filteredOn(gap -> gap.reason().startsWith(joiner.name + " joined"))
         .isNotEmpty()
         .allMatch(gap -> Times.micros(gap.from()) > checked);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dies", "is cut off and returns", "joins"})
+  void noGapComesForTimeThatTheLeadersGapHasLongPassed(String node) {
+    world.monitors.forEach(it -> it.keysStandStill = true);
+    pass(SECOND);
+    switch (node) {
+      case "dies" -> world.agents.get(0).kill();
+      case "joins" -> world.addAgent();
+      default -> world.agents.get(0).cutOff = true;
+    }
+    pass(30 * SECOND);
+    Map<String, Instant> starts = new HashMap<>();
+    world.ledger.gaps.forEach((id, gap) -> starts.put(id, gap.from()));
+    long passed = world.ledger.checkedThrough();
+
+    faults.burst(10 * SECOND);
+    world.monitors.forEach(it -> it.keysStandStill = false);
+    pass(3 * SECOND);
+    world.agents.get(0).cutOff = false;
+    pass(30 * SECOND);
+
+    assertThat(world.ledger.gaps.values())
+        .filteredOn(gap -> Times.micros(gap.from()) < passed - 3 * SECOND)
+        .allMatch(gap -> gap.from().equals(starts.get(gap.id())));
+    assertThat(world.ledger.gaps.values().stream().filter(gap -> gap.to() == null))
+        .hasSize(node.equals("dies") ? 1 : 0);
   }
 
   @Test
