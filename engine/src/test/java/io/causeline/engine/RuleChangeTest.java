@@ -23,6 +23,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RuleChangeTest {
   private static final String PAID_JUST_NOW = PAID.replace("48h", "5s");
 
+  @ParameterizedTest
+  @ValueSource(strings = {"must", "must not"})
+  void stepsThatANodeTookBeforeItHadTheRuleAreNotTakenForNone(String must) throws RuleException {
+    Scene scene = new Scene(PAID);
+    Entity truck = scene.west.start("Truck", 7);
+    scene.apply(
+        """
+        actor Rig = name "7"
+        rule r {
+          when Dock sends Release(shipment: s)
+          %s be followed by Rig(s) sends Confirm(shipment: s) within 2 steps or 15s
+        }
+        """
+            .formatted(must));
+    scene.east.takePlan();
+    scene.pass(ofSeconds(1));
+    truck.receives(scene.east.start("Dock", 1).wakes().sends(new Release(7)));
+    truck.wakes().wakes().wakes();
+    scene.pass(ofSeconds(2));
+    scene.west.takePlan();
+    scene.pass(ofSeconds(4));
+    truck.wakes().sends(new Confirm(7));
+    scene.pass(ofSeconds(20));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.counts("r").unchecked()).isEqualTo(1);
+  }
+
   @Test
   void aNodeThatIsSlowToTakeARuleCausesNoFalseReport() throws RuleException {
     Scene scene = new Scene("");

@@ -114,8 +114,7 @@ final class Judge {
     long clock = row.clock(cell);
     long skew = skew(check, clock);
     long to = key.moment.frontier();
-    Doubt uncountable =
-        check.hasSteps ? key.coverage.uncountable(check.steppedKind(), clock, to) : null;
+    Doubt uncountable = check.hasSteps ? key.coverage.uncountable(check, clock, to) : null;
     if (uncountable != null) {
       return uncountable;
     } else if (check.relation == Relation.CAUSED_BY) {

@@ -166,7 +166,7 @@ final class StepWindow {
 
   private @Nullable Doubt uncountable(Trial trial, long from, long to) {
     return key.coverage.uncountable(
-        trial.check.steppedKind(), Math.max(from, trial.clock), Math.max(to, trial.clock));
+        trial.check, Math.max(from, trial.clock), Math.max(to, trial.clock));
   }
 
   /** Two actors that have one name have no one count. */

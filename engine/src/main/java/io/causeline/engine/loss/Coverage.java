@@ -75,7 +75,7 @@ public final class Coverage {
         span[0] = Math.min(span[0], from);
         span[1] = Math.max(span[1], to);
       }
-      case PLAN_USED -> known.planUsedThrough.merge((int) remark.number(), to, Math::max);
+      case PLAN_USED -> notePlanUsed(remark);
       case UNREADABLE_KEY -> {
         long skew = clocks.skewSince(from);
         known
@@ -85,6 +85,16 @@ public final class Coverage {
         noteNewLoss(from);
       }
       case UNREADABLE_VALUE, MATCHED, PARTED -> {}
+    }
+  }
+
+  /** An idle node shows only later that it was behind the rules, when matches are open already. */
+  private void notePlanUsed(Remark used) {
+    int version = (int) used.number();
+    long before = known.planUsedThrough.getOrDefault(version, 0L);
+    known.planUsedThrough.put(version, Math.max(before, used.to()));
+    if (used.node() != 0 && Slices.of(used.to()) > Slices.of(before) + 1) {
+      noteNewLoss(used.from());
     }
   }
 
@@ -350,9 +360,13 @@ public final class Coverage {
                 > 1);
   }
 
-  /** Why the steps of some actor of a kind cannot be counted in this time, or null if they can. */
-  public @Nullable Doubt uncountable(String kind, long from, long to) {
-    return lacksStepIds(kind, from, to) ? Doubt.ID : lacksRecords(from, to) ? Doubt.LOSS : null;
+  /** Why the steps that a clause names cannot be counted in this time, or null if they can. */
+  public @Nullable Doubt uncountable(Check check, long from, long to) {
+    if (lacksStepIds(check.steppedKind(), from, to)) {
+      return Doubt.ID;
+    }
+    // Under an older plan an actor may lack the kind or the id by which its steps are found.
+    return lacksRecords(from, to) ? Doubt.LOSS : wasBlind(check, from) ? Doubt.BEFORE_RULE : null;
   }
 
   /** Whether an actor of a kind took a step in this time that no window can tell for its own. */
