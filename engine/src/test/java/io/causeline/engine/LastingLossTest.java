@@ -4,11 +4,18 @@ import static io.causeline.engine.Freight.PAID;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.gap.LeftPeers;
 import io.causeline.report.Gap;
+import io.causeline.report.NodeState.Status;
+import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A loss that a node declares in batch after batch is one gap, which is open while it lasts. */
 class LastingLossTest {
@@ -63,6 +70,70 @@ class LastingLossTest {
     scene.pass(ofSeconds(3));
 
     assertThat(scene.isUnderGap("paid", 7, between)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"exits", "is killed", "leaves its cluster", "falls silent"})
+  void aPeerStaysAGapAfterTheLastNodeThatKnewItUntilOneMeetsItAgain(String how) {
+    scene.west.hasPeerWithNoAgent(true);
+    scene.pass(ofSeconds(3));
+    end(scene.west, how);
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    scene.pass(ofSeconds(30));
+    assertThat(scene.gaps())
+        .filteredOn(gap -> gap.to() == null && gap.nodes() == null)
+        .anyMatch(gap -> gap.reason().endsWith("nodes gone old:2552#1'"));
+
+    scene.east.hasPeerWithNoAgent(true);
+    scene.pass(ofSeconds(3));
+    scene.east.hasPeerWithNoAgent(false);
+    scene.pass(ofSeconds(5));
+    assertThat(scene.isUnderGap("paid", 7, scene.now())).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"exits", "is killed", "leaves its cluster", "falls silent"})
+  void aPeerIsLeftToAnotherNodeThatKnowsIt(String how) {
+    scene.east.hasPeerWithNoAgent(true);
+    scene.west.hasPeerWithNoAgent(true);
+    scene.pass(ofSeconds(3));
+    end(scene.west, how);
+    scene.east.hasPeerWithNoAgent(false);
+    scene.pass(ofSeconds(5));
+    end(scene.east, "exits");
+
+    assertThat(scene.gaps()).noneMatch(gap -> gap.to() == null && gap.nodes() == null);
+  }
+
+  @Test
+  void theGapOfAPeerThatWasLeftTakesInNewRulesUntilAnOperatorClosesIt() throws RuleException {
+    scene.west.hasPeerWithNoAgent(true);
+    scene.pass(ofSeconds(3));
+    end(scene.west, "exits");
+    scene.apply(PAID + "rule none { never any sends Release(shipment: s) }");
+    scene.east.takePlan();
+    scene.pass(ofSeconds(5));
+    assertThat(scene.isUnderGap("none", 7, scene.now())).isTrue();
+
+    Set<String> ids = scene.gaps().stream().map(Gap::id).collect(Collectors.toSet());
+    LeftPeers.closed("old:2552#1", ids, Times.micros(scene.now())).forEach(scene::learn);
+    scene.pass(ofSeconds(5));
+    assertThat(scene.gaps()).noneMatch(gap -> gap.to() == null);
+  }
+
+  private void end(Scene.Node node, String how) {
+    switch (how) {
+      case "exits" -> {
+        node.exits();
+        scene.pass(ofSeconds(1));
+        node.hasExited();
+      }
+      case "is killed" -> node.becomes(Status.GONE);
+      case "falls silent" -> node.fallsSilent();
+      default -> node.losesSightOfItsPeer();
+    }
+    scene.pass(ofSeconds(5));
   }
 
   @Test

@@ -340,6 +340,10 @@ final class Scene {
       agent.recorder().unmonitoredPeer("old:2552#1", present);
     }
 
+    void losesSightOfItsPeer() {
+      agent.recorder().lostSightOfPeer("old:2552#1");
+    }
+
     void declaresLoss(String reason) {
       agent.recorder().loss(reason);
     }

@@ -3,16 +3,20 @@ package io.causeline.monitor;
 import io.causeline.api.Backend;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
+import io.causeline.engine.gap.LeftPeers;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.ClusterClock;
+import io.causeline.report.Findings;
+import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -77,6 +81,10 @@ final class MonitorBackend implements Backend {
     View view = ledger().view();
     if (!view.health().ready() || !clock.known()) {
       throw Refusal.unavailable("this monitor is not in touch with a majority");
+    }
+    List<Gap> ofPeer = LeftPeers.closed(name, view.openLosses(), clock.now());
+    if (!ofPeer.isEmpty()) {
+      return ledger().submit(new Findings(List.of(), ofPeer, List.of(), Map.of(), Map.of()));
     }
     List<NodeState> runs = view.roster().stream().filter(run -> run.name().equals(name)).toList();
     if (runs.isEmpty()) {

@@ -34,6 +34,8 @@ final class Losses {
   /** The time to which {@link #OTHER} reaches back, or 0. */
   private static final int OTHER_SINCE = Segment.LOSSES + 8;
 
+  private static final int LOST_SIGHT = Segment.LOSSES + 9;
+
   private static final int OTHER_TEXT = Segment.LOSSES + 16;
   private static final int BLIND_TEXT = OTHER_TEXT + TEXT_WORDS;
   private static final int PEER_TEXT = BLIND_TEXT + TEXT_WORDS;
@@ -128,6 +130,14 @@ final class Losses {
     }
   }
 
+  /** The name stays as it was, since the peer has not gone. */
+  void lostSightOfPeer(String address) {
+    if (unmonitored.remove(address)) {
+      raise(LOST_SIGHT);
+      countPeer(-1);
+    }
+  }
+
   /** The same peers give the same name, so the monitors can tell that one outlasted a restart. */
   private void nameOnePeer(String otherwise) {
     write(PEER_TEXT, unmonitored.stream().min(String::compareTo).orElse(otherwise));
@@ -193,6 +203,7 @@ final class Losses {
     boolean blind = isRaised(BLIND);
     boolean present = isRaised(PEERS);
     boolean departed = lower(PEER_DEPARTED);
+    boolean lostSight = lower(LOST_SIGHT);
     long to = Math.max(from, clock.now());
 
     List<Notice> notices = new ArrayList<>();
@@ -206,10 +217,11 @@ final class Losses {
     if (blind) {
       notices.add(new Notice.Loss(from, to, Scope.ALL, read(BLIND_TEXT)));
     }
-    if (present || departed) {
-      String reason =
-          "peer " + read(PEER_TEXT) + " has no agent, or it or this node has not reached a monitor";
-      notices.add(new Notice.Loss(from, to, Scope.PEER, reason));
+    if (present || departed || lostSight) {
+      notices.add(new Notice.Loss(from, to, Scope.PEER, Notice.Loss.reasonOfPeer(read(PEER_TEXT))));
+    }
+    if (lostSight) {
+      notices.add(new Notice.Loss(from, to, Scope.PEER, Notice.Loss.LOST_SIGHT));
     }
     notices.addAll(takeGone());
     return notices;

@@ -349,6 +349,11 @@ public final class Recorder implements AutoCloseable {
     scribe.losses.unmonitoredPeer(address, present);
   }
 
+  /** Says that this node has left a peer with no agent, which may run on. */
+  public void lostSightOfPeer(String address) {
+    scribe.losses.lostSightOfPeer(address);
+  }
+
   /** Says that a monitored peer has been removed from the application's cluster. */
   public void peerGone(int nodeId) {
     long now = now();

@@ -10,7 +10,19 @@ public sealed interface Notice {
    * again in every batch, for that batch's time. It must be in a batch no later than the one whose
    * watermark passes {@code from}, unless it predates the node's first batch.
    */
-  record Loss(long from, long to, Scope scope, String reason) implements Notice {}
+  record Loss(long from, long to, Scope scope, String reason) implements Notice {
+    /** A reason of {@link Scope#PEER}: the node has left, and the peer that it named may run on. */
+    public static final String LOST_SIGHT = "a node has left a peer with no agent behind";
+
+    /** The other reason of that scope. It names one of the peers. */
+    public static String reasonOfPeer(String name) {
+      return "peer " + name + " has no agent, or it or this node has not reached a monitor";
+    }
+
+    public static String peerIn(String reason) {
+      return reason.replaceFirst("^peer (\\S+) .*", "$1");
+    }
+  }
 
   /** Another node's cluster had removed it by this time. It may run on, and join again. */
   record Gone(int node, long clock) implements Notice {}

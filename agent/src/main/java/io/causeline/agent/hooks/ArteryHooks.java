@@ -143,14 +143,14 @@ public final class ArteryHooks {
     @OnMethodEnter
     public static void enter(
         @This Object watcher, @Argument(0) Object member, @Argument(1) Object status) {
+      Object system = Reflect.call(watcher, "cluster", "system");
+      long uid = (Long) Reflect.call(member, "uniqueAddress", "longUid");
       // A node that shuts down announces the removal of every member, from its own view only.
-      boolean forGood =
-          List.of("Down", "Exiting").contains(status.toString())
-              && !(Boolean) Reflect.call(watcher, "cluster", "isTerminated");
-      Peer.removed(
-          Reflect.call(watcher, "cluster", "system"),
-          (Long) Reflect.call(member, "uniqueAddress", "longUid"),
-          forGood);
+      if ((Boolean) Reflect.call(watcher, "cluster", "isTerminated")) {
+        Peer.left(system, uid);
+      } else {
+        Peer.removed(system, uid, List.of("Down", "Exiting").contains(status.toString()));
+      }
     }
   }
 }

@@ -99,6 +99,23 @@ public final class Peer {
     }
   }
 
+  /** Notes that a local system is leaving its cluster, in which the peer may stay. */
+  public static synchronized void left(Object system, long uid) {
+    Peer peer = BY_UID.get(uid);
+    if (peer != null) {
+      peer.leave(system);
+    }
+    removed(system, uid, false);
+  }
+
+  private synchronized void leave(Object system) {
+    systems.remove(system);
+    if (!isPresent() && reported && name != null) {
+      reported = false;
+      Node.recorder().lostSightOfPeer(name);
+    }
+  }
+
   /** A node is a JVM, which may have other actor systems that are still in touch with this one. */
   private void reportGone() {
     if (removedForGood

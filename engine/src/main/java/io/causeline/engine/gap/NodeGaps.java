@@ -9,6 +9,7 @@ import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
+import io.causeline.wire.Notice;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -31,6 +32,7 @@ final class NodeGaps {
   private final Roster roster;
   private final DeclaredLosses declared;
   private final UnmonitoredPeers peers;
+  private final LeftPeers leftPeers;
   private final Map<String, Gap> latest = new LinkedHashMap<>();
   private final Incidents incidents;
   private final Map<Integer, Silence> silences = new HashMap<>();
@@ -53,6 +55,7 @@ final class NodeGaps {
     this.roster = roster;
     declared = new DeclaredLosses(progress::reached);
     peers = new UnmonitoredPeers(declared);
+    leftPeers = new LeftPeers(gaps, progress, roster);
   }
 
   /** A gap that keeps growing is stated a little ahead, so that it changes once a second. */
@@ -142,7 +145,12 @@ final class NodeGaps {
         declared.add(remark.node(), reason, List.of(node), remark.from(), remark.to());
         addTimeBeforeJoining(remark, reason);
       }
-      case UNMONITORED_PEER -> peers.add(remark);
+      case UNMONITORED_PEER -> {
+        leftPeers.add(remark);
+        if (!remark.reason().equals(Notice.Loss.LOST_SIGHT)) {
+          peers.add(remark);
+        }
+      }
       case PLAN_USED -> {
         for (InstalledRule rule : remark.node() == 0 ? List.<InstalledRule>of() : installed) {
           rule.clauses().stream()
@@ -248,13 +256,17 @@ final class NodeGaps {
   /** Opens and closes the gaps of the losses that nodes have declared. */
   void stateDeclared(Set<String> openInLedger) {
     Set<String> others = new HashSet<>();
+    Set<String> ofLeftPeers = new HashSet<>();
     for (String id : openInLedger) {
-      if (!id.startsWith(SILENCE)) {
+      if (id.startsWith(LeftPeers.PREFIX)) {
+        ofLeftPeers.add(id);
+      } else if (!id.startsWith(SILENCE)) {
         others.add(id);
       } else if (!latest.containsKey(id)) {
         closeIfOver(id);
       }
     }
+    leftPeers.state(ofLeftPeers, rules, present);
     declared.stored(others);
     declared.state(this::stateLoss, !rules.isEmpty());
     declared.takeAbandoned().forEach(id -> close(id, progress.reached(), progress.reached()));
