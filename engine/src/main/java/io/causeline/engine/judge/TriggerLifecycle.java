@@ -116,7 +116,10 @@ final class TriggerLifecycle {
     Budget budget = key.scope.workBudget(check);
     if (budget.isSpent(frontier)) {
       return abandon(check, use, Doubt.BUDGET);
-    } else if (!check.earlier.isEmpty() && frontier < clock + key.skewSince(clock)) {
+    } else if (!check.earlier.isEmpty()
+        && TriggerState.of(row.use(use)) == TriggerState.NEW
+        && frontier < clock + key.skewSince(clock)) {
+      // Only a new one may wait. The error can grow later, and an open one would miss the news.
       return clock + key.skewSince(clock);
     }
     long workBefore = trials.work + counter.work;
