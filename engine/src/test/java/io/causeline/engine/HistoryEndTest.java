@@ -125,6 +125,57 @@ class HistoryEndTest {
     assertThat(scene.counts("r").unchecked()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"after the rule, 11", "before the rule, 1450"})
+  void aRuleThatCameToARunningSystemLeavesNoTriggerOpenForEverWithNoGap(String end, int minutes)
+      throws RuleException {
+    Scene scene = new Scene(Freight.PAID);
+    Scene.Entity yard = scene.east.start("Yard", 1);
+    send(yard, new Book(1));
+    if (end.startsWith("before")) {
+      send(yard, new Delivered(1));
+    }
+    addRule(scene);
+    if (end.startsWith("after")) {
+      send(yard, new Delivered(1));
+      forgetEnds(scene, yard);
+    }
+    send(yard, new Release(1));
+    scene.pass(ofMinutes(minutes));
+
+    assertThat(scene.counts("r").unchecked()).isEqualTo(1);
+  }
+
+  @Test
+  void anEndThatIsForgottenAfterATriggerCastsNoDoubtOnIt() throws RuleException {
+    Scene scene = new Scene(Freight.PAID);
+    Scene.Entity yard = scene.east.start("Yard", 1);
+    send(yard, new Book(1));
+    addRule(scene);
+    send(yard, new Release(1));
+    forgetEnds(scene, yard);
+    send(yard, new Ack(1));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.counts("r").held()).isEqualTo(1);
+  }
+
+  private static void addRule(Scene scene) throws RuleException {
+    scene.pass(ofSeconds(1));
+    scene.apply(rule("must be followed by Yard sends Ack(shipment: s)"));
+    scene.east.takePlan();
+    scene.west.takePlan();
+    scene.pass(ofSeconds(5));
+  }
+
+  /** An end is forgotten only when another comes to its partition. */
+  private static void forgetEnds(Scene scene, Scene.Entity yard) {
+    for (long first : new long[] {1_000, 2_000}) {
+      LongStream.range(first, first + 500).forEach(other -> send(yard, new Delivered(other)));
+      scene.pass(ofMinutes(15));
+    }
+  }
+
   private static Scene scene(String clause) throws RuleException {
     return new Scene(rule(clause));
   }

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class Key {
   private static final long END_KEPT_MIN = 600_000_000;
 
+  /** A trigger whose flow seems to be older than its rule is open for a day with no gap. */
+  private static final long OLD_FLOW_TRUSTED = 86_400_000_000L;
+
   /** An event that comes this soon still decides a trigger whose window has no end left. */
   private static final long EVENT_AWAITED_AFTER_END = 2_000_000;
 
@@ -247,18 +250,22 @@ final class Key {
   }
 
   /**
-   * When to put such a trigger under a gap, if its history has no known start and so may be past a
-   * forgotten end. It stays open. Where the rule came to a running system, its flow is more likely
+   * When to put such a trigger under a gap, if its history has no known start and so may be past an
+   * end that is forgotten, or that came before the rule. It stays open, since its flow may only be
    * older than the rule, and no violation is settled until an end is seen.
    */
   long doubtsEndAt(Check check, long clock) {
     Slot from = historyThatCloses(check);
-    return from != null
-            && lifetime(from).starts == 0
-            && scope.ended.hasForgotten()
-            && !coverage.wasBlind(check, 0)
-        ? clock + endKeptFor(from)
-        : Rows.NEVER;
+    if (from == null || lifetime(from).starts > 0) {
+      return Rows.NEVER;
+    }
+    boolean cameLater = coverage.wasBlind(check, 0);
+    long keptFor = endKeptFor(from);
+    if (scope.ended.hasForgotten()
+        && !(cameLater && clock < check.installed.installedAt() + keptFor)) {
+      return clock + keptFor;
+    }
+    return cameLater ? clock + Math.max(keptFor, OLD_FLOW_TRUSTED) : Rows.NEVER;
   }
 
   private static @Nullable Slot historyThatCloses(Check check) {
