@@ -7,6 +7,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
@@ -106,6 +107,36 @@ class ReportContentTest {
     scene.east.start("Dock", 1).receives(scene.east.task(second).sends("go")).sends(new Release(7));
 
     assertThat(onlyReport(scene).assumptions()).containsExactly("no outside order");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"the release", "the confirmation", "neither"})
+  void anInterruptionThatARootMayHaveMissedAssumesNoOutsideOrder(String fromOutside)
+      throws RuleException {
+    Scene scene =
+        new Scene(
+            """
+            rule r {
+              when Dock sends Release(shipment: s)
+              must not be preceded by Dock sends Ack(shipment: s)
+                unless Truck sends Confirm(shipment: s) between within 1m
+            }
+            """);
+    Entity dock = scene.east.start("Dock", 1);
+    Entity truck = scene.west.start("Truck", 1);
+    Sent ack = dock.wakes().sends(new Ack(7));
+    Sent later = dock.sends("later");
+    scene.pass(ofSeconds(2));
+    if (fromOutside.equals("the confirmation")) {
+      dock.receives(truck.wakes().sends(new Confirm(7))).sends(new Release(7));
+    } else {
+      truck.receives(ack).sends(new Confirm(7));
+      scene.pass(ofSeconds(2));
+      dock.receives(fromOutside.equals("neither") ? later : scene.fromOutside("go"));
+      dock.sends(new Release(7));
+    }
+
+    assertThat(onlyReport(scene).assumptions()).hasSize(fromOutside.equals("neither") ? 0 : 1);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.causeline.engine.order.Through;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Route;
+import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.state.Row;
 import io.causeline.report.Event;
@@ -268,9 +269,9 @@ final class Evidence {
         || (!negated && check.historyFrom != null && check.relation.backward())) {
       assumptions.add(Report.HISTORY);
     }
-    if ((!negated || check.relation == Relation.CONCURRENT_WITH)
-        && mayBeOrderedOutside(
-            trial, ruling, matches, check.relation.forward() ? 0 : triggersRoot)) {
+    if (!negated || check.relation == Relation.CONCURRENT_WITH
+        ? mayBeOrderedOutside(trial, ruling, matches, check.relation.forward() ? 0 : triggersRoot)
+        : mayBeInterruptedOutside(trial, ruling)) {
       assumptions.add(Report.NO_OUTSIDE_ORDER);
     }
     return assumptions;
@@ -300,6 +301,33 @@ final class Evidence {
       }
     }
     return false;
+  }
+
+  /** Whether an event of the {@code unless} would lie between, if one before a root prompted it. */
+  private boolean mayBeInterruptedOutside(Trial trial, Ruling ruling) {
+    Slot unless = trial.check.unless;
+    for (int at = 0; unless != null && at < ruling.counted.size(); at++) {
+      boolean backward = trial.check.relation.backward();
+      int first = backward ? ruling.counted.getInt(at) : trial.cell;
+      int last = backward ? trial.cell : ruling.counted.getInt(at);
+      for (int use = 0; use < row.useCount; use++) {
+        int cell = row.cellOf(use);
+        if (key.isOf(use, unless)
+            && row.clock(first) <= row.clock(cell)
+            && row.clock(cell) <= row.clock(last)
+            && key.matches(trial.check, use, ruling.countedWith.get(at)) == Answer.YES
+            && mayLeadTo(trial, cell, last)
+            && mayLeadTo(trial, first, cell)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean mayLeadTo(Trial trial, int earlier, int later) {
+    return orders.before(trial, earlier, later, null) == Answer.YES
+        || row.clock(earlier) < causesOf(later, trial).latestRoot();
   }
 
   private Chain causesOf(int cell, Trial trial) {
