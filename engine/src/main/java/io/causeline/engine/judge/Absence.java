@@ -48,16 +48,38 @@ final class Absence {
         : unseen;
   }
 
-  /** Why an event since a time may have come before the trigger on a JVM with no agent, or null. */
-  @Nullable Doubt unmonitoredPast(Trial trial, long from) {
-    return trial.check.relation == Relation.PRECEDED_BY
-            && key.coverage.mayLackWritesSince(key.node(trial.cell), from)
-            && !shown(
-                trial,
-                Trial.NoteKind.ALL_WRITERS_KNOWN,
-                () -> Recoveries.areAllExplained(key.graph(), trial.record, from, trial.clock))
-        ? Doubt.UNMONITORED_WRITER
-        : null;
+  /**
+   * Why an event of a closed window may have been on a JVM that shares only a journal with the
+   * monitored ones, or null. An order would have to pass through that journal, which no cause does.
+   */
+  @Nullable Doubt unmonitored(Trial trial, long from, long to) {
+    Relation relation = trial.check.relation;
+    boolean may =
+        relation == Relation.CONCURRENT_WITH
+            ? key.coverage.hasUnmonitoredWriteSince(from)
+            : !relation.causal()
+                && key.coverage.mayShareJournalSince(key.node(trial.cell), from)
+                && !shown(
+                    trial,
+                    Trial.NoteKind.ALL_WRITERS_KNOWN,
+                    () ->
+                        relation.backward()
+                            ? Recoveries.areAllExplained(
+                                key.graph(), trial.record, from, trial.clock)
+                            : Recoveries.leadsToNoWrite(key.graph(), trial.record, from, to));
+    return may ? Doubt.UNMONITORED_WRITER : null;
+  }
+
+  /** The same for an open window that forbids an event, if its gap cannot wait until it closes. */
+  @Nullable Doubt unmonitoredSoFar(Check check, int trigger, long closesAt) {
+    long clock = row.clock(trigger);
+    boolean may =
+        check.relation == Relation.CONCURRENT_WITH
+            ? key.coverage.hasUnmonitoredWriteSince(clock - check.target.lookBack)
+            : check.relation == Relation.FOLLOWED_BY
+                && closesAt - clock > Timing.NODE_SILENT
+                && key.coverage.mayShareJournalFrom(key.node(trigger), clock);
+    return may ? Doubt.UNMONITORED_WRITER : null;
   }
 
   /** Each proof takes questions, so they are rationed, and none is tried in overload. */

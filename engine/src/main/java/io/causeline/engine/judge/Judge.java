@@ -126,7 +126,10 @@ final class Judge {
           check.relation.forward()
               ? clock
               : Math.max(key.earliest(check, check.target, skew), lookBack);
-      return key.unseen(check, cell, check.target, from, to);
+      Doubt unseen = key.unseen(check, cell, check.target, from, to);
+      return unseen != null
+          ? unseen
+          : absence.unmonitoredSoFar(check, cell, closesAt(check, clock));
     }
     Slot until = check.closesWithHistory ? check.historyUntil : null;
     return until == null ? null : key.unseen(check, cell, until, clock - skew, to);
@@ -189,8 +192,11 @@ final class Judge {
     }
     ruling.doubt(unseen);
     ruling.doubt(past);
-    if (ruling.closed && ruling.doubt == null) {
-      ruling.doubt(absence.unmonitoredPast(trial, from));
+    if (ruling.doubt == null) {
+      ruling.doubt(
+          ruling.closed
+              ? absence.unmonitored(trial, from, end)
+              : absence.unmonitoredSoFar(check, trial.cell, trial.to));
     }
   }
 }

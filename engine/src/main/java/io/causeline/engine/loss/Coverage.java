@@ -1,5 +1,6 @@
 package io.causeline.engine.loss;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Groups;
@@ -62,7 +63,7 @@ public final class Coverage {
       }
       case CAN_PERSIST -> known.ableToPersist.add(remark.node());
       case STATES_REACHED -> known.journals.addReached(remark);
-      case STATES_RECOVERED -> known.journals.addRecovered(remark);
+      case STATES_RECOVERED -> noteUnmonitoredWrite(known.journals.addRecovered(remark));
       case UNSEEN_START -> known.withUnseenStarts.add(remark.node());
       case UNKNOWN_CAUSE -> widen(known.unknownCauses, from, to);
       case HIDDEN_HAND_OFF ->
@@ -208,14 +209,38 @@ public final class Coverage {
         && areTied(seer, Groups.HOSTS);
   }
 
+  /** Takes a time until which something with no agent has written to a journal, or 0. */
+  public void noteUnmonitoredWrite(long until) {
+    long before = known.journals.unmonitoredUntil;
+    known.journals.unmonitoredUntil = Math.max(before, until);
+    // Such proofs can come with every slice, and each new loss costs a look at all open matches.
+    if (until / Timing.NODE_SILENT > before / Timing.NODE_SILENT) {
+      noteNewLoss(known.journals.lastUsedAt);
+    }
+  }
+
+  /** Whether a recovery has shown that a JVM with no agent was at work in or after this time. */
+  public boolean hasUnmonitoredWriteSince(long from) {
+    return known.journals.unmonitoredUntil != 0 && known.journals.unmonitoredUntil >= from;
+  }
+
   /**
-   * Whether something with no agent may have written to the viewer's journals since a time. So may
-   * a node that is cut off, since a removal does not keep it from the journal.
+   * Whether something with no agent may have used the viewer's journals since a time. So may a node
+   * that is cut off, since a removal does not keep it from the journal.
    */
-  public boolean mayLackWritesSince(int seer, long from) {
+  public boolean mayShareJournalSince(int seer, long from) {
+    return mayShareJournal(seer, from, from);
+  }
+
+  /** The same for a window that is still open, in which the journal may yet be used. */
+  public boolean mayShareJournalFrom(int seer, long from) {
+    return mayShareJournal(seer, from, 0);
+  }
+
+  private boolean mayShareJournal(int seer, long from, long usedSince) {
     IntPredicate cutOff = node -> wasCutOffBefore(node, from) && known.ableToPersist.contains(node);
-    return (known.journals.mayHaveUnmonitoredWriteSince(from)
-            || (known.journals.wasUsedSince(from)
+    return (hasUnmonitoredWriteSince(from)
+            || (known.journals.wasUsedSince(usedSince)
                 && known.lostEvents.overlaps(from, Long.MAX_VALUE, cutOff)))
         && !(known.ties.hasSpoken(seer) && !areTied(seer, Groups.HOSTS));
   }

@@ -21,7 +21,7 @@ public enum Doubt {
   FLOOD("the rule is broken too often for every violation to be reported"),
   REMOVED("the rule was changed, removed or switched off while the match was open"),
   SLOW("a search for this key took too long, so its report may come late"),
-  UNMONITORED_WRITER("an actor may have recovered what no monitored node wrote"),
+  UNMONITORED_WRITER("a JVM that is not monitored may share a journal with those that are"),
   COSTLY("the rule takes more than its share of the work, and checking is late");
 
   public final String text;

@@ -21,8 +21,8 @@ public final class JournalUse {
   private @Nullable BitSet reached = new BitSet(0);
 
   private long firstReachedAt = Long.MAX_VALUE;
-  private long lastUsedAt;
-  private long unmonitoredUntil;
+  long lastUsedAt;
+  long unmonitoredUntil;
 
   void addReached(Remark remark) {
     firstReachedAt = Math.min(firstReachedAt, remark.from());
@@ -38,7 +38,9 @@ public final class JournalUse {
     }
   }
 
-  void addRecovered(Remark remark) {
+  /** Returns the time until which these recoveries show an unmonitored writer at work, or 0. */
+  long addRecovered(Remark remark) {
+    long until = 0;
     lastUsedAt = Math.max(lastUsedAt, remark.to());
     List<@Nullable Object> values = remark.key();
     for (int at = 0; at < values.size(); at += 2) {
@@ -47,9 +49,10 @@ public final class JournalUse {
           || (reached != null && !reached.get((int) number(values, at)))) {
         // Whoever wrote that may have gone on until the monitored nodes took over.
         long takenOverAt = Math.min(firstReachedAt, remark.from());
-        unmonitoredUntil = Math.max(unmonitoredUntil, Math.max(writtenBy, takenOverAt));
+        until = Math.max(until, Math.max(writtenBy, takenOverAt));
       }
     }
+    return until;
   }
 
   private static long number(List<@Nullable Object> values, int at) {
@@ -58,10 +61,6 @@ public final class JournalUse {
 
   boolean wasUsedSince(long time) {
     return lastUsedAt != 0 && lastUsedAt >= time;
-  }
-
-  boolean mayHaveUnmonitoredWriteSince(long time) {
-    return unmonitoredUntil != 0 && unmonitoredUntil >= time;
   }
 
   void write(ByteWriter out) {

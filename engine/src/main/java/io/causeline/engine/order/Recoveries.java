@@ -7,6 +7,7 @@ import io.causeline.rules.Relation;
 import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Says whether a recovery read what another actor wrote, whatever the two are called. */
 public final class Recoveries {
@@ -42,8 +43,7 @@ public final class Recoveries {
 
   /** A snapshot is known by its time, and two stores can take one in the same millisecond. */
   private static boolean areOfOneWriter(List<Vertex> marks) {
-    List<Vertex> writes =
-        marks.stream().filter(mark -> mark.type.mark == JournalMark.WRITING).toList();
+    List<Vertex> writes = marks.stream().filter(Recoveries::isWrite).toList();
     return writes.stream().allMatch(write -> write.sharesHomeWith(writes.get(0)));
   }
 
@@ -55,27 +55,54 @@ public final class Recoveries {
     long fall = graph.fallSince(from);
     long since = Math.max(0, from - fall);
     long skew = graph.skewSince(since);
-    boolean[] unexplained = {false};
+    return !mayReach(
+        graph,
+        event,
+        Relation.PRECEDED_BY,
+        since,
+        clock + fall,
+        record -> isUnexplained(graph, record, from, since - skew, clock + fall + skew));
+  }
+
+  /**
+   * Whether nothing that follows an event, up to a time, goes into a journal. It throws while it
+   * waits.
+   */
+  public static boolean leadsToNoWrite(Graph graph, long event, long clock, long to) {
+    long fall = graph.fallSince(clock);
+    return !mayReach(
+        graph, event, Relation.FOLLOWED_BY, clock - fall, to + fall, Recoveries::isWrite);
+  }
+
+  private static boolean mayReach(
+      Graph graph, long event, Relation relation, long from, long to, Predicate<Vertex> sought) {
+    boolean[] found = {false};
     Doubt doubt =
         Related.offer(
             graph,
             event,
-            Relation.PRECEDED_BY,
-            since,
-            clock + fall,
+            relation,
+            from,
+            to,
             record -> {
-              unexplained[0] =
-                  graph.hasAskedArchivesEnough()
-                      || (record.type.mark == JournalMark.RECOVERED
-                          && writtenBy(record) >= from
-                          && graph
-                              .handOffs
-                              .across(record, since - skew, clock + fall + skew)
-                              .others()
-                              .isEmpty());
-              return unexplained[0];
+              found[0] = graph.hasAskedArchivesEnough() || sought.test(record);
+              return found[0];
             });
-    return doubt == null && !unexplained[0];
+    return doubt != null || found[0];
+  }
+
+  static boolean isWrite(Vertex record) {
+    return record.type.mark == JournalMark.WRITING;
+  }
+
+  /**
+   * Whether this recovers what may have been written since a time, with no write in {@code
+   * from..to}.
+   */
+  static boolean isUnexplained(Graph graph, Vertex record, long writtenSince, long from, long to) {
+    return record.type.mark == JournalMark.RECOVERED
+        && writtenBy(record) >= writtenSince
+        && graph.handOffs.across(record, from, to).others().isEmpty();
   }
 
   private static long writtenBy(Vertex recovery) {

@@ -287,6 +287,9 @@ public final class Search {
       return null;
     }
     if ((exhausted && (pastIsWhole || noLoss)) || (crossed && nothingLost)) {
+      if (mayPassUnmonitoredJvm(exhausted)) {
+        return Order.unknown(Doubt.UNMONITORED_WRITER);
+      }
       return handOffInDoubt || mayHaveMissedTwin(exhausted)
           ? Order.unknown(Doubt.HAND_OFF)
           : passage.metUnknownId ? Order.unknown(Doubt.ID) : Order.NO;
@@ -310,6 +313,16 @@ public final class Search {
       return Order.unknown(nothingLost ? Doubt.SEARCH : missing);
     }
     return exhausted || (crossed && !pastIsWhole) ? Order.unknown(missing) : null;
+  }
+
+  /** Such a path would leave by a write, and come back by a recovery that no write explains. */
+  private boolean mayPassUnmonitoredJvm(boolean pastHasEnded) {
+    return graph.coverage.mayShareJournalSince(to.node(), from.clock)
+        && ((!pastHasEnded && forward.reached.records().anyMatch(Recoveries::isWrite))
+            || backward
+                .records()
+                .anyMatch(
+                    it -> Recoveries.isUnexplained(graph, it, earliest, since, to.clock + skew)));
   }
 
   private boolean isOverBudget(long work, int share) {

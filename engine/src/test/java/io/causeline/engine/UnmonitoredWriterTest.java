@@ -1,0 +1,111 @@
+package io.causeline.engine;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.report.RuleCounts;
+import io.causeline.rules.RuleException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A JVM whose records are missing shares the journal, so an order may pass through it. */
+class UnmonitoredWriterTest {
+  private static final String ACK = " any sends Ack(shipment: s) within ";
+  private static final long FOREIGN = 0x7654_3210_0000_0047L;
+
+  @ParameterizedTest
+  @CsvSource({
+    "must be followed by, true, 1",
+    "must be followed by, false, 0",
+    "must not be followed by, true, 1",
+    "must not be followed by, false, 0",
+    "must cause, true, 0",
+    "must not be concurrent with, false, 1"
+  })
+  void aJvmWithNoAgentMayActOnWhatATriggerLedToBeWritten(
+      String relation, boolean writes, int unchecked) throws RuleException {
+    Scene scene = scene(relation + ACK + "2s");
+    release(scene, writes);
+    scene.pass(ofMillis(500));
+    scene.east.start("Order", 9).recoversEventOfAge(FOREIGN, ofMillis(100));
+
+    assertThat(counts(scene).unchecked()).isEqualTo(unchecked);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "must, 2s, true, 1",
+    "must, 2s, false, 0",
+    "must not, 2s, true, 1",
+    "must not, 1h, true, 1"
+  })
+  void soMayARemovedMember(String must, String window, boolean writes, int unchecked)
+      throws RuleException {
+    Scene scene = scene(must + " be followed by" + ACK + window);
+    scene.east.associatesWith(scene.west);
+    scene.west.canPersist();
+    scene.east.start("Order", 9).wakes().writes(91, 5);
+    scene.pass(ofSeconds(6));
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(8));
+    scene.east.partsFrom(scene.west, true);
+    scene.pass(ofSeconds(10));
+    release(scene, writes);
+    scene.east.start("Order", 8).wakes().writes(81, 5);
+
+    assertThat(counts(scene).unchecked()).isEqualTo(unchecked);
+  }
+
+  @Test
+  void aLongWindowThatForbidsAnEventIsFlaggedOnceSuchAJvmIsNoticed() throws RuleException {
+    Scene scene = scene("must not be followed by" + ACK + "1h");
+    release(scene, true);
+    scene.pass(ofSeconds(20));
+    scene.east.start("Order", 9).recoversEventOfAge(FOREIGN, ofMillis(100));
+
+    assertThat(counts(scene).unchecked()).isEqualTo(1);
+  }
+
+  @Test
+  void twoEventsThatItMayHaveOrderedAreNotCalledConcurrent() throws RuleException {
+    Scene scene = scene("must not be concurrent with" + ACK + "5s");
+    Entity payment = scene.west.start("Payment", 7).wakes();
+    payment.sends(new Ack(7));
+    payment.writes(71, 5);
+    scene.pass(ofSeconds(1));
+    scene
+        .east
+        .start("Dock", 7)
+        .recoversEventOfAge(FOREIGN, ofMillis(100))
+        .wakes()
+        .sends(new Release(7));
+
+    assertThat(counts(scene).unchecked()).isEqualTo(1);
+    assertThat(scene.reports()).isEmpty();
+  }
+
+  private static Scene scene(String clause) throws RuleException {
+    Scene scene = new Scene("rule r { when Dock sends Release(shipment: s) " + clause + " }");
+    scene.pass(ofSeconds(6));
+    return scene;
+  }
+
+  private static void release(Scene scene, boolean writes) {
+    Entity dock = scene.east.start("Dock", 7).wakes();
+    dock.sends(new Release(7));
+    if (writes) {
+      dock.writes(71, 5);
+    }
+  }
+
+  private static RuleCounts counts(Scene scene) {
+    scene.pass(ofSeconds(8));
+    assertThat(scene.counts("r").open()).isZero();
+    return scene.counts("r");
+  }
+}
