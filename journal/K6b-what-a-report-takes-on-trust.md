@@ -13,3 +13,17 @@ A monitor must give both runs of a pair the same answer. If that is "unchecked",
 thread is ever reported. So it reports, and the report names the assumption. The third assumption, a single incarnation, had no such excuse and is [gone](K6a-single-incarnation.md).
 
 **Test.** `lab/finds/run K6b`, expected to fail.
+
+## Which reports say so
+
+We went through each way in which a report can rest on an absence.
+
+| The report rests on | Assumption | Named |
+|---|---|---|
+| No earlier event, back to the history's start | `history` | Yes |
+| A window that `until` closes | `history` | Yes |
+| No order between a match and the trigger, where one has a root later than the other | `no outside order` | Yes |
+| No order between an event of `unless` and either end, with such a root | `no outside order` | It was not. `ReportContentTest.anInterruptionThatARootMayHaveMissedAssumesNoOutsideOrder` shows the fix |
+
+An order can also enter where no root shows it, as when a handler reads a database, or a request reaches an actor whose steps a window counts. Every absence of an order would then need the label, and it would say nothing.
+Those reports are true by the rules' own meaning of "before", which is by messages, and the manual lists such causality as unseen.

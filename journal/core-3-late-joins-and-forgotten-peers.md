@@ -13,4 +13,4 @@ A restarted agent's process no longer dates its loss from before it joined, sinc
 **Cost.** A late join puts a rule whose window only `until` closes under a gap back to its installation, since any match may have been open. The gaps of core-3, and of core-4 after a restart, name time that
 `checkedThrough` has passed: nothing was known before. upkeep-8 costs one connection, and no change to the protocol.
 
-**Left.** If the only monitored node exits for good, its peer's gap closes, though the peer may run on. A gap that is kept open through a silence closes if all monitors restart meanwhile.
+[core-4c](core-4c-peer-outlives-its-witness.md) is the case in which that node never returns.
