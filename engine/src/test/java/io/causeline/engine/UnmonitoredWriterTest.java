@@ -1,6 +1,7 @@
 package io.causeline.engine;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,8 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
+import java.time.Duration;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +90,39 @@ class UnmonitoredWriterTest {
 
     assertThat(counts(scene).unchecked()).isEqualTo(1);
     assertThat(scene.reports()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "by another, undated, 1",
+    "by another, dated, 1",
+    "by another, dated after a restart, 1",
+    "by this one, undated, 0",
+    "by this one, dated, 0",
+    "by this one, undated after a restart, 0",
+    "by this one, dated after a restart, 0"
+  })
+  void aBusyJournalDoesNotHideWhoWrote(String writer, String event, int unchecked)
+      throws RuleException {
+    Scene scene = scene("must be preceded by" + ACK + "1s");
+    scene.east.start("Order", 1).wakes().writes(writer.endsWith("one") ? FOREIGN : 1, 5);
+    Entity busy = scene.east.start("Order", 2);
+    // These take up every short print.
+    for (int first = 0; first < 70_000; first += 2_000) {
+      busy.wakes();
+      LongStream.range(first, first + 2_000).forEach(state -> busy.writes(state << 40 | state, 5));
+      scene.pass(ofMillis(200));
+    }
+    if (event.endsWith("restart")) {
+      scene.pass(ofSeconds(5));
+      scene.checkpoint(true);
+      scene.restartMonitors();
+      scene.pass(writer.endsWith("one") ? ofSeconds(5) : ofMinutes(3));
+    }
+    Duration age = event.startsWith("dated") ? ofSeconds(20) : Duration.ZERO;
+    scene.east.start("Dock", 7).recoversEventOfAge(FOREIGN, age).wakes().sends(new Release(7));
+
+    assertThat(counts(scene).unchecked()).isEqualTo(unchecked);
   }
 
   private static Scene scene(String clause) throws RuleException {

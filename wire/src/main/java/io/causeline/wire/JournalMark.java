@@ -29,6 +29,11 @@ public enum JournalMark {
     return Math.max(0, clock - 1_000 * Math.max(0, ageMillis - WALL_CLOCKS_DIFFER_MILLIS));
   }
 
+  /** The earliest time at which it can have been, given the latest. */
+  public static long writtenSince(long writtenBy) {
+    return writtenBy - 2_000 * WALL_CLOCKS_DIFFER_MILLIS;
+  }
+
   public Shape newShape() {
     return new Shape(shapeName, List.of(), FIELDS, 0);
   }

@@ -1,8 +1,8 @@
 package io.causeline.engine.loss;
 
 import io.causeline.engine.protocol.Messages;
-import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.protocol.StatePrints;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.util.BitSet;
@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the monitored nodes have done with their journals. A recovery of a state that none of them
- * reached shows that something unmonitored has written there. Only a print of each state is kept,
- * so this notices ever less, and never takes a monitored write for another's.
+ * reached shows that something unmonitored has written there. Only a short print of each state is
+ * kept, so this notices ever less, and never takes a monitored write for another's. {@link
+ * RecentStates} notices more, but is in no checkpoint.
  */
 public final class JournalUse {
 
@@ -30,10 +31,10 @@ public final class JournalUse {
     BitSet prints = reached;
     if (prints != null) {
       for (int at = 0; at < remark.key().size(); at++) {
-        prints.set((int) number(remark.key(), at));
+        prints.set(StatePrints.shortOf(number(remark.key(), at)));
       }
       boolean full =
-          remark.number() > remark.key().size() || prints.nextClearBit(0) >= Outline.STATE_PRINTS;
+          remark.number() > remark.key().size() || prints.nextClearBit(0) >= StatePrints.SHORT;
       reached = full ? null : prints;
     }
   }
@@ -46,7 +47,7 @@ public final class JournalUse {
     for (int at = 0; at < values.size(); at += 2) {
       long writtenBy = number(values, at + 1);
       if (writtenBy < firstReachedAt
-          || (reached != null && !reached.get((int) number(values, at)))) {
+          || (reached != null && !reached.get(StatePrints.shortOf(number(values, at))))) {
         // Whoever wrote that may have gone on until the monitored nodes took over.
         long takenOverAt = Math.min(firstReachedAt, remark.from());
         until = Math.max(until, Math.max(writtenBy, takenOverAt));
@@ -55,7 +56,7 @@ public final class JournalUse {
     return until;
   }
 
-  private static long number(List<@Nullable Object> values, int at) {
+  static long number(List<@Nullable Object> values, int at) {
     return (Long) Objects.requireNonNull(values.get(at));
   }
 

@@ -12,6 +12,7 @@ import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One slice's cells for some partitions, as they came from the slice's owner. */
@@ -34,6 +35,7 @@ final class Delivery {
   private final int[] offsets = new int[Keys.PARTITIONS];
   private @Nullable Legend legend;
   private @Nullable IntSet stepped;
+  private long unmonitoredUntil = -1;
 
   /** Whether its outline has gone to the gaps and the counts. */
   boolean noted;
@@ -93,6 +95,14 @@ final class Delivery {
 
   ByteReader cellsOf(int partition) {
     return new ByteReader(message).reset(message, offsets[partition]);
+  }
+
+  /**
+   * Until when its recoveries show an unmonitored writer. That is asked once for all partitions.
+   */
+  synchronized long unmonitoredUntil(LongSupplier ask) {
+    unmonitoredUntil = unmonitoredUntil < 0 ? ask.getAsLong() : unmonitoredUntil;
+    return unmonitoredUntil;
   }
 
   /** The prints of the actors that have stepped. Any thread may ask. */

@@ -4,6 +4,7 @@ import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Scope;
 import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Outline;
@@ -19,6 +20,7 @@ final class LossNotes {
 
   private final Scope scope;
   private final Roster roster;
+  private final RecentStates states;
 
   /** Nothing is known of the slice before the next. */
   private boolean beginsBlind;
@@ -26,7 +28,8 @@ final class LossNotes {
   private long tiesTidiedAt;
   private @Nullable String skipReason;
 
-  LossNotes(Scope scope, Roster roster) {
+  LossNotes(Scope scope, Roster roster, RecentStates states) {
+    this.states = states;
     this.scope = scope;
     this.roster = roster;
   }
@@ -34,6 +37,10 @@ final class LossNotes {
   void take(Delivery delivery) {
     noteLosses(delivery.outline);
     noteFalls(delivery);
+    Coverage coverage = scope.coverage;
+    coverage.noteUnmonitoredWrite(
+        delivery.unmonitoredUntil(
+            () -> states.take(delivery.outline, roster.firstJoin(), coverage)));
   }
 
   void skip(long from, long to, String reason) {

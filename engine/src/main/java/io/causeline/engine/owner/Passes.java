@@ -4,6 +4,7 @@ import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.judge.Scope;
 import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Chunks;
@@ -23,12 +24,14 @@ final class Passes {
   private final Roster roster;
   private final Snapshots snapshots;
   private final Chunks chunks;
+  private final RecentStates states;
 
   Passes(EngineConfig config, Roster roster, Snapshots snapshots) {
     this.config = config;
     this.roster = roster;
     this.snapshots = snapshots;
     chunks = new Chunks(config.stateMemory);
+    states = new RecentStates(config.sliceBytes / 32);
   }
 
   /**
@@ -130,6 +133,12 @@ final class Passes {
       long judgedThrough) {
     Arena arena = new Arena(chunks);
     return new Pass(
-        new Scope(partition, coverage, suspects), arena, config, roster, nextSlice, judgedThrough);
+        new Scope(partition, coverage, suspects),
+        arena,
+        config,
+        roster,
+        states,
+        nextSlice,
+        judgedThrough);
   }
 }

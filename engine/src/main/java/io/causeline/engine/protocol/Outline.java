@@ -21,13 +21,6 @@ public record Outline(
     List<Remark> remarks,
     long[] stepped) {
 
-  /** How many prints the states of a journal's actors have. */
-  public static final int STATE_PRINTS = 1 << 16;
-
-  public static long statePrint(long state) {
-    return state & (STATE_PRINTS - 1);
-  }
-
   /** Two addresses may share a print, which only wakes a trigger for nothing. */
   public static int print(long address) {
     return (int) address;

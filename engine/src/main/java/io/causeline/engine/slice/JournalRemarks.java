@@ -1,14 +1,15 @@
 package io.causeline.engine.slice;
 
-import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.protocol.StatePrints;
+import io.causeline.wire.JournalMark;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what one slice tells every partition's {@code JournalUse}. */
 final class JournalRemarks {
-  private static final int VALUES_MAX = 1_024;
+  private static final int VALUES_MAX = 8_192;
 
   private static final class Gathered {
     final List<@Nullable Object> values = new ArrayList<>();
@@ -36,14 +37,14 @@ final class JournalRemarks {
 
   void reached(long state, long clock) {
     if (reached.add(clock)) {
-      reached.values.add(Outline.statePrint(state));
+      reached.values.add(StatePrints.of(state, false));
     }
   }
 
-  void recovered(long state, long clock, long writtenBy) {
+  void recovered(long state, long clock, long ageMillis) {
     if (recovered.add(clock)) {
-      recovered.values.add(Outline.statePrint(state));
-      recovered.values.add(writtenBy);
+      recovered.values.add(StatePrints.of(state, ageMillis != 0));
+      recovered.values.add(JournalMark.writtenBy(clock, ageMillis));
     }
   }
 

@@ -15,7 +15,6 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Homes;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
@@ -292,7 +291,7 @@ final class Linker {
     } else {
       Values.skip(in);
       long age = Values.read(in) instanceof Long millis ? millis : 0;
-      remarks.journals.recovered(state, clock, JournalMark.writtenBy(clock, age));
+      remarks.journals.recovered(state, clock, age);
     }
     if (state == Keys.UNREADABLE) {
       remarks.widen(Remark.Kind.HIDDEN_HAND_OFF, "id", "", 0, clock);
