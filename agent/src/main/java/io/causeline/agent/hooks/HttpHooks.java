@@ -16,8 +16,10 @@ public final class HttpHooks {
 
   private HttpHooks() {}
 
-  /** Every way to serve a function comes here. */
-  @Hook(in = "http.scaladsl.HttpExt", method = "bindAndHandleAsync")
+  /** Every way to serve a function comes to one of these. */
+  @Hook(
+      in = {"http.scaladsl.HttpExt", "http.scaladsl.Http$IncomingConnection"},
+      method = {"bindAndHandleAsync", "handleWithSyncHandler", "handleWithAsyncHandler"})
   public static final class Serve {
     @OnMethodEnter(replacesArgument = 0)
     public static Object enter(@Argument(0) Object handler) throws ReflectiveOperationException {

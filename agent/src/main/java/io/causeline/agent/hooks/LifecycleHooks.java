@@ -11,6 +11,7 @@ import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.This;
@@ -132,10 +133,10 @@ public final class LifecycleHooks {
     }
   }
 
-  /** The framework only logs what is thrown as an actor stops or is about to restart. */
+  /** The framework only logs what is thrown as an actor recovers, stops or is about to restart. */
   @Hook(
       in = {"actor.Actor", TypedActor.ADAPTER},
-      method = {"aroundPostStop", "aroundPreRestart"})
+      method = {"aroundReceive", "aroundPostStop", "aroundPreRestart"})
   public static final class LastFailure {
     @OnMethodExit(onThrow = true)
     public static void exit(@Thrown @Nullable Throwable failure) {
@@ -164,6 +165,35 @@ public final class LifecycleHooks {
       Cell cell = Frames.current().top().cell();
       if (cell != null) {
         cell.beginSetUp();
+      }
+      Activation activation = Frames.current().top().activation();
+      if (activation != null) {
+        activation.setFailed(false);
+      }
+    }
+  }
+
+  /** What a signal's handler throws is a failure of its own, which a supervisor may only log. */
+  @Hook(in = "actor.typed.Behavior$", method = "interpretSignal", probed = Probed.TYPED)
+  public static final class TypedSignal {
+    @OnMethodEnter
+    public static @Nullable Activation enter(@Argument(2) @Nullable Object signal) {
+      Activation activation = Frames.current().top().activation();
+      if (activation == null || signal == null) {
+        return null;
+      } else if (Framework.nameOf(signal.getClass()).equals("actor.typed.PreRestart$")) {
+        activation.leaveWrite();
+      }
+      return activation.setFailed(false) ? activation : null;
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(
+        @Enter @Nullable Activation hadFailed, @Thrown @Nullable Throwable failure) {
+      if (failure != null) {
+        fail(failure);
+      } else if (hadFailed != null) {
+        hadFailed.setFailed(true);
       }
     }
   }
@@ -254,7 +284,7 @@ public final class LifecycleHooks {
     }
   }
 
-  private static void fail(Throwable failure) {
+  static void fail(Throwable failure) {
     Activation activation = Frames.current().top().activation();
     if (activation != null) {
       Throwable cause = failure;

@@ -8,6 +8,7 @@ import io.causeline.agent.trace.Journals;
 import io.causeline.agent.trace.LateWrites;
 import io.causeline.agent.trace.Notes;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.Watched;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
@@ -212,6 +213,20 @@ public final class PersistenceHooks {
         activation.returnToWrite();
         Notes.duringWrite(message);
       }
+    }
+  }
+
+  /** Persistence only logs what this handler throws as the actor stops or restarts. */
+  @Hook(
+      in = {EVENTS + "BehaviorSetup", STATE + "BehaviorSetup"},
+      method = "signalHandler")
+  public static final class SignalHandler {
+    @OnMethodExit(replacesResult = true)
+    public static Object exit(@This Object setUp, @Return Object handler)
+        throws ClassNotFoundException {
+      Class<?> type =
+          Class.forName("scala.PartialFunction", false, setUp.getClass().getClassLoader());
+      return Watched.function(type, handler, result -> {}, LifecycleHooks::fail);
     }
   }
 

@@ -227,11 +227,23 @@ public final class Activation {
     }
   }
 
+  /** Says whether a throw would be one that is recorded already, and returns whether it would. */
+  public boolean setFailed(boolean recorded) {
+    boolean before = failed;
+    failed = recorded;
+    return before;
+  }
+
+  /** Notes that a typed actor will not hear the end of its write, if it has one. */
+  public void leaveWrite() {
+    LateWrites.leaveTyped(cell());
+  }
+
   /** Records the actor's end. */
   public void stop() {
     if (!cell().stopped) {
       open();
-      LateWrites.leaveTyped(cell());
+      leaveWrite();
       cell().stopped = true;
       markJournal(JournalMark.LEAVING);
       Node.recorder().stop(frame.context, cell());

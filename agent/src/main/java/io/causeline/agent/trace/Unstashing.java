@@ -1,9 +1,6 @@
 package io.causeline.agent.trace;
 
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Watches the function with which an actor wraps what it unstashes. Its result is what may then be
@@ -27,27 +24,13 @@ public final class Unstashing {
         signature.contains(SCALA_FUNCTION)
             ? Class.forName(SCALA_FUNCTION, false, loader)
             : Function.class;
-    return Proxy.newProxyInstance(
-        loader,
-        new Class<?>[] {function},
-        (proxy, method, arguments) -> {
-          try {
-            return noted(method.invoke(wrap, arguments));
-          } catch (InvocationTargetException e) {
-            throw e.getCause();
-          }
-        });
+    return Watched.function(function, wrap, Unstashing::note, failure -> {});
   }
 
-  private static @Nullable Object noted(@Nullable Object wrapped) {
-    try {
-      Activation activation = Frames.current().top().activation();
-      if (activation != null && wrapped != null) {
-        activation.deliver(wrapped);
-      }
-    } catch (Throwable failure) {
-      Node.hookFailed(failure);
+  private static void note(Object wrapped) {
+    Activation activation = Frames.current().top().activation();
+    if (activation != null) {
+      activation.deliver(wrapped);
     }
-    return wrapped;
   }
 }
