@@ -3,6 +3,7 @@ package io.causeline.recorder;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,12 @@ final class Application implements Assignment.Follower {
   }
 
   @Override
-  public synchronized void follow(Assignment assignment) {
+  public void follow(Assignment assignment) {
+    follow(assignment, Set.of());
+  }
+
+  /** The application's own classes hide their namesakes in the framework. */
+  synchronized void follow(Assignment assignment, Set<String> ownClasses) {
     if (exited) {
       return;
     }
@@ -47,7 +53,10 @@ final class Application implements Assignment.Follower {
     latest = node;
     scribe.register(registration);
     boolean off = assignment.off() || recordsNothing;
-    scribe.use(off ? null : new Recording(registration, new Catalog(assignment, scribe.sightings)));
+    scribe.use(
+        off
+            ? null
+            : new Recording(registration, new Catalog(assignment, scribe.sightings, ownClasses)));
     segment.noteFollowed(assignment.number());
     firstOutcome.countDown();
   }

@@ -33,6 +33,7 @@ final class Catalog {
   final int assignment;
 
   private final @Nullable Sightings sightings;
+  private final Set<String> ownClasses;
   private final AtomicInteger readings = new AtomicInteger();
 
   /** With no rules, nobody has said which ids are secret, and nothing needs any of them. */
@@ -45,6 +46,7 @@ final class Catalog {
   private final Map<RoleKey, RoleReader> roles = new ConcurrentHashMap<>();
   private final ClassTable<Reading> plain = new ClassTable<>();
   private final ClassTable<Reading> watched = new ClassTable<>();
+  private final ClassTable<Reading> watchedTraffic = new ClassTable<>();
 
   /**
    * What decides a role. Its methods are written out because a record's own are linked at their
@@ -77,10 +79,11 @@ final class Catalog {
   }
 
   Catalog(Assignment assigned) {
-    this(assigned, null);
+    this(assigned, null, Set.of());
   }
 
-  Catalog(Assignment assigned, @Nullable Sightings sightings) {
+  Catalog(Assignment assigned, @Nullable Sightings sightings, Set<String> ownClasses) {
+    this.ownClasses = ownClasses;
     this.sightings = sightings;
     assignment = assigned.number();
     plan = assigned.plan();
@@ -239,9 +242,37 @@ final class Catalog {
     return new Shape(nameOf(type), List.of(), List.of(), plan.version());
   }
 
+  /** Whether a rule's name stands for this class of message, in an event of this role. */
+  boolean means(String written, Class<?> type, Role role) {
+    boolean traffic = isTraffic(type, role);
+    for (Class<?> ancestor : Supertypes.of(type)) {
+      String name = Supertypes.nameOf(ancestor);
+      if (TypeNames.matches(written, name, ownClasses)
+          && !(traffic && TypeNames.isPlatforms(name))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Whether it is one of the framework's own messages, in one of its own actors. Only the
+   * framework's names then match it, and not {@code Object}. Applications send the likes of {@code
+   * Done} through streams.
+   */
+  private static boolean isTraffic(Class<?> type, Role role) {
+    String name = type.getName();
+    return role.nature() == Role.Nature.OPAQUE
+        && TypeNames.isFrameworks(name)
+        && !TypeNames.isPlatforms(name)
+        && !name.matches(
+            "(org\\.apache\\.pekko|akka)\\.(Done|NotUsed|actor\\.Status|pattern\\.StatusReply).*");
+  }
+
   /** Roles share a class's shape, so that each batch spells it out once. */
   Reading reading(RoleReader role, Class<?> type, boolean isWatched) {
-    ClassTable<Reading> table = isWatched ? watched : plain;
+    ClassTable<Reading> table =
+        !isWatched ? plain : isTraffic(type, role.role) ? watchedTraffic : watched;
     Reading known = table.get(type);
     return known == null
         ? table.put(type, newReading(role, type, isWatched))
@@ -252,7 +283,7 @@ final class Catalog {
     Set<String> types = new LinkedHashSet<>();
     Set<String> paths = new LinkedHashSet<>();
     for (CapturePlan.Capture capture : plan.captures()) {
-      if (isWatched && capture.type() != null && Supertypes.include(type, capture.type())) {
+      if (isWatched && capture.type() != null && means(capture.type(), type, role.role)) {
         types.add(capture.type());
         paths.addAll(capture.fields());
       }

@@ -156,7 +156,7 @@ final class RoleReader {
       String written = capture.type();
       if (capture.event() == event
           && (kind == null || role.kinds().contains(kind) || (ofAnyClass && mayGet(kind)))
-          && (type == null || written == null || Supertypes.include(type, written))) {
+          && (type == null || written == null || catalog.means(written, type, role))) {
         fitting.add(capture);
       }
     }

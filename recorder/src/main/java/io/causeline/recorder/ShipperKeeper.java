@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
@@ -42,6 +43,9 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   /** The monotonic time since which nothing is recorded. Only the keeper's thread changes it. */
   private long wantedSince;
 
+  /** That of the thread which made the first actor system. */
+  private WeakReference<ClassLoader> loader = new WeakReference<>(null);
+
   private ShipperKeeper(
       String options, String classPath, RecorderConfig config, @Nullable String badOption) {
     this.options = options;
@@ -78,6 +82,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
       // No event can come before the first actor system, so none has been missed.
       scribe.losses.takeMissed();
       wantedSince = System.nanoTime();
+      loader = new WeakReference<>(Thread.currentThread().getContextClassLoader());
       thread.start();
     }
   }
@@ -129,10 +134,11 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   private @Nullable String restartAsNeeded(SegmentFile shared, Application follower)
       throws IOException {
     long pause = PAUSE_MIN;
+    ClassPath classes = new ClassPath(loader.get());
     for (int failedStarts = 0; !isClosed(); ) {
       long startedAt = System.nanoTime();
       Process started = OwnProcess.start(ShipperCommand.of(classPath, shared.path, config));
-      boolean worked = serve(started, follower);
+      boolean worked = serve(started, follower, classes);
       int status = exitStatus(started);
       if (isClosed()) {
         break;
@@ -153,7 +159,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   }
 
   /** Does what a process says until its output ends. Returns whether it got as far as a monitor. */
-  private boolean serve(Process started, Application follower) {
+  private boolean serve(Process started, Application follower, ClassPath classes) {
     boolean worked = false;
     boolean assigned = false;
     try (BufferedReader output = started.inputReader()) {
@@ -161,10 +167,12 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
               options, config.name(), config.ringRecords(), config.spoolBytes(), wantedSince)
           .write(started.getOutputStream());
       Sender.daemon(() -> sightings.feed(started, closed), "causeline-catalog").start();
+      classes.list();
       for (String line; (line = output.readLine()) != null; ) {
         if (line.startsWith(Shipper.ASSIGN)) {
           byte[] encoded = Base64.getDecoder().decode(line.substring(Shipper.ASSIGN.length()));
-          follower.follow(Assignment.decode(encoded));
+          Assignment assignment = Assignment.decode(encoded);
+          follower.follow(assignment, classes.ownClassesFor(assignment.plan()));
           worked = true;
           assigned = true;
         } else if (line.equals(Shipper.UNASSIGN)) {

@@ -21,15 +21,6 @@ final class Supertypes {
     return type.isLocalClass() ? TypeNames.ofLocal(type.getName()) : type.getName();
   }
 
-  static boolean include(Class<?> type, String written) {
-    for (Class<?> ancestor : of(type)) {
-      if (TypeNames.matches(written, nameOf(ancestor))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Libraries are known by name, since the agent cannot see the application's copy of them. */
   static @Nullable Class<?> named(Class<?> type, String binaryName) {
     for (Class<?> ancestor : of(type)) {

@@ -18,11 +18,13 @@ final class PlanReader {
   private record Shapes(List<Capture> captures, Shape watched, Shape plain) {}
 
   private final CapturePlan plan;
+  private final Set<String> ownClasses;
   private final Map<Message.Type, Shapes> shapes = new HashMap<>();
   private final Map<Role, Role> roles = new HashMap<>();
 
-  PlanReader(CapturePlan plan) {
+  PlanReader(CapturePlan plan, Set<String> ownClasses) {
     this.plan = plan;
+    this.ownClasses = ownClasses;
   }
 
   Role role(ActorClass actor, String name) {
@@ -65,8 +67,9 @@ final class PlanReader {
         new Shape(name, List.of(), shown, plan.version()));
   }
 
-  private static boolean names(@Nullable String written, Message.Type type) {
+  private boolean names(@Nullable String written, Message.Type type) {
     return written != null
-        && type.classNames().stream().anyMatch(name -> TypeNames.matches(written, name));
+        && type.classNames().stream()
+            .anyMatch(name -> TypeNames.matches(written, name, ownClasses));
   }
 }

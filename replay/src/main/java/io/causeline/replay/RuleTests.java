@@ -63,7 +63,8 @@ public final class RuleTests {
     LoneEngine engine =
         new LoneEngine(rules, List.of(TracePlayer.NODE_NAME), START_MICROS, config, reports::add);
     ScriptedRun run =
-        new ScriptedRun(rules.capturePlan(LoneEngine.PLAN_VERSION), 1, START_MICROS, engine);
+        new ScriptedRun(
+            rules.capturePlan(LoneEngine.PLAN_VERSION), file.ownClasses(), 1, START_MICROS, engine);
     new TracePlayer(file, run).play(test.statement());
     Outcome outcome = engine.finish();
 

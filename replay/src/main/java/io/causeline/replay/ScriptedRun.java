@@ -80,7 +80,13 @@ final class ScriptedRun {
   private long watermark;
 
   ScriptedRun(CapturePlan plan, int nodes, long startMicros, BatchSink sink) {
-    this.reader = new PlanReader(plan);
+    this(plan, Set.of(), nodes, startMicros, sink);
+  }
+
+  /** The application's own classes hide their namesakes in the framework. */
+  ScriptedRun(
+      CapturePlan plan, Set<String> ownClasses, int nodes, long startMicros, BatchSink sink) {
+    this.reader = new PlanReader(plan, ownClasses);
     this.planVersion = plan.version();
     this.sink = sink;
     this.writers = IntStream.rangeClosed(1, nodes).mapToObj(BatchWriter::new).toList();

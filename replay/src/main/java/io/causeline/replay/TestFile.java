@@ -11,6 +11,7 @@ import io.causeline.rules.Literals;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.SourceText;
 import io.causeline.rules.SyntaxErrors;
+import io.causeline.wire.TypeNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,8 @@ import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.ParseTree;
+import org.antlr.v4.runtime.tree.Trees;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed file of rule tests, and what it declares for all of them. */
@@ -29,6 +32,7 @@ final class TestFile {
   private final String name;
   private final List<TestContext> tests;
   private final Set<String> entities = new HashSet<>();
+  private final Set<String> ownClasses = new HashSet<>();
   private final Map<String, List<String>> supertypes = new HashMap<>();
 
   TestFile(String name, String text) throws RuleException {
@@ -39,6 +43,11 @@ final class TestFile {
     tests = file.test();
     if (tests.isEmpty()) {
       throw new RuleException(name, 1, 1, "the file holds no test");
+    }
+    for (ParseTree type : Trees.findAllRuleNodes(file, TestsParser.RULE_type)) {
+      if (!TypeNames.isFrameworks(type.getText())) {
+        ownClasses.add(type.getText());
+      }
     }
     for (EntitiesContext declaration : file.entities()) {
       declaration.kind().forEach(kind -> entities.add(Literals.text(kind.getText())));
@@ -53,6 +62,13 @@ final class TestFile {
 
   List<TestContext> tests() {
     return tests;
+  }
+
+  /**
+   * The file stands for the application, whose classes are all that it names but the framework's.
+   */
+  Set<String> ownClasses() {
+    return ownClasses;
   }
 
   boolean isEntity(String kind) {

@@ -34,6 +34,17 @@ class RuleTestsTest {
     assertThat(RuleTests.run(rules, "r.tests", tests).get(0).failures()).isEmpty();
   }
 
+  @Test
+  void aSimpleNameMeansTheApplicationsClassIfTheFileHasOne() throws RuleException {
+    var rules = RuleCompiler.compile("r.rules", "rule quiet { never A sends Done }");
+    String ofPekko = "test \"t\" { A sends org.apache.pekko.Done ";
+    String alone = ofPekko + "expect quiet violated }";
+    String both = ofPekko + "A sends freight.Done expect quiet violated }";
+
+    assertThat(RuleTests.run(rules, "r.tests", alone).get(0).failures()).isEmpty();
+    assertThat(RuleTests.run(rules, "r.tests", both).get(0).reports()).hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"/system/sharding/C/vip-*", "/system/sharding/C/*/vip-*"})
   void anEntitysPathMatchesWithItsShardAndWithout(String path) throws RuleException {

@@ -1,5 +1,7 @@
 package io.causeline.wire;
 
+import java.util.Collection;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Says which classes a type name in a rule stands for. */
@@ -13,6 +15,8 @@ public final class TypeNames {
           "scala\\.(Product\\d*|Equals|reflect\\.Enum|runtime\\.EnumValue|deriving\\.Mirror.*)"
               + "|java\\.lang\\.(Record|Enum|constant\\.Constable)"
               + "|.*\\.protobuf(\\w*\\.internal)?\\.Message");
+
+  private static final Set<String> NEVER_HIDDEN = Set.of("java.lang.Object", "java.lang.String");
 
   private TypeNames() {}
 
@@ -28,6 +32,36 @@ public final class TypeNames {
     return dotted.equals(written)
         || (dotted.endsWith("." + written)
             && (written.contains(".") || !ADDED.matcher(dotted).matches()));
+  }
+
+  /**
+   * The same, where a name that fits one of the application's {@linkplain OwnClasses own classes}
+   * does not also mean the framework's.
+   */
+  public static boolean matches(String written, String binaryName, Collection<String> own) {
+    if (!matches(written, binaryName)) {
+      return false;
+    } else if (isFrameworks(binaryName)
+        && !dotted(binaryName).equals(written)
+        && !NEVER_HIDDEN.contains(binaryName)) {
+      for (String namesake : own) {
+        if (matches(written, namesake)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Whether the class is Pekko's or Akka's, or belongs to Scala or Java. */
+  public static boolean isFrameworks(String binaryName) {
+    return binaryName.startsWith("org.apache.pekko.")
+        || binaryName.startsWith("akka.")
+        || isPlatforms(binaryName);
+  }
+
+  public static boolean isPlatforms(String binaryName) {
+    return binaryName.startsWith("java.") || binaryName.startsWith("scala.");
   }
 
   /** A successful {@code StatusReply} is unwrapped, so one that rules see has failed. */

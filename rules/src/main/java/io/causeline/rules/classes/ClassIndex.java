@@ -1,9 +1,11 @@
 package io.causeline.rules.classes;
 
+import io.causeline.wire.OwnClasses;
 import io.causeline.wire.TypeNames;
 import io.github.classgraph.ClassGraph;
 import io.github.classgraph.ClassInfo;
 import io.github.classgraph.ScanResult;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -22,7 +24,9 @@ public final class ClassIndex implements AutoCloseable {
   private final ScanResult scan;
   private final List<ClassInfo> all;
   private final Map<String, List<ClassInfo>> bySimpleName;
+  private final Map<String, Set<String>> ownBySimpleName = new HashMap<>();
   private final Map<ClassInfo, Code> code = new HashMap<>();
+  private @Nullable OwnClasses ownClasses;
 
   public ClassIndex(String classpath) {
     scan =
@@ -46,16 +50,28 @@ public final class ClassIndex implements AutoCloseable {
     return bySimpleName.keySet();
   }
 
-  /** The classes that a rule could mean by this name. The application's own hide a library's. */
+  /**
+   * The classes that a rule could mean by this name. The application's own hide the framework's.
+   */
   public List<ClassInfo> named(String written) {
     String lookUp = written.endsWith(TypeNames.FAILED_REPLY) ? "StatusReply" : written;
     List<ClassInfo> named =
         bySimpleName.getOrDefault(TypeNames.simpleName(lookUp), List.of()).stream()
             .filter(type -> TypeNames.matches(written, nameOf(type)))
             .toList();
-    return named.stream().anyMatch(ClassIndex::isApplication)
-        ? named.stream().filter(ClassIndex::isApplication).toList()
-        : named;
+    if (named.stream().allMatch(type -> TypeNames.isFrameworks(type.getName()))
+        || named.stream().noneMatch(type -> TypeNames.isFrameworks(type.getName()))) {
+      return named;
+    }
+    Set<String> own = ownBySimpleName.computeIfAbsent(TypeNames.simpleName(lookUp), this::findOwn);
+    return named.stream().filter(type -> TypeNames.matches(written, nameOf(type), own)).toList();
+  }
+
+  private Set<String> findOwn(String simpleName) {
+    if (ownClasses == null) {
+      ownClasses = new OwnClasses(scan.getClasspathFiles().stream().map(File::toPath).toList());
+    }
+    return ownClasses.named(Set.of(simpleName));
   }
 
   /** The classes whose instances this name matches, or else the abstract ones that it names. */

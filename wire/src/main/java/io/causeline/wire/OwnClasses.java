@@ -1,0 +1,203 @@
+package io.causeline.wire;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the application's own classes on a class path, as against a library's. They are those under
+ * a root package, such as {@code com.acme} or {@code freight}, in which some class uses the
+ * framework.
+ */
+public final class OwnClasses {
+  private static final String SUFFIX = ".class";
+  private static final String BOOT = "BOOT-INF/classes/";
+
+  /** The first parts of packages that belong to nobody, beside the countries'. */
+  private static final Set<String> DOMAINS = Set.of("com", "org", "net", "edu", "gov", "dev");
+
+  /** A folder on the class path may be ".", with a whole disk below it. */
+  private static final int FILES_MAX = 50_000;
+
+  private interface Contents {
+    InputStream open() throws IOException;
+  }
+
+  private interface Visitor {
+    /** Returns whether to go on. The name is the file's, as in {@code com/acme/Dock.class}. */
+    boolean visit(String name, Contents contents) throws IOException;
+  }
+
+  /** A jar or folder, with the hashes of its classes' simple names, and their root packages. */
+  private record Place(Path path, int[] names, Set<String> roots) {
+    boolean mayHave(String simpleName) {
+      return Arrays.binarySearch(names, simpleName.hashCode()) >= 0;
+    }
+  }
+
+  private final List<Path> paths;
+  private final List<Place> places = new ArrayList<>();
+
+  /** Lists the whole class path, so that a later search need open little of it. */
+  public OwnClasses(List<Path> classPath) {
+    paths = new ArrayList<>(classPath);
+    // A jar's manifest may add paths meanwhile.
+    for (int at = 0; at < paths.size(); at++) {
+      IntStream.Builder names = IntStream.builder();
+      Set<String> roots = new HashSet<>();
+      visit(
+          paths.get(at),
+          (name, contents) -> {
+            names.add(simpleName(name).hashCode());
+            roots.add(rootOf(name));
+            return true;
+          });
+      places.add(new Place(paths.get(at), names.build().sorted().toArray(), roots));
+    }
+  }
+
+  /** The binary names of those that have one of these simple names. */
+  public Set<String> named(Set<String> simpleNames) {
+    Map<String, List<String>> byRoot = new HashMap<>();
+    for (Place place : places) {
+      if (simpleNames.stream().anyMatch(place::mayHave)) {
+        visit(
+            place.path,
+            (name, contents) -> {
+              if (simpleNames.contains(simpleName(name))) {
+                byRoot
+                    .computeIfAbsent(rootOf(name), root -> new ArrayList<>())
+                    .add(binaryName(name));
+              }
+              return true;
+            });
+      }
+    }
+    Set<String> own = new HashSet<>();
+    byRoot.forEach((root, names) -> own.addAll(isApplications(root) ? names : List.of()));
+    return own;
+  }
+
+  private boolean isApplications(String root) {
+    Visitor untilFound =
+        (name, contents) -> !(rootOf(name).equals(root) && usesFramework(contents));
+    return places.stream().anyMatch(it -> it.roots.contains(root) && !visit(it.path, untilFound));
+  }
+
+  private static boolean isFrameworks(String file) {
+    return TypeNames.isFrameworks(file.replace('/', '.'));
+  }
+
+  private static boolean usesFramework(Contents contents) throws IOException {
+    try (InputStream in = contents.open()) {
+      String text = new String(in.readAllBytes(), ISO_8859_1);
+      return text.contains("org/apache/pekko/")
+          || text.contains("Lakka/")
+          || text.contains("akka/actor/");
+    }
+  }
+
+  private static String binaryName(String file) {
+    return TypeNames.ofLocal(file.substring(0, file.length() - SUFFIX.length()).replace('/', '.'));
+  }
+
+  /** As {@link TypeNames#simpleName} of the binary name, but quick enough for every class. */
+  private static String simpleName(String file) {
+    int end = file.length() - SUFFIX.length();
+    while (true) {
+      int start = end;
+      while (start > 0 && file.charAt(start - 1) != '$' && file.charAt(start - 1) != '/') {
+        start--;
+      }
+      boolean nested = start > 0 && file.charAt(start - 1) == '$';
+      int first = start;
+      while (first < end && Character.isDigit(file.charAt(first))) {
+        first++;
+      }
+      if (first < end || !nested) {
+        return file.substring(first, end);
+      }
+      end = start - 1;
+    }
+  }
+
+  private static String rootOf(String file) {
+    int first = Math.max(0, file.indexOf('/'));
+    int second = file.indexOf('/', first + 1);
+    boolean domain = first == 2 || DOMAINS.contains(file.substring(0, first));
+    return file.substring(0, domain && second > 0 ? second : first);
+  }
+
+  /** Visits the classes that are not the framework's. Returns whether it came to their end. */
+  private boolean visit(Path place, Visitor visitor) {
+    Visitor ofOthers = (name, contents) -> isFrameworks(name) || visitor.visit(name, contents);
+    try {
+      return Files.isDirectory(place) ? visitFolder(place, ofOthers) : visitJar(place, ofOthers);
+    } catch (IOException | UncheckedIOException | IllegalArgumentException unreadable) {
+      // The JVM passes over such a place too.
+      return true;
+    }
+  }
+
+  private static boolean visitFolder(Path folder, Visitor visitor) throws IOException {
+    Path real = folder.toRealPath();
+    try (Stream<Path> files = Files.walk(real)) {
+      for (var each = files.limit(FILES_MAX).iterator(); each.hasNext(); ) {
+        Path file = each.next();
+        if (file.toString().endsWith(SUFFIX)) {
+          String name = real.relativize(file).toString().replace(File.separatorChar, '/');
+          if (!visitor.visit(name, () -> Files.newInputStream(file))) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean visitJar(Path file, Visitor visitor) throws IOException {
+    try (JarFile jar = new JarFile(file.toFile(), false)) {
+      addNamedBy(file, jar.getManifest());
+      for (var each = jar.entries().asIterator(); each.hasNext(); ) {
+        ZipEntry entry = each.next();
+        String name = entry.getName();
+        String below = name.startsWith(BOOT) ? name.substring(BOOT.length()) : name;
+        if (name.endsWith(SUFFIX) && !visitor.visit(below, () -> jar.getInputStream(entry))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private void addNamedBy(Path jar, @Nullable Manifest manifest) {
+    String named =
+        manifest == null ? null : manifest.getMainAttributes().getValue(Attributes.Name.CLASS_PATH);
+    for (String address : named == null ? new String[0] : named.trim().split(" +", -1)) {
+      URI place = jar.toUri().resolve(address);
+      if ("file".equals(place.getScheme()) && !paths.contains(Path.of(place))) {
+        paths.add(Path.of(place));
+      }
+    }
+  }
+}
