@@ -10,16 +10,21 @@ A Java message named `Record` did the same.
 **Fix.** The supertypes that compilers and protobuf's generator add match only a name with a package. The rule is in `TypeNames.matches`, which the agent, the
 class path check, the catalog and `rules test` all use.
 
-**What is still open (rules-1b).** If the application has a class `Done` or `Failure`, that simple name also matches Pekko's class of the same name.
-The agent meets classes one at a time, and cannot know that the application has one of its own.
+**rules-1b.** If the application had a class `Done` or `Failure`, that simple name also matched Pekko's class of the same name: 10 false reports of 10.
+The agent meets classes one at a time, and could not know that the application has one of its own.
 
-| Option, on paper | Why not |
+Now the agent's keeper thread lists the class path while the agent's process starts, and looks each plan's names up before it takes the plan up. `OwnClasses` counts a class as the application's if some class
+under its root package uses the framework, so Guava's `Failure` hides nothing. `rules check --classpath` uses the same code, and `rules test` takes the file's types for the application.
+
+| Option | Why not |
 |---|---|
-| Scan the class path in the agent | It delays the application, misses nested jars, and takes Guava's `Failure` for the application's, so that a rule on Pekko's would go blind |
+| Scan when the plan comes | Built first. It put 200 to 290 ms before the first actor system, on 74 jars. With the list made earlier, 23 to 89 ms are left |
+| Scan in the agent's process | It runs on the same cores with a slower compiler, and cannot see the application's class loader |
 | Stop matching the framework's class once a namesake has been seen | The answer would depend on the order of loading, and differ between nodes |
 | Never match the framework's classes by simple name | It breaks every rule that names `Terminated` or `Done` |
 
-What is left to try: the agent's process could scan the class path, and count only classes that share a package root with an actor's class.
+A library that is built on Pekko counts as the application. Jars inside jars are not read, nor more than 50,000 files of a folder; a name then means both classes, as before.
+The list takes about 115 ms of one core at each start, and 4 bytes a class. The tests are `NamesIT` and `RuleTestsTest`, both seen failing, `OwnClassesTest`, and `lab/finds/run rules-1b`.
 
 **Cost.** A rule that meant `scala.Product` must say so.
 

@@ -9,4 +9,7 @@ showed two more: the notice of an unhandled message, which made a rule that an a
 
 **Test.** `NotesIT.anActorsTrafficWithItsJournalIsNoSendOfItsOwn`.
 
-**Cost.** No rule can name those sends any more. **Left:** `any sends Object` still matches what the framework's own services send, such as distributed data's answers, which rules may name.
+**Cost.** No rule can name those sends any more.
+
+`any sends Object` also matched what the framework's own services send, such as the receptionist's answers. Rules may name those, so they keep their classes. In the framework's own actors, its own messages now match
+no supertype of Java's or Scala's. The test is `NamesIT`, seen failing.
