@@ -174,7 +174,7 @@ public final class LifecycleHooks {
   }
 
   /** What a signal's handler throws is a failure of its own, which a supervisor may only log. */
-  @Hook(in = "actor.typed.Behavior$", method = "interpretSignal", probed = Probed.TYPED)
+  @Hook(in = "actor.typed.Behavior$", method = "interpretSignal")
   public static final class TypedSignal {
     @OnMethodEnter
     public static @Nullable Activation enter(@Argument(2) @Nullable Object signal) {
