@@ -29,6 +29,7 @@ public final class ApiServer implements AutoCloseable {
             config.listen(),
             credentials,
             pages::origins,
+            backend.ledger()::known,
             routes -> {
               new ReadRoutes(backend, pages).addTo(routes);
               new WriteRoutes(backend).addTo(routes);

@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Known;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.RenewedCredentials;
 import io.causeline.ledger.UnavailableException;
@@ -48,6 +49,16 @@ final class WebServer {
       @Nullable RenewedCredentials credentials,
       Supplier<List<String>> otherPages,
       Consumer<RoutesConfig> paths) {
+    return start(listen, credentials, otherPages, () -> Known.NOTHING, paths);
+  }
+
+  /** For paths that change something, and so ask {@link Arrivals}. */
+  static Javalin start(
+      InetSocketAddress listen,
+      @Nullable RenewedCredentials credentials,
+      Supplier<List<String>> otherPages,
+      Supplier<Known> known,
+      Consumer<RoutesConfig> paths) {
     try {
       return Javalin.create(
               setup -> {
@@ -59,8 +70,9 @@ final class WebServer {
                 setup.staticFiles.add("/web");
                 setup.jetty.modifyServer(jetty -> jetty.setErrorHandler(WebServer::answerUnread));
                 setup.jetty.addConnector(
-                    (jetty, http) -> connector(jetty, http, listen, credentials));
+                    (jetty, http) -> connector(jetty, http, listen, credentials, known));
                 setup.routes.before(new Guard(listen.getHostString(), credentials, otherPages));
+                setup.routes.after(Arrivals::beforeAnswer);
                 answerFailures(setup.routes);
                 paths.accept(setup.routes);
               })
@@ -102,7 +114,8 @@ final class WebServer {
       Server jetty,
       HttpConfiguration http,
       InetSocketAddress listen,
-      @Nullable RenewedCredentials credentials) {
+      @Nullable RenewedCredentials credentials,
+      Supplier<Known> known) {
     SslContextFactory.Server tls = null;
     if (credentials != null) {
       tls = new SslContextFactory.Server();
@@ -113,10 +126,9 @@ final class WebServer {
       http.addCustomizer(new SecureRequestCustomizer(false));
     }
     var connector =
-        new ServerConnector(
+        new Arrivals(
             jetty,
-            1,
-            1,
+            known,
             AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
     connector.setHost(listen.getHostString());
     connector.setPort(listen.getPort());

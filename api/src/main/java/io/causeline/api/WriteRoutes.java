@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
+import io.causeline.ledger.Known;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.OvertakenException;
@@ -83,12 +84,13 @@ final class WriteRoutes {
     routes.post(
         "/api/v1/monitors/recover",
         http -> {
+          Known known = Arrivals.knownBefore(http);
           long[] outage = basis(http, 1);
           List<String> lost = body(http, Requests.Recover.class).lost();
           answer(
               http,
               outage == null
-                  ? ledger.recoverWithout(lost)
+                  ? ledger.recoverWithout(lost, known)
                   : ledger.recoverWithout(lost, outage[0]));
         });
   }
@@ -144,7 +146,7 @@ final class WriteRoutes {
         "/api/v1/" + path,
         http -> {
           // Taken before the body is read, which may take any time.
-          long known = ledger.settledChange();
+          long known = Arrivals.knownBefore(http).change();
           long[] named = basis(http, 3);
           Basis basis =
               named == null

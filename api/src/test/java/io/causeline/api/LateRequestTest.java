@@ -25,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(90)
 class LateRequestTest {
   private static final String OFF = "{\"scope\": \"fleet\", \"name\": \"\", \"on\": false}";
+  private static final String WAITING_READ =
+      "GET /api/v1/changes?waitMs=20000 HTTP/1.1\r\nHost: localhost\r\n\r\n";
   private static final Switch FLEET = new Switch(Switch.Scope.FLEET, "");
 
   @TempDir Path dir;
@@ -43,6 +45,41 @@ class LateRequestTest {
 
       assertThat(answers.readLine()).contains("503");
       assertThat(monitor.ledger().view().fleetOff()).isFalse();
+    }
+  }
+
+  @Test
+  void norDoesOneThatWaitsBehindAnotherOnItsConnection() throws Exception {
+    try (TestMonitor monitor = new TestMonitor(dir);
+        ApiServer server = monitor.serve();
+        Socket slow = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      slow.getOutputStream().write(WAITING_READ.getBytes(UTF_8));
+      BufferedReader answers = sendHead(slow, "Connection: close");
+      slow.getOutputStream().write(OFF.getBytes(UTF_8));
+
+      new ApiClient(List.of("127.0.0.1:" + server.port()), null).setSwitch(FLEET, true);
+      monitor.store(Samples.reports(0, 1, "wakes the read"));
+
+      assertThat(answers.lines()).anyMatch(line -> line.contains("HTTP/1.1 503"));
+      assertThat(monitor.ledger().view().fleetOff()).isFalse();
+    }
+  }
+
+  @Test
+  void plainChangesInARowAllSucceedOnNewAndOldConnections() throws Exception {
+    try (TestMonitor monitor = new TestMonitor(dir);
+        ApiServer server = monitor.serve()) {
+      URI at = URI.create("http://127.0.0.1:" + server.port());
+      Connection one = new Connection(List.of(at.getAuthority()), null);
+      Connection other = new Connection(List.of(at.getAuthority()), null);
+      boolean on = true;
+
+      for (Connection client : List.of(one, one, other, one, other)) {
+        on = !on;
+        var change = new Connection.Post(new Requests.SetSwitch(Switch.Scope.FLEET, "", on), null);
+        client.ask(at, "/api/v1/switches", change, Duration.ofMinutes(1));
+        assertThat(monitor.ledger().view().fleetOff()).isEqualTo(!on);
+      }
     }
   }
 

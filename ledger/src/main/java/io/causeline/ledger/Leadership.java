@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,20 +57,11 @@ final class Leadership {
     this.timers = timers;
   }
 
-  Map<Call, Peers.Handler> handlers(Runnable onCall) {
-    Function<Urgency, Peers.Handler> handler =
-        urgency ->
-            batch -> {
-              onCall.run();
-              return write(batch, urgency);
-            };
+  Map<Call, Peers.Handler> handlers() {
     return Map.of(
-        Call.WRITE,
-        handler.apply(Urgency.NOW),
-        Call.GATHER,
-        handler.apply(Urgency.SOON),
-        Call.PROGRESS,
-        handler.apply(Urgency.ROUTINE));
+        Call.WRITE, batch -> write(batch, Urgency.NOW),
+        Call.GATHER, batch -> write(batch, Urgency.SOON),
+        Call.PROGRESS, batch -> write(batch, Urgency.ROUTINE));
   }
 
   /** Takes a batch. Its sender learns of success by applying it, and otherwise sends it again. */

@@ -72,8 +72,8 @@ public interface Ledger extends Changes, AutoCloseable {
   /** The number of the latest change, for a {@link Basis}. It blocks as a read does. */
   long latestChange();
 
-  /** The latest change that came before any request that this monitor has yet to read. */
-  long settledChange();
+  /** It does not block, and may be behind the cluster. */
+  Known known();
 
   /** Gives the installed rules their clauses' names, if this text is still the one installed. */
   CompletableFuture<Void> nameClauses(String text, List<RuleSet.Definition> rules);
@@ -105,8 +105,8 @@ public interface Ledger extends Changes, AutoCloseable {
    */
   CompletableFuture<Void> recoverWithout(List<String> lostMonitors, long outage);
 
-  /** The same, in the outage during which the request arrived. */
-  CompletableFuture<Void> recoverWithout(List<String> lostMonitors);
+  /** The same, for a request that names no outage, and came when this was known. */
+  CompletableFuture<Void> recoverWithout(List<String> lostMonitors, Known known);
 
   @Override
   void close();

@@ -186,6 +186,14 @@ final class Life implements AutoCloseable {
     }
   }
 
+  /** With null, to whoever is elected. */
+  void handLeadTo(@Nullable RaftPeerId successor) throws IOException {
+    var unused =
+        server.transferLeadershipAsync(
+            new TransferLeadershipRequest(
+                client, self.id(), groupId(), calls.incrementAndGet(), successor, 1_000));
+  }
+
   Senders senders() {
     return senders;
   }
@@ -250,14 +258,6 @@ final class Life implements AutoCloseable {
     return FREQUENT_CALLS.contains(call.getMethodDescriptor().getBareMethodName())
         ? null
         : BLOCKING_CALLS;
-  }
-
-  /** With null, to whoever is elected. */
-  private void handLeadTo(@Nullable RaftPeerId successor) throws IOException {
-    var unused =
-        server.transferLeadershipAsync(
-            new TransferLeadershipRequest(
-                client, self.id(), groupId(), calls.incrementAndGet(), successor, 1_000));
   }
 
   private RaftGroupId groupId() {

@@ -49,6 +49,8 @@ final class Peers implements AutoCloseable {
     UNHEARD(1_500),
     /** Asks a voter whether its writes are going unanswered; see {@link Callers}. */
     STALLED(700),
+    /** Asks a voter which of some others it can call. */
+    REACH(1_500),
     /** Hands the leader a {@link Command.Batch}. */
     WRITE(2_000),
     /** The same, for a batch that may wait to share an entry with others. */

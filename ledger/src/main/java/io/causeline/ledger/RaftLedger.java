@@ -55,7 +55,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   private final Observer observer;
   private final Supervisor supervisor;
   private final Outbox outbox = new Outbox(new ToLeader(), events, System::nanoTime);
-  private final SettledChanges settled = new SettledChanges(events, System::nanoTime);
+  private final Pauses pauses = new Pauses(System::nanoTime);
 
   /** The life that has seen a write of its own come back, and so has caught up. */
   private @Nullable Life provenLife;
@@ -201,8 +201,9 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
-  public long settledChange() {
-    return settled.number();
+  public Known known() {
+    Store.Summary stored = latest.get();
+    return new Known(stored == null ? -1 : stored.lastChange(), supervisor.outageOrZero());
   }
 
   @Override
@@ -248,15 +249,12 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> recoverWithout(List<String> lostMonitors) {
-    try {
-      if (settled.waking()) {
-        throw new UnavailableException("this monitor has just been paused; ask again");
-      }
-      return recoverWithout(lostMonitors, outage());
-    } catch (RefusedException | UnavailableException e) {
-      return CompletableFuture.failedFuture(e);
-    }
+  public CompletableFuture<Void> recoverWithout(List<String> lostMonitors, Known known) {
+    // A paused monitor may have missed the end of one outage and the start of the next.
+    return pauses.waking()
+        ? CompletableFuture.failedFuture(
+            new UnavailableException("this monitor has just been paused; ask again"))
+        : recoverWithout(lostMonitors, known.outage());
   }
 
   @Override
@@ -322,9 +320,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
           "another change was made while this one was under way, so this one was not; ask again");
     }
     Store.Summary stored = Objects.requireNonNull(latest.get());
-    return settled
-        .acknowledgement(stored.lastChange())
-        .thenApply(due -> new Done(outcome, stored.view()));
+    return new CompletableFuture<Done>()
+        .completeOnTimeout(
+            new Done(outcome, stored.view()),
+            RecentChanges.UNACKNOWLEDGED_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   private CompletableFuture<Void> write(Command command) {
@@ -407,7 +407,6 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
             known == null || next.applied().compareTo(known.applied()) >= 0 ? next : known);
     events.execute(
         () -> {
-          settled.onStored(summary.lastChange());
           views.onStored(summary.view(), outbox.isKnownTo(summary.sessions()));
           outbox.onApplied(summary.sessions());
         });
@@ -433,7 +432,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
       readyAtNanos = System.nanoTime();
       tellRoom(voters);
     }
-    settled.tick(problem == null);
+    pauses.tick();
     String before = view().health().problem();
     if (!Objects.equals(problem, before)) {
       LOG.info("{}", problem == null ? "the ledger is ready" : problem);

@@ -134,9 +134,14 @@ final class Supervisor implements AutoCloseable {
     }
   }
 
-  long outage() {
+  long outageOrZero() {
     long current = outage;
-    if (problem() == null) {
+    return problem() == null ? 0 : current;
+  }
+
+  long outage() {
+    long current = outageOrZero();
+    if (current == 0) {
       throw new RefusedException(
           "the cluster has a majority and needs no recovery; remove or replace a lost monitor");
     }
@@ -220,9 +225,10 @@ final class Supervisor implements AutoCloseable {
     } else if (folder.damaged() && replica.clusterId() != 0) {
       LOG.warn("{} is a backup or a copy, and may lack what was acknowledged", config.dir());
     }
-    Map<Call, Peers.Handler> handlers = new EnumMap<>(leadership.handlers(callers::onWrite));
-    handlers.put(
-        Call.STALLED, nothing -> Codec.write(stalledMillis.getAsLong() > Callers.STALLED_MILLIS));
+    Map<Call, Peers.Handler> handlers = new EnumMap<>(leadership.handlers());
+    handlers.putAll(
+        callers.handlers(
+            () -> problem != null || stalledMillis.getAsLong() > Callers.STALLED_MILLIS));
     handlers.putAll(transfer.handlers());
     handlers.putAll(seats.handlers());
     handlers.put(
@@ -336,9 +342,11 @@ final class Supervisor implements AutoCloseable {
           throw new IOException("the cluster was recovered without this monitor");
         }
         seats.reconcile(current);
-        if (callers.areShutOut(current)) {
-          LOG.warn("the other monitors cannot call this one, so it gives up the lead");
-          current.resign();
+        Voter successor = callers.successorOf(current).orElse(null);
+        if (successor != null) {
+          LOG.warn(
+              "some monitors cannot call this one, so it hands the lead to {}", successor.name());
+          current.handLeadTo(successor.id());
         }
       }
       problem = null;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.report.NodeState;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -42,7 +41,7 @@ class LateChangeTest {
       assertThat(ledger.view().nodesOff()).containsOnly("a", "c");
       assertThat(ledger.view().fleetOff()).isTrue();
 
-      long known = ledger.settledChange();
+      long known = ledger.known().change();
       ledger.changes(new Basis(5, known, known)).switchFleet(true).get();
       first.switchFleet(false).get();
       assertThat(ledger.view().fleetOff()).as("the repeat changes nothing").isFalse();
@@ -84,24 +83,18 @@ class LateChangeTest {
   }
 
   @Test
-  void whatAMonitorLearnsOnWakingDoesNotCountForTheRequestsThatWaited() {
-    List<Runnable> timers = new ArrayList<>();
+  void aMonitorKnowsForTwoSecondsThatItWasPaused() {
     AtomicLong nanos = new AtomicLong();
-    SettledChanges settled = new SettledChanges((delay, task) -> timers.add(task), nanos::get);
-    settled.onStored(7);
-    timers.clear();
-    settled.tick(true);
-    nanos.addAndGet(20_000_000_000L);
-    settled.onStored(8);
+    Pauses pauses = new Pauses(nanos::get);
+    assertThat(pauses.waking()).isFalse();
 
-    for (int step = 0; !timers.isEmpty(); step++) {
-      assertThat(settled.number()).isEqualTo(7);
-      timers.remove(0).run();
-      settled.tick(step > 2);
+    nanos.addAndGet(20_000_000_000L);
+    for (int step = 0; step < 20; step++) {
+      assertThat(pauses.waking()).isTrue();
+      pauses.tick();
       nanos.addAndGet(100_000_000);
     }
 
-    assertThat(settled.number()).isEqualTo(8);
-    assertThat(nanos.get()).isGreaterThan(22_000_000_000L);
+    assertThat(pauses.waking()).isFalse();
   }
 }

@@ -174,6 +174,22 @@ class MajorityTest {
     }
   }
 
+  @Test
+  void soDoesOneThatOnlySomeCanCall() throws Exception {
+    try (TestCluster cluster = gated(3)) {
+      int leader = cluster.leader();
+      cluster.gate(leader).shut();
+      cluster.gate(leader).open();
+      cluster.get((leader + 1) % 3).submit(Samples.reports(0, 1)).get();
+      cluster.gate(leader).refuseNew();
+
+      var shutOut = cluster.get((leader + 2) % 3).submit(Samples.reports(1, 2));
+
+      cluster.await("it is stored", shutOut::isDone);
+      assertThat(cluster.get((leader + 2) % 3).archive().report(Samples.id(1))).isPresent();
+    }
+  }
+
   private TestCluster gated(int size) throws Exception {
     TestCluster cluster = new TestCluster(dir, size);
     for (int i = 0; i < size; i++) {

@@ -3,6 +3,7 @@ package io.causeline.monitor.sim;
 import io.causeline.ledger.Archive;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
+import io.causeline.ledger.Known;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.Retention;
@@ -82,7 +83,7 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> recoverWithout(List<String> lostMonitors) {
+  public CompletableFuture<Void> recoverWithout(List<String> lostMonitors, Known known) {
     throw new UnsupportedOperationException();
   }
 
@@ -107,7 +108,7 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public long settledChange() {
+  public Known known() {
     throw new UnsupportedOperationException();
   }
 
