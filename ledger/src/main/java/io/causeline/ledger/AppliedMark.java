@@ -57,6 +57,10 @@ final class AppliedMark implements AutoCloseable {
     position = reached;
   }
 
+  void sync() throws IOException {
+    file.getFD().sync();
+  }
+
   @Override
   public void close() throws IOException {
     file.close();

@@ -40,6 +40,9 @@ final class DataFolder implements AutoCloseable {
   private static final String PAIRED = "paired";
   private static final String SET_BACK = "set-back";
 
+  /** The least mark outside of a disk that has a store. Any other store was put there. */
+  private static final Position SOME_STORE = new Position(0, 0, 0);
+
   private final Path dir;
   private final FileChannel lock;
   private final AppliedMark applied;
@@ -78,24 +81,33 @@ final class DataFolder implements AutoCloseable {
 
   /**
    * Keeps a copy of the mark in a file that a backup of this folder does not hold. If that copy is
-   * gone or reaches further, the folder was put back, and may lack what its monitor acknowledged.
+   * gone, knows of no store or reaches further, the folder was put back, and may lack what its
+   * monitor acknowledged.
    */
   void pairWith(Path file) throws IOException {
     if (outside != null) {
       return;
     }
-    if (Files.exists(file) ? isBehind(file) : Files.exists(dir.resolve(PAIRED))) {
-      if (Files.exists(store())) {
-        Files.write(dir.resolve(SET_BACK), new byte[0]);
-        sync(dir);
-      }
+    if (!Files.exists(store())) {
+      Files.write(file, new byte[0]);
+    } else if (Files.exists(file) ? isSetBack(file) : Files.exists(dir.resolve(PAIRED))) {
+      Files.write(dir.resolve(SET_BACK), new byte[0]);
+      sync(dir);
       Files.write(file, new byte[0]);
     }
     outside = new AppliedMark(file, false);
-    mark(applied.position());
-    sync(file);
+    if (Files.exists(store())) {
+      noteStoreOutside();
+    }
     sync(file.resolveSibling("."));
-    Files.write(dir.resolve(PAIRED), new byte[0]);
+    expectMarkOutside(dir);
+  }
+
+  static void expectMarkOutside(Path dir) throws IOException {
+    if (Files.isDirectory(dir)) {
+      Files.write(dir.resolve(PAIRED), new byte[0]);
+      sync(dir);
+    }
   }
 
   Position marked() {
@@ -130,6 +142,7 @@ final class DataFolder implements AutoCloseable {
 
   /** Makes a closed and synced store in the scratch folder the current one. */
   Path promote(Path copy) throws IOException {
+    noteStoreOutside();
     Path store = Files.move(copy, dir.resolve("store-" + (highest("store-") + 1)), ATOMIC_MOVE);
     sync(dir);
     forgetHarm();
@@ -163,7 +176,7 @@ final class DataFolder implements AutoCloseable {
         return null;
       }
       Files.writeString(draft.resolve("format-" + Format.CURRENT), Release.NAME);
-      Files.createFile(draft.resolve(PAIRED));
+      expectMarkOutside(draft);
       for (Path log : logsOf(group)) {
         Path segments = Files.createDirectories(draft.resolve(dir.relativize(log)));
         for (Path file : list(log)) {
@@ -238,9 +251,19 @@ final class DataFolder implements AutoCloseable {
     }
   }
 
-  private boolean isBehind(Path otherMark) throws IOException {
-    try (AppliedMark other = new AppliedMark(otherMark, false)) {
-      return marked().compareTo(other.position()) < 0;
+  private boolean isSetBack(Path markOutside) throws IOException {
+    try (AppliedMark other = new AppliedMark(markOutside, false)) {
+      return other.position().equals(Position.NONE)
+          || (!other.position().equals(SOME_STORE) && marked().compareTo(other.position()) < 0);
+    }
+  }
+
+  private void noteStoreOutside() throws IOException {
+    AppliedMark copy = outside;
+    if (copy != null) {
+      copy.advanceTo(SOME_STORE);
+      copy.advanceTo(marked());
+      copy.sync();
     }
   }
 

@@ -7,6 +7,7 @@ import io.causeline.report.NodeState;
 import io.causeline.wire.Sighting;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +73,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   /** Opens the data and the port, and joins the cluster in the background. */
   public static Ledger open(LedgerConfig config) throws IOException {
     return open(config, Limits.DEFAULT);
+  }
+
+  /** Says that a ledger's folder, if there is one, was not written where it now is. */
+  public static void noteCopied(Path dir) throws IOException {
+    DataFolder.expectMarkOutside(dir);
   }
 
   static Ledger open(LedgerConfig config, Limits limits) throws IOException {

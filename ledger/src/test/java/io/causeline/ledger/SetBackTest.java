@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -48,6 +49,23 @@ class SetBackTest {
       assertThat(cluster.get(0).view().lineageId()).isNotEqualTo(lineage);
       cluster.stop(0, 1, 2);
       cluster.startAll().assertAllServe(5);
+    }
+  }
+
+  @Test
+  void soIsOneOnADiskThatHasRunEmptyMeanwhile() throws Exception {
+    try (TestCluster old = new TestCluster(dir.resolve("old"), 3).startAll();
+        TestCluster cluster = new TestCluster(dir.resolve("new"), 3)) {
+      old.stop(0, 1, 2);
+      cluster.start(0);
+      cluster.stop(0);
+      cluster.wipe(0);
+      TestCluster.copy(old.dir(0), cluster.dir(0));
+
+      try (DataFolder folder = new DataFolder(cluster.dir(0))) {
+        folder.pairWith(dir.resolve("new/applied-by-m0"));
+        assertThat(folder.damaged()).isTrue();
+      }
     }
   }
 }

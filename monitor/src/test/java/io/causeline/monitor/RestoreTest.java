@@ -119,6 +119,21 @@ class RestoreTest extends WithMonitors {
   }
 
   @Test
+  void aBackupOfAnEarlierReleaseIsKnownByItsEmptyDataFolder() throws IOException {
+    ApiClient client = start(1);
+    monitors.get(0).close();
+    copy(ledgerOf(0), folder.resolve("backup"));
+    Files.delete(folder.resolve("backup/paired"));
+    Files.move(config(0).dir(), folder.resolve("lost"));
+    copy(folder.resolve("backup"), ledgerOf(0));
+
+    monitors.set(0, Monitor.start(config(0)));
+
+    eventually()
+        .until(() -> String.valueOf(client.status().problem()).contains("may have been lost"));
+  }
+
+  @Test
   void aNodeThatTheRosterLacksIsToldToJoinAnew() throws IOException {
     start(1);
     int port = addresses.get(0).agentPort();
