@@ -33,7 +33,9 @@ final class Feed {
     View view = ledger.view();
     lineage = lineageOf(view);
     boolean foreign = lineageOfPosition != null && !lineageOfPosition.equals(lineage);
-    this.position = foreign || position > view.sequence() ? 0 : position;
+    long start = foreign || position > view.sequence() ? 0 : position;
+    // Positions do not begin at 1, and the reader of an empty feed must still wait.
+    this.position = view.reports() + view.gaps() == 0 ? view.sequence() : start;
   }
 
   static String lineageOf(View view) {

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -65,15 +66,38 @@ class FeedTest {
   void aPlaceOfAnotherLineageOrPastTheEndStartsAgain() throws Exception {
     try (TestMonitor monitor = new TestMonitor(dir);
         ApiServer server = monitor.serve()) {
+      long start = monitor.ledger().view().sequence();
       monitor.store(Samples.reports(0, 3, "paid"));
       String own = get(server, "status").get("lineage").asText();
 
       for (String path : List.of("changes?", "changes?waitMs=1&", "changes/reports?")) {
-        assertThat(get(server, path + "after=2&lineage=" + own).get("changes")).hasSize(1);
-        assertThat(get(server, path + "after=2&lineage=other").get("changes")).hasSize(3);
-        assertThat(get(server, path + "after=4").get("changes")).hasSize(3);
-        assertThat(get(server, path + "after=3").get("lineage").asText()).isEqualTo(own);
+        assertThat(get(server, path + "after=" + (start + 2) + "&lineage=" + own).get("changes"))
+            .hasSize(1);
+        assertThat(get(server, path + "after=" + (start + 2) + "&lineage=other").get("changes"))
+            .hasSize(3);
+        assertThat(get(server, path + "after=" + (start + 4)).get("changes")).hasSize(3);
+        assertThat(get(server, path + "after=" + (start + 3)).get("lineage").asText())
+            .isEqualTo(own);
       }
+    }
+  }
+
+  @Test
+  void aBarePositionOfAnEarlierClusterSkipsNothing() throws Exception {
+    long place;
+    try (TestMonitor old = new TestMonitor(dir.resolve("old"))) {
+      old.store(Samples.reports(0, 2, "paid"));
+      place = old.ledger().view().sequence();
+    }
+    try (TestMonitor fresh = new TestMonitor(dir.resolve("fresh"));
+        ApiServer server = fresh.serve()) {
+      Feed empty = new Feed(fresh.ledger(), fresh.ledger().archive(), 0, null);
+      assertThat(empty.await(Duration.ofMillis(1))).as("a change in an empty feed").isFalse();
+
+      fresh.store(Samples.reports(2, 3, "paid"));
+
+      assertThat(get(server, "changes?after=" + place).get("changes")).hasSize(3);
+      assertThat(place).as("exact in JavaScript").isLessThan(1L << 53);
     }
   }
 

@@ -33,6 +33,9 @@ final class Store implements AutoCloseable {
 
   private static final long LOST_CHANGES = 1_000_000_000;
 
+  /** More than a feed can use, and few enough for JavaScript's numbers until the year 2255. */
+  private static final long POSITIONS_PER_MILLI = 1_000;
+
   /** An immutable picture of the store. */
   record Summary(
       Position applied,
@@ -75,6 +78,8 @@ final class Store implements AutoCloseable {
     Database.Writing writing = database.write();
     if (head.clusterId == 0 || proposal.forced()) {
       RecentChanges.beginAfresh(proposal.generation(), head, writing);
+      // Generations follow the wall clock, so no reader's place from before lies within this feed.
+      head.sequence = Math.max(head.sequence, proposal.generation() * POSITIONS_PER_MILLI);
     }
     if (head.clusterId == 0) {
       head.clusterId = proposal.clusterId();

@@ -44,19 +44,20 @@ class LedgerTest {
 
   @Test
   void aRepeatChangesNothingAndGrowthMovesAReportToTheEndOfTheFeed() throws Exception {
+    long start = ledger.view().sequence();
     ledger.submit(Samples.reports(0, 3)).get();
     Report first = ledger.archive().report(Samples.id(0)).orElseThrow();
     ledger.submit(Samples.reports(0, 3)).get();
-    assertThat(ledger.view().sequence()).isEqualTo(3);
+    assertThat(ledger.view().sequence()).isEqualTo(start + 3);
 
     ledger.submit(Samples.findings(List.of(Samples.report(0, 14)), List.of())).get();
 
-    var grown = ledger.archive().reportsAfter(3, 10);
+    var grown = ledger.archive().reportsAfter(start + 3, 10);
     assertThat(grown).hasSize(1);
     assertThat(grown.get(0).value().events()).hasSize(14).startsWith(first.events().get(0));
     assertThat(grown.get(0).value().acknowledgedAt()).isNotNull().isEqualTo(first.acknowledgedAt());
     assertThat(ledger.archive().changesAfter(0, 2).stream().map(Archive.Change::sequence))
-        .containsExactly(2L, 3L);
+        .containsExactly(start + 2, start + 3);
     assertThat(ledger.view().reports()).isEqualTo(3);
     assertThat(ledger.view().health().warning()).contains("one disk");
   }
@@ -137,15 +138,16 @@ class LedgerTest {
 
   @Test
   void aPageOfLargeGapsIsShortAndSkipsNothing() throws Exception {
+    long start = ledger.view().sequence();
     for (String id : List.of("a", "b", "c")) {
       store(Samples.keyedGap(id, 0, 60_000));
     }
     ledger.submit(Samples.reports(0, 1)).get();
 
     assertThat(ledger.archive().changesAfter(0, 100).stream().map(Archive.Change::sequence))
-        .containsExactly(1L, 2L);
-    assertThat(ledger.archive().changesAfter(2, 100).stream().map(Archive.Change::sequence))
-        .containsExactly(3L, 4L);
+        .containsExactly(start + 1, start + 2);
+    assertThat(ledger.archive().changesAfter(start + 2, 100).stream().map(Archive.Change::sequence))
+        .containsExactly(start + 3, start + 4);
   }
 
   @Test
