@@ -28,6 +28,7 @@ final class Head implements Cloneable {
   /** The time that a recovery lost ends only when the ledger next learns the time. */
   boolean losingTime;
 
+  List<View.Outage> outages = List.of();
   Position applied = Position.NONE;
   long time;
   long sequence;
@@ -106,6 +107,14 @@ final class Head implements Cloneable {
             .findFirst()
             .orElse(0L);
     return new View.Storage(
-        low, fullSince, reportBytes, retention, deletedThrough, missed, lineage, forgottenNodes);
+        low,
+        fullSince,
+        reportBytes,
+        retention,
+        deletedThrough,
+        missed,
+        lineage,
+        forgottenNodes,
+        outages);
   }
 }

@@ -5,6 +5,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Flags the time of which the ledger knows nothing: an outage, or what a recovery lost. Nodes may
@@ -21,6 +22,9 @@ final class UnheardTime {
   /** As much as a node's clock may be off. */
   private static final long MARGIN_MICROS = 500_000;
 
+  /** A leader reads each at once, unless the next outage comes first. */
+  private static final int OUTAGES_KEPT = 4;
+
   private UnheardTime() {}
 
   /** Notes a recovery from disks that may lack acknowledged entries. */
@@ -36,6 +40,9 @@ final class UnheardTime {
     if (entry.format() < SINCE_FORMAT || passed <= (head.losingTime ? 0 : OUTAGE_MICROS)) {
       return;
     }
+    var outage = new View.Outage(head.time - MARGIN_MICROS, entry.time() + MARGIN_MICROS);
+    head.outages =
+        Stream.concat(Stream.of(outage), head.outages.stream()).limit(OUTAGES_KEPT).toList();
     List<String> rules =
         state.rules.current().rules().stream()
             .filter(RuleSet.Installed::on)
@@ -47,8 +54,8 @@ final class UnheardTime {
               new Gap(
                   "unheard-" + head.time,
                   rules,
-                  Times.instant(head.time - MARGIN_MICROS),
-                  Times.instant(entry.time() + MARGIN_MICROS),
+                  Times.instant(outage.from()),
+                  Times.instant(outage.to()),
                   head.losingTime
                       ? "the monitors were recovered from older data, which lacks this time"
                       : "the monitors were down, so a JVM may have run and exited unheard",

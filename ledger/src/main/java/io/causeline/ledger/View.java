@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,7 @@ public record View(
    * @param deletedThrough the latest time of any report or gap that has been deleted; else 0
    * @param missed by consumer, what was deleted before its cursor had passed it
    * @param lineage the history that they keep
+   * @param outages the latest few times of which they know nothing
    */
   public record Storage(
       List<String> lowMonitors,
@@ -111,15 +113,31 @@ public record View(
       long deletedThrough,
       Map<String, Missed> missed,
       Lineage lineage,
-      ForgottenNodes forgottenNodes) {
+      ForgottenNodes forgottenNodes,
+      List<Outage> outages) {
     public static final Storage ROOMY =
         new Storage(
-            List.of(), 0, 0, Retention.EVERYTHING, 0, Map.of(), Lineage.FIRST, ForgottenNodes.NONE);
+            List.of(),
+            0,
+            0,
+            Retention.EVERYTHING,
+            0,
+            Map.of(),
+            Lineage.FIRST,
+            ForgottenNodes.NONE,
+            List.of());
+
+    public Storage {
+      outages = Objects.requireNonNullElse(outages, List.of());
+    }
 
     public Missed missedBy(String consumer) {
       return missed.getOrDefault(consumer, new Missed(0, 0));
     }
   }
+
+  /** In microseconds of cluster time, widened by the clocks' error. */
+  public record Outage(long from, long to) {}
 
   public record Missed(long reports, long gaps) {
     Missed plus(Missed more) {

@@ -8,6 +8,7 @@ import io.causeline.monitor.leader.Outages;
 import io.causeline.monitor.leader.Resignation;
 import io.causeline.monitor.leader.Silence;
 import io.causeline.monitor.leader.Staffing;
+import io.causeline.monitor.leader.UnheardRaces;
 import io.causeline.monitor.leader.Watchdog;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Heartbeat;
@@ -45,6 +46,7 @@ public final class Exchange {
   private final Staffing staffing = new Staffing();
   private final Silence silence;
   private final OldGaps oldGaps;
+  private final UnheardRaces unheardRaces;
   private final Watchdog watchdog;
   private final Outages outages;
   private final Resignation resignation;
@@ -62,6 +64,7 @@ public final class Exchange {
     peers = around.peers();
     clock = around.clock();
     silence = new Silence(around.ledger(), stages.marks, peers);
+    unheardRaces = new UnheardRaces(around.ledger());
     oldGaps = new OldGaps(around.ledger());
     watchdog = new Watchdog(around.ledger());
     outages = new Outages(around.ledger(), clock);
@@ -194,6 +197,7 @@ public final class Exchange {
       oldGaps.close(view, clock.now());
     }
     if (peers.self().equals(view.health().leader()) && clock.known()) {
+      unheardRaces.flag(view, stages.rulebook.current().rules());
       watchdog.watch(
           view, stages.rulebook.current().rules(), live, clock.now(), sinceOutage, starvedAt);
     }

@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""
+A JVM starts, breaks the rule and is killed together with its agent, all while the only monitor is down for
+under 10 s. CONTROL=1 lets it exit, so that its agent outwaits the outage.
+"""
+
+import sys
+
+sys.dont_write_bytecode = True
+import os
+import signal
+import time
+
+os.environ["MONITORS"] = "1"
+from rig import CONTROL, PAID, Rig
+
+with Rig() as rig:
+    rig.start()
+    rig.require_ready()
+    rig.apply(PAID)
+    time.sleep(3)
+    rig.stop(how=signal.SIGKILL)
+    app = rig.app("shop", 1000)
+    if CONTROL:
+        app.exit()
+    else:
+        app.signal(signal.SIGKILL)
+    rig.start()
+    rig.require_ready()
+    time.sleep(15)
+    rig.show_gaps()
+    if any("were down" in gap["reason"] for gap in rig.listed("gaps")):
+        sys.exit(print("the outage took over 10 s, so the run shows nothing") or 2)
+    result = rig.check(app)
+print(f"{result['silent']} of {result['violations']} violations have no report and no gap")
+sys.exit(1 if result["silent"] else 0 if result["violations"] else 2)
