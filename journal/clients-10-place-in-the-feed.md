@@ -11,7 +11,7 @@ stream ends if its monitor's lineage changes. The follower, the webhook's backlo
 when it holds more than `status` counts, since the feed does not tell of deletions.
 
 The lineage is not in the event's id, where `Last-Event-ID` would carry it by itself, because programs read that id as a number.
-So a reader that names no lineage still misses items if a new cluster has passed its position before it next asks. A recovery already skips
-a thousand million positions, which protects such a reader from one restore, but not from a second restore of the same backup.
+So the position itself must differ: a new or recovered cluster begins its feed at its generation, which follows the wall clock, times 1,000. A place from an earlier cluster then lies before
+all its items, and one from a later cluster past its end. That needs the monitors' wall clocks to be right to within the age of the earlier cluster.
 
-**Cost.** None measured. **Test.** `FeedTest`, two tests in `web/test/truth.js`, and `lab/finds/run clients-10`. The webhook's new start has no test of its own.
+**Cost.** Positions have 16 digits. **Test.** `FeedTest`, two tests in `web/test/truth.js`, and `lab/finds/run clients-10`. The webhook's new start has no test of its own.

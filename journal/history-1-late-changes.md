@@ -12,9 +12,9 @@ The command's time for one write, 10 s, was longer than its patience, 8 s.
 since, or if anything has that may already be acknowledged. So requests for different things that are sent together still all succeed. A request has an id, so a repeat
 does nothing, and the command can now try again. A forced recovery skips the numbers, so no request outlives it.
 
-A plain request names no basis, so the monitor must give it one from before its arrival, and cannot know when that was. `SettledChanges` counts a change as known only after the
-process has run for 175 ms since, in five steps, of which a pause can use up only one. That alone would refuse a client that sends two changes in a row, so each is
-acknowledged only 400 ms after it is stored.
+A plain request names no basis, so the monitor must give it one from before its arrival. The first fix guessed: a change counted as known once the process had run for 175 ms since.
+A request that waited behind a slow read on its connection still undid a later change (`history-1c`). Now the API's port (`Arrivals`) notes what the monitor knew when each socket, and the queue of new
+connections, was last seen empty, and a request gets that. No time is assumed, so a pause needs no special case. Each change is acknowledged only 400 ms after it is stored, so that a client can send its next one to any monitor.
 
 Two more of the kind: a late `nodes gone` could end a node that had returned, and installing rules first wrote the old file back from a view that could be stale. Both are now conditional.
 
@@ -23,12 +23,11 @@ Two more of the kind: a late `nodes gone` could end a node that had returned, an
 | A deadline in the entry | A paused monitor would set it when it wakes |
 | Read the state through a barrier, then compare and set | The same: the read comes after the pause |
 | Refuse if the client has closed its connection | A client or a proxy may leave it open |
-| The kernel's time of the last data on the socket | Exact, but Java cannot ask for it |
+| The kernel's time of the last data on the socket | Java cannot ask for it, and later data on the connection would hide it |
 
-**What remains.** A plain request is safe only if the running monitor reads it within those 175 ms, or 2 s after a pause of over a second. One that waits behind another on its
-connection, or is delayed in the network, is safe only with the header, which the command always sends.
+**What remains.** A request that is delayed in the network has not reached a monitor. It is safe only with the header, which the command always sends.
 
 **Tests.** `LateChangeTest` and `LateRequestTest`.
 
 **Cost.** Each change takes 0.4 s longer, and the command makes two more reads. Of two plain changes of one thing that are sent together, one may get 503. The command needs monitors of
-this release. Ledger format 3.
+this release. Ledger format 3. The API's acceptor wakes ten times a second.

@@ -11,7 +11,7 @@ It then counts as a damaged disk until it has caught up, so three of them wait f
 
 **Not chosen.** A file's inode would also tell a copy, but some file systems change it at each mount, and a healthy cluster would then wait.
 
-**What cannot be told.** Whole data folders that each go back to their own snapshot are, byte for byte, what an outage from that moment would have left. Nor is a backup from before 0.3.1 noticed on empty disks, since an upgrade looks the same.
+**What cannot be told.** Whole data folders that each go back to their own snapshot are, byte for byte, what an outage from that moment would have left.
 
 **Tests.** `SetBackTest` and `lab/finds/run kept-2`.
 

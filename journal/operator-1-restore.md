@@ -44,7 +44,7 @@ The one run since had no false report and no miss. It broke `gaps-are-prompt` an
 The scenario has not been run on the eight free cores that the audit asks for.
 
 A node that joined after the backup is on no roster, so it cannot be waited for. Until it has joined anew it is like a JVM that has yet to reach a monitor: only its peers' word keeps its events from counting as absent.
-The simulator's nodes give no such word, and no test of a restore covers that on real Pekko nodes.
+The simulator's nodes give no such word. Real Pekko members do: in `lab/finds/run kept-5` the newer member's agent is paused through the restore, and all 419 triggers that it could touch are unchecked, with no false report.
 
 ## Options that lost
 

@@ -22,6 +22,5 @@ Every outage of over 10 s is now a gap, an upgrade and a night with a local clus
 
 ## What is left
 
-- An outage's gap covers the triggers in it, and is no loss to the engine. So a concurrent pair is missed if its trigger lies outside the outage, and its other event on a JVM that was never heard.
-- A process that is killed with its container cannot outwait anything, so a whole run within an outage of under 10 s is then missed.
+- [Races beside an outage](kept-3-race-beside-an-outage.md), and [a JVM that is killed within a short one](kept-4-killed-within-a-short-outage.md).
 - An agent that cannot reach monitors which are up, for all of its run and 15 s more, leaves no trace.

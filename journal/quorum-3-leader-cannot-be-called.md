@@ -6,11 +6,9 @@ Found as quorum-3 by a tester of the cluster's fixes.
 
 **Cause.** The leader calls its followers, so its own entries committed and Raft saw no fault. But the others forward their writes by calling it.
 
-**Fix.** A leader that has had no write from another monitor for 2 s asks the voters, once a second, whether one of theirs is waiting. If most of those that answer say so, it hands the lead on (`Callers`).
+**Fix.** The leader asks the voters whether their writes are waiting, and hands the lead on (`Callers`). [quorum-4](quorum-4-one-follower-can-call.md) has the present rule.
 
-**What remains.** If only one or two of four cannot call it, those say so in `status`, and the leader stays.
-
-**Test.** `MajorityTest.aLeaderThatCannotBeCalledGivesUpTheLead`. **Cost.** In a cluster that writes nothing, one call a second to each voter.
+**Test.** `MajorityTest.aLeaderThatCannotBeCalledGivesUpTheLead`.
 
 A second fix was written at the same time, in the monitor: resign when every peer's heartbeat says that it cannot work. It was smaller, but it infers the cause, and only the
 simulation's model of the ledger tested it. We kept the one in the ledger, which asks the voters and has a test on real Raft.
